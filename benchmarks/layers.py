@@ -15,10 +15,10 @@ from retrycheck.checker.local import run_check
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.plan.engines import SearchBudget
 from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.schema.options import RunOptions
+from tests.support.executors import TaskExecutor
 
 
 def measure_check(task, seconds):

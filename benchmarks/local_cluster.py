@@ -28,7 +28,6 @@ POLL_INTERVAL_SECONDS = 0.1
 @dataclass(frozen=True)
 class LocalCluster:
     description_path: Path
-    supervisor: psutil.Process
 
     def read_description(self) -> Any:
         return json.loads(self.description_path.read_bytes())
@@ -37,13 +36,21 @@ class LocalCluster:
         description = self.read_description()
         return {"RETRYCHECK_SERVER": description["url"], "RETRYCHECK_TOKEN": description["token"]}
 
-    def get_cpu_seconds(self) -> float:
-        """Return the CPU time of all processes of the cluster, and of the children they reaped."""
-        seconds = 0.0
-        for process in (self.supervisor, *self.supervisor.children(recursive=True)):
+    def get_cpu_seconds(self) -> dict[str, float]:
+        """Return the CPU time of each role, with that of the children that its processes reaped."""
+        seconds = dict.fromkeys(("server", "planner", "worker", "store"), 0.0)
+        for node in self.read_description()["nodes"]:
+            child_role = "planner" if node["role"] == "server" else node["role"]
             with suppress(psutil.NoSuchProcess):
-                times = process.cpu_times()
-                seconds += times.user + times.system + times.children_user + times.children_system
+                root = psutil.Process(node["pid"])
+                for process in (root, *root.children(recursive=True)):
+                    with suppress(psutil.NoSuchProcess):
+                        times, role = (
+                            process.cpu_times(),
+                            node["role"] if process is root else child_role,
+                        )
+                        seconds[role] += times.user + times.system
+                        seconds[child_role] += times.children_user + times.children_system
         return seconds
 
     def kill_nodes(self, roles: Sequence[str], rng: random.Random) -> None:
@@ -64,7 +71,7 @@ def start_cluster(directory: Path, options: Sequence[str]) -> Iterator[LocalClus
     command = [*RETRYCHECK_COMMAND, "cluster", "up", "--data-dir", str(data_directory), *options]
     with log_path.open("wb") as log:
         process = subprocess.Popen(command, stdout=log, stderr=log, start_new_session=True)
-    cluster = LocalCluster(data_directory / "cluster.json", psutil.Process(process.pid))
+    cluster = LocalCluster(data_directory / "cluster.json")
     try:
         deadline = time.monotonic() + START_TIMEOUT_SECONDS
         while not cluster.description_path.exists():

@@ -35,12 +35,12 @@ class Run(msgspec.Struct):
 
 
 class Phase(msgspec.Struct):
-    """`service_cpu_seconds` is 0 if it was not measured, as for a cluster on other machines."""
+    """`service_cpu_seconds` is by role, and empty for a cluster on other machines."""
 
     name: str
     runs: list[Run]
     client_cpu_seconds: float = 0
-    service_cpu_seconds: float = 0
+    service_cpu_seconds: dict[str, float] = {}
 
 
 def merge_phases(phases: Iterable[Phase]) -> list[Phase]:
@@ -49,7 +49,8 @@ def merge_phases(phases: Iterable[Phase]) -> list[Phase]:
         merged = merged_phases.setdefault(phase.name, Phase(phase.name, []))
         merged.runs += phase.runs
         merged.client_cpu_seconds += phase.client_cpu_seconds
-        merged.service_cpu_seconds += phase.service_cpu_seconds
+        for role, seconds in phase.service_cpu_seconds.items():
+            merged.service_cpu_seconds[role] = merged.service_cpu_seconds.get(role, 0) + seconds
     return list(merged_phases.values())
 
 
@@ -90,9 +91,11 @@ def format_kinds(phase: Phase) -> str:
 
 def format_cost(phase: Phase) -> str:
     text = f"{phase.name}: {phase.client_cpu_seconds:.0f} CPU s in clients"
-    if phase.service_cpu_seconds:
-        rate = len(phase.runs) / phase.service_cpu_seconds
-        text += f", {phase.service_cpu_seconds:.0f} in the service, {rate:.3g} runs/core-second"
+    if total := sum(phase.service_cpu_seconds.values()):
+        run_count = len(phase.runs)
+        shares = (f"{r} {s / run_count:.3f}" for r, s in phase.service_cpu_seconds.items())
+        text += f", {total:.0f} in the service, {run_count / total:.3g} runs/core-second"
+        text += f" (CPU s a run: {', '.join(shares)})"
     return text
 
 

@@ -150,7 +150,7 @@ class Benchmark:
             phase = Phase(planned.name, asyncio.run(self._replay_runs(planned, start_time)))
             phase.client_cpu_seconds = get_client_cpu_seconds() - client_seconds
             if planned.kind != "failure":  # The CPU time of a killed node's children is lost.
-                phase.service_cpu_seconds = self._get_service_seconds() - service_seconds
+                phase.service_cpu_seconds = dict(self._get_service_seconds() - service_seconds)
         self._check_reports(planned, phase)
         self.phases.append(phase)
         print(format_kinds(phase), end="\n\n", flush=True)
@@ -174,8 +174,8 @@ class Benchmark:
         if self._arguments.output:
             self._arguments.output.write_bytes(msgspec.json.encode(self.phases))
 
-    def _get_service_seconds(self) -> float:
-        return self._cluster.get_cpu_seconds() if self._cluster else 0
+    def _get_service_seconds(self) -> Counter[str]:
+        return Counter(self._cluster.get_cpu_seconds() if self._cluster else {})
 
     def _get_report_path(self, run: Run) -> Path:
         return self._directory / f"{run.name}.json"

@@ -3,7 +3,7 @@
 ## The problem
 
 Every death rolled all workers back to the last checkpoint. With a death every 10 s, few epochs lived long enough to commit one.
-docs/partitioned-search.md describes the present recovery.
+This entry describes the recovery of commit 34d13c1. [independent-saves.md](independent-saves.md) has its successor.
 
 ## Options
 

@@ -151,3 +151,43 @@ Start-up did not improve. In 15 alternating runs under that load, `submit --help
 210 ms (worst 242). Most of the imports are the standard library and msgspec: `http.client` takes 23 ms and msgspec 27 ms.
 Replacing them was tried above, and not kept. With a directory as the base, the client hashed it twice; remembering the
 digests instead made no measurable difference (38 and 36 ms more than with a run), but removed a parameter.
+
+## Sending before importing
+
+With findings and default requirements, the report had 29 MB, and an edit of a comment took 0.53 s under load. The client was nearly all of it.
+One `submit --base --format json` spent these ms, on a busy machine:
+
+| Step | Before | After | Change |
+|---|---|---|---|
+| Starting Python | 20 | 16 | |
+| Imports and arguments before the submission | 126 | 57 | httptools, and no msgspec |
+| Reading and hashing 917 files | 35 | 32 | |
+| Three submissions | 19 | 15 | |
+| Imports while the service works | 18 | 49 | msgspec moved here |
+| Waiting for the service | 37 | 4 | |
+| Comparing | 12 | 4.5 | decoders are built during the wait |
+| Downloading, decompressing and writing | 72 | 44 | merged frames, and no copy of each block |
+
+These are single runs. The own gain of a change is that of its row; `-X importtime` gives 27 ms to `http.client` and 33 ms to msgspec.
+
+Two decisions above are reversed, as the target is now missed. httptools is back. Deferring msgspec needed no second encoder of the wire types after
+all: a submission is a dictionary and two members of its reply. An ordinary edit keeps the service busy for over 49 ms, so those imports cost it nothing.
+
+| Alternating, 21 edits of a comment each, at a load average of 24 | Before | After |
+|---|---|---|
+| JSON: p50 in three rounds | 337, 336, 327 | 281, 279, 274 |
+| JSON: the slowest | 396, 425, 429 | 317, 338, 318 |
+| Text: p50 | 249 | 213 |
+| `--no-wait`: mean | 186 | 126 |
+
+| Attempt on the 29 MB | Result |
+|---|---|
+| Compression levels 1 to 15 | Decompression took 32 to 37 ms at each. |
+| One frame instead of 840 | 15 ms. The cost was that of starting a frame. A server now merges the frames of a page at its third download, so only pages that reports share are compressed again: 19 to 23 ms, and 1.5 instead of 2.4 MB. |
+| Two or four threads that each decompress and write | 52 and 92 ms, against 47. |
+| One thread that writes behind the decompressor | 5 ms less, for 7 to 9 ms more CPU. Not kept. |
+| `zstandard` where it is installed | 18 ms less on 840 frames. Merging gains as much, without two decompressors. |
+| A smaller report | Not done. The largest members are `assumptions` (5.8 MB), `findings` (4.4) and `dependencies` (3.6), and their content is documented. |
+| `os.open` for the model's files | 3 of 25 ms. Not kept. |
+
+What is left is Python's start, the standard library's imports, 7,000 system calls for the files, and copying 29 MB into the page cache (12 ms).

@@ -105,5 +105,18 @@ those that cite it.
 | Diagrams overflowed, and lost their controls | A scrolling viewport needs the arrow keys, which the steps use. The diagram now shrinks to 84 pixels a participant, and is a list below that. On narrow screens the controls stuck to a pane that did not scroll. |
 | Backticks in names | Sentences do not say which backticks are ours. If any name has one, the page shows all of them as text. |
 
-The browser tests run in Chromium only. Playwright 1.66.1 starts Firefox ESR 153 and Firefox 157, but cannot open a page in
+Playwright drives only Chromium, and Selenium repeats in Firefox what differs between browsers. Playwright 1.66.1 starts Firefox ESR 153 and Firefox 157, but cannot open a page in
 either: it sends `emulation.setMediaFeaturesOverride`, which they lack, even with all emulation turned off.
+
+## A second bug behind a known finding
+
+A second unkeyed call on a target that already had `duplicate-work` passed the gate, as it has the same key.
+
+| Option | Result |
+|---|---|
+| Close findings by step in the interpreter, the kernel and the solver | Not built. Exact for the kinds that have a step, but lost and surplus work compare labels, and three engines would change. |
+| Search again with the cited step marked `bookkeeping` | Not built. It covers every kind, but doubles the exhaustive search of each such check, and its traces do not replay in the real model. |
+| Fail whenever the check of a known finding changes | Rejected. No operation with a finding could be edited. |
+| Compare the steps on the target, by digests of their protections | Chosen. It costs no search. It can raise a false alarm, so it is a weakening, which `--allow-weakened` excuses. A first version missed a bug that only a peer or a fact causes, so facts are protections too, and the writes to guarding tables are compared like the steps. |
+
+The loss of a test for `null` counted for fields only, and a rename of the field hid it. Columns now count too, with the tests of peers.

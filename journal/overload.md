@@ -100,5 +100,5 @@ Both were changed together, and the load was also spread over three processes, s
 The last is the slowest, because the standbys see nothing until a server's heartbeat has timed out after 4 s. After 15,000 runs, each of
 the 8 planners had been replaced once on average, and they held 565 to 866 MB.
 
-With the checker of that hour and wide handlers, the same machines ended 3,982 of over 14,000 checks of an empty cache in 101 s, with all
+With the checker in its state at that time and wide handlers, the same machines ended 3,982 of over 14,000 checks of an empty cache in 101 s, with all
 workers busy and the server at a quarter of a core. That run was stopped.

@@ -96,3 +96,13 @@ that scan again.
 The scan now covers one of 16 windows of rounds at a time, and the coordinator keeps the finished windows
 across epochs. Seeds 0 to 5 took over 10, 1.9, 3.2, 5.3, 6.7 and 2.7 times the undisturbed 7.4 s before,
 and take 2.8, 1.4, 2.1, 1.6, 1.6 and 1.4 times now. This was not measured on separate machines.
+
+## A result of the baseline that the context lacked
+
+The test for orphaned work added `Scenario.complete_histories`, which the baseline fills. Workers take the baseline's results from
+the context, whose list of members was not extended. So a partitioned leaf never found orphaned work: with every leaf partitioned,
+`charge_then_slot_taken_bug` was exhaustive without a violation. The comparisons with one process had no model that needs that
+clause, and reading `search/contexts.py` found it.
+
+Copying every member of `Scenario` was rejected, because `bound_arisen` describes the table of inputs, which each worker builds
+itself. A test now compares each integer member before and after a context.

@@ -56,3 +56,22 @@ can lose writes when one connection starts a checkpoint while another commits an
 | **A file lock around each write transaction, which includes its automatic checkpoint** | chosen |
 
 The race itself was not reproduced. The test shows that no second writer can start until the first one's commit has returned.
+
+## A token for one component
+
+Mappings merge, so one component could publish `requires: {idempotency: false}` for another's operation.
+
+| Option | Verdict |
+|---|---|
+| Refuse what the gate calls a weakening of another component | Needs two reports within the request, and depends on the order: an extension that is published first weakens nothing yet |
+| One component for each service | Forbids a platform repository with jobs on a service's tables |
+| **A component may not extend a declaration that it does not own** | chosen: a function of its own files, so it holds for pending components too |
+
+Ownership by `steps` was the first idea. A single step is a mapping, and so merges too: `steps: {bookkeeping: true}` would have marked
+another's only step. The owner is the component with a scalar or a list that the declaration needs.
+
+## Copies of a topic
+
+Equal copies meant that a topic could not gain a field while two components declared it. Allowing only `optional` fields to differ
+would follow Avro, but a lone publisher has no reason to make its field optional. A topic now has the fields of all copies. Types still
+must agree: a union of enumerations would hide a misspelled literal.

@@ -221,3 +221,27 @@ The review of changed fault tests found that the test of a death in every checkp
 the violating grid was unfinished after 10 times the undisturbed time, and seeds 2 to 4 took 3.2 to 6.7 times, against a limit of 3. A state's
 predecessor had been lost, so its scan had to exhaust 92 rounds. That took longer than the time between deaths, and each epoch began it again.
 The scan now keeps its finished windows of rounds, and seed 0 is back.
+
+## Separate machines, wide handlers and overload
+
+docs/reliability.md has the figures. A reading of the docs found that the load had no wide handler in its company, and no submission with `base`
+or `is_partial`, which is how a pull request now arrives. Both were added, with a comparison of each pull request's regressions with those of its
+reference: 72 such reports had 33 regressions, all expected. That comparison has no falsified history of its own.
+
+References limit the company to a tenth of its size, so `benchmarks.overload` ran beside the checker with the whole company. Computing
+references during the load left 86 s for the final check on 7 cores.
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| `trace_replays`, 65 times; the five that were printed name one wide handler | The text of a loss listed a `set` of labels, so it depended on the hash seed, and the replay compares texts. It needs two missing labels, and a replay in another process | 9b7f3d4. The same company then passed on 17cf486 |
+| `report_matches_its_model`, twice in CI tests | The checker's error. It hashed all of `services`, whose `blocking_checks` are results. The one history that was kept had a cancelled run that lacked one | They are compared separately: equal without an interruption, and a subset with one. The author of the service wrote that change, and it was reviewed separately |
+| Throughput fell to zero at 520 offered runs/s | See below | Open |
+
+Runs that ended in each 10 s of that overload: 262, 299, 231, 110, 11, 1, 11, 8, and then at most 8 until the benchmark's clients
+gave up, 125 s after its last arrival. The store and the workers were idle. Each server had about 8,500 sockets in `CLOSE-WAIT`, 2,049 in its accept queue,
+and 10 GB. The likely cause is that every timeout makes a client open a new TLS connection, and that the loop spends itself on connections that are already
+closed. No profile was taken. The first guess, from "the store did not confirm a transaction in 4.0 s", was the store. A limit on connections is the
+untried remedy. Scans of old excerpts ran until 2 s before the overload, on one server, and again after the collapse, which may have delayed the recovery.
+
+At 400 runs/s, the same deployment ended 36, 50, 55, 55, 54 and 61 runs/s in successive 10 s. That its four misses were limits is inferred: no check had a fault,
+and no run reached its deadline. The one miss under faults was read, and was the solver's limit after a counterexample.

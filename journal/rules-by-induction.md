@@ -1,5 +1,7 @@
 # Rules for handlers with many paths
 
+[Joined paths](joined-paths.md) replaced this family, except for invariants. Its code is in commit `49f66fa`.
+
 All expected verdicts here are model-labelled. All times are CPU times on a busy machine, one run each.
 
 ## The problem

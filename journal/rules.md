@@ -92,7 +92,7 @@ absorbing duplicates and recoverability only, showed no error either. About 300,
 The reference search was too slow as an oracle: 200 models took 16 CPU-minutes, and 157 searches timed out at 4 s. The kernel takes
 about 20 ms a proof.
 
-## Decisions that the specification left open
+## Further decisions
 
 - The baseline of idempotency runs at most `bounds.concurrency` attempts. A merged attempt that spans a crash and its retry needs a slot
   of its own, so that proof is refused when `concurrency < inputs`.

@@ -11,6 +11,7 @@ import time
 from concurrent.futures import ProcessPoolExecutor
 
 import msgspec
+from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.plan.options import RunOptions
 from retrycheck.search.sweep import load_kernel, lower_sweep
 
@@ -20,7 +21,6 @@ from retrycheck.checker.local import run_check
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.search.interfaces import SearchBudget
 

@@ -2,6 +2,7 @@
 
 Times are CPU seconds on a machine that other jobs loaded, where identical code varied by a factor
 of 1.5. Labels are model-labelled. [docs/solver.md](../docs/solver.md) has the design.
+The figures here are with Z3, which [a lazy loop](lazy-solver.md) has since replaced.
 
 ## The problem
 
@@ -105,3 +106,25 @@ of CPU time when run again with a longer timeout.
 Of 38 seeded faults, random slices detect 28. Five others survived 120 seeds: equal statuses, an
 incomplete baseline, a projection without its lemma, and two of the race rule. Random slices are not
 known to detect the last five either. A model under `tests/` detects each of the ten.
+
+## Attempts that cannot go on
+
+The formula has only attempts that end, and a crash was offered only after an event that others can
+observe. Under must, an insert with a `null` key has no transition. So an attempt that reached one had no
+solution but a crash before its transaction, and the writes before the insert counted as unreached. An
+attempt after the end of faults, which cannot crash, lost all of its steps. A long mode found it.
+
+Offering a crash after every statement would have added a variable for each. Instead, an attempt can stop
+before each step that a static condition says may be disabled, which in may is almost none.
+
+## Compensation, lag and retention
+
+| Construct | Encoding | Rejected |
+|---|---|---|
+| A pause in the baseline | one clock for each part of an attempt | Free clocks for all events, which would need the constraints on locks. With two pausing inputs of three, the interpreter's pauses do not nest. Fewer complete totals can hide a violation, so that case is a limit. |
+| A lagging read | a marker with its own clock, which a strategy places | A flag for each missed commit: the commits of later attempts are unknown when the choices are made. A lagging read by prefix needs a marker for each row, and is not built. |
+| Expiry | a marker for each input and target, as often as the input can store | |
+
+390 random slices of the three new families agreed with the interpreter and the kernel, after the test
+learned that an expired table hides its rows. One seeded fault survived 80 seeds: a complete
+baseline whose pause no compensation follows. A model under `tests/` detects it.

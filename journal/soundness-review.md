@@ -72,7 +72,7 @@ So the counts above say little about the recoverability rules on paths with call
 # Second review
 
 It read the rules against the interpreter again, with one question for each use of a path: can the
-attempt have done something that the path does not show? Then it read the speed work as it landed.
+attempt have done something that the path does not show? Then it read each optimization as it was added.
 
 ## What broke
 

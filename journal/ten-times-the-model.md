@@ -51,3 +51,21 @@ The JSON figures of the trial and of the final runs therefore do not compare.
 - An edit of the busiest topic takes 32 s or more even while most workers are idle. It was not profiled.
 - Seed 12 submitted to its empty cache 20 s late, because its client was still preparing. Its time is
   unaffected, but two servers that were sampled 15 s before its first phase had no warm planner yet.
+
+## With default requirements and wide handlers
+
+The model has 4,200 services in 78 MB, 88,596 obligations, and a report of 215 MB without findings. A checker that proves everything at once stood in
+for the workers, so these figures show the service alone. One server had three planners, on a busy machine.
+
+| Work | Seconds |
+|---|---|
+| Empty cache | 91 and 117, of which 50 and 72 before the first evaluation ended |
+| `submit --base` of a comment: text; JSON | 0.77; 1.05. Reading and hashing 9,000 files take 0.34 |
+| 5.5 runs/s of the day's mix, through the API | p50 0.80, p99 21, slowest 28 |
+| The same, after the change below | p50 0.67, p99 6.1, slowest 26 |
+
+The p99 of 21 s was that of small runs. Each waited for its checks in a planner that then took an edit of the busiest topic, and computed for 23 s
+without a pause. A run whose load took over 0.2 s now waits, at most as long again, for the small runs of its planner to end. They are still held by the load.
+Each row is one run, and the second drew one edit of that topic where the first drew two.
+
+The target of 10 runs/s with bursts of 50 was not run. The edit of the busiest topic misses its p99 of 5 s by itself.

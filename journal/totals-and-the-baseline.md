@@ -28,6 +28,25 @@ Each row is a correct design that it rejected, or a bug that it accepted, in the
 | A hold that is released again | Undone work has its own label, and another input can run before a compensation. |
 | An input that fails in the baseline too, so that its scenario was skipped | `always-fails`, decided on an abstraction in which every row and call goes either way. It errs toward "can return". |
 
+## Orphaned work
+
+An attempt charges and crashes, another input takes the last slot, and the retry returns. The total has two charges and one
+slot. No complete total has two charges, so the second test of lost work left it to idempotency, whose baseline has crashes.
+
+| Option | Why not, or why |
+|---|---|
+| Every unexplained count is lost work | Each oversell would be reported twice, and so would the work of each `on_timeout`. |
+| A marker for an attempt that stopped halfway | More state in the kernel, and the solver's deletion of attempts would need a new argument. |
+| A static test that work certainly follows | It fails on a declined outcome and on a guarded write, which most real handlers have. |
+| An unexplained count, and one input lacks a later label that each such input of a complete total has (chosen) | A function of the total's entries, so no reduction changes. The solver adds it only after it has needed a larger total. |
+
+On 3,055 obligations of the cases and the review's models, it disproved the three target designs and recoverability in five
+more models, where no expectation changed. The first version also blamed two requests whose sweeper had done
+the later work, so linked inputs now count.
+
+A write that a peer has already made, and a refresh that a retry repeats with newer data, remain false alarms with a hint.
+Counting a peer's equal label would need the row in the label, or it would hide the loss of another row's update.
+
 ## Several findings in one obligation
 
 A report lists each finding, so the search must continue past a known one.
@@ -58,3 +77,15 @@ concrete scenario fixes most branches. CPU seconds for a whole check at the defa
 | `wide_booking_lost_publish` | 5 | 0.05 | 0.02 | 5.0 |
 
 `transaction_event_report_bug` was not measured: its check exceeded the 100 s that the measurement allowed.
+
+Once the checks were faster, shortening and replay were up to a quarter of such a check. On the 64 traces of three of them:
+
+| Change | Function calls | Actions after shortening, of 1,832 |
+|---|---|---|
+| Before | 18.5 million | 1,760 |
+| Start each candidate after the prefix that it shares; cut an attempt only after it affected others; cache the generated values of a state's parts; analyze a slice once for each check | 8.9 million | the same traces |
+
+These four were measured only together. Their CPU time went from 5.6 s to 4.1 s, in one run each on a busy machine.
+
+Separately, `iter_steps` now flattens each operation once, and an alias is resolved without a walk. In a sampled cold check of
+the company at scale 0.06, the time under `semantics/` fell from 5.0 s of 114 s to 1.8 s of 99 s (one run each, busy machine).

@@ -5,8 +5,9 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from retrycheck.client.errors import RefusalError, ServiceError
-from retrycheck.client.protocol import DEFAULT_DEADLINE_SECONDS
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.service import ServiceClient
+from retrycheck.client.transport import Transport
 from retrycheck.files import ModelFilesError
 from retrycheck.model.errors import InvalidModelError
 from retrycheck.paths import ModelSource, read_model_source
@@ -64,7 +65,8 @@ def submit_model(
     a `RefusalError`.
     """
     files = _read_source(path).files
-    with ServiceClient(server.split(",") if isinstance(server, str) else server, token) as client:
+    urls = server.split(",") if isinstance(server, str) else server
+    with ServiceClient(Transport(urls, token)) as client:
         run = client.submit_run(files, options or RunOptions(), deadline_seconds)
         return _open_report(client.wait_for_report(run.id))
 

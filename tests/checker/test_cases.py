@@ -16,8 +16,13 @@ OPTIONS = {
     "no_rules": {"use_rules": False},
     "kernel": {"use_rules": False, "use_solver": False},
 }
-# Without reductions, the inputs that pollers add exceed the memory of a test.
-UNREDUCED_PATHS = [path for path in NARROW_PATHS if "poll:" not in path.read_text()]
+# Without reductions, the inputs that pollers add exceed the memory of a test, and so do the results
+# of a continuation's calls.
+UNREDUCED_PATHS = [
+    path
+    for path in NARROW_PATHS
+    if "poll:" not in path.read_text() and not path.stem.startswith("continuation_result_")
+]
 
 
 def get_case_id(path):

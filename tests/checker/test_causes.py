@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.support.models import load_corpus_model
+from tests.support.models import REPOSITORY_ROOT, load_corpus_model, load_path
 from tests.support.runs import get_obligations, run_model
 
 IDEMPOTENCY = "ledger.post/idempotency"
@@ -34,3 +34,9 @@ def test_an_unknown_names_its_cause(name, obligation_id, cause, missing_attribut
     obligation = get_obligations(run_model(load_corpus_model(name)))[obligation_id]
     assert obligation.cause == cause
     assert [fact.path[2] for fact in obligation.missing_facts] == missing_attributes
+
+
+def test_possible_finding_that_no_fact_confirms_is_unconfirmed():
+    loaded = load_path(REPOSITORY_ROOT / "tests/cases/service/dropped_from_later_rows.yaml")
+    obligation = get_obligations(run_model(loaded))["shop.cancel/recoverability"]
+    assert (obligation.cause, obligation.missing_facts) == ("unconfirmed", ())

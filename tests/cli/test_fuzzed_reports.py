@@ -7,9 +7,10 @@ import json
 import pytest
 
 from retrycheck.cli import audit
+from retrycheck.cli.destinations import add_output_arguments
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.main import main
-from retrycheck.cli.output import ReportWriter, add_output_arguments
+from retrycheck.cli.output import ReportWriter
 from tests.support.fuzzing import (
     JSON_ATOMS,
     create_generator,

@@ -4,16 +4,20 @@ import contextlib
 import http.server
 import json
 import socket
+import subprocess
+import sys
 import threading
 import time
 import types
 
+import msgspec
 import pytest
 
 from retrycheck.client import transport
 from retrycheck.client.errors import RefusalError, ServiceError
-from retrycheck.client.manifest import build_manifest
+from retrycheck.client.manifest import build_manifest, encode_page
 from retrycheck.client.service import ServiceClient
+from retrycheck.client.transport import Transport
 from retrycheck.service.local_cluster.ports import reserve_port
 
 FILES = {"model.yaml": b"services: {}"}
@@ -60,7 +64,9 @@ class Script(contextlib.ExitStack):
 
     def submit_run(self, replies, server_count, **keywords):
         urls = [self.start_server(replies) for _ in range(server_count)]
-        return self.enter_context(ServiceClient(urls, "token", **keywords)).submit_run(FILES)
+        return self.enter_context(ServiceClient(Transport(urls, "token", **keywords))).submit_run(
+            FILES
+        )
 
 
 @pytest.fixture
@@ -105,10 +111,10 @@ def test_closed_port_is_skipped_or_named(script):
     closed_url = f"http://127.0.0.1:{reserve_port(script, 0, is_required=False)}"
     open_url = script.start_server([ACCEPTED] * 10)
     for _ in range(10):
-        with ServiceClient([closed_url, open_url], "token", retry_seconds=0) as client:
+        with ServiceClient(Transport([closed_url, open_url], "token", retry_seconds=0)) as client:
             assert client.submit_run(FILES).id == "run-1"
     with (
-        ServiceClient([closed_url], "token", retry_seconds=0.1) as client,
+        ServiceClient(Transport([closed_url], "token", retry_seconds=0.1)) as client,
         pytest.raises(ServiceError, match=f"cannot reach {closed_url}"),
     ):
         client.submit_run(FILES)
@@ -135,7 +141,7 @@ def test_first_request_outlasts_a_restart_of_every_server(script, monkeypatch):
         return create_connection(("127.0.0.1", open_port) if is_restarted else address, *arguments)
 
     monkeypatch.setattr(socket, "create_connection", connect_after_restart)
-    with ServiceClient([closed_url], "token") as client:
+    with ServiceClient(Transport([closed_url], "token")) as client:
         assert client.submit_run(FILES).id == "run-1"
 
     def fail_to_resolve(*_):
@@ -143,7 +149,36 @@ def test_first_request_outlasts_a_restart_of_every_server(script, monkeypatch):
 
     monkeypatch.setattr(socket, "create_connection", fail_to_resolve)
     with (
-        ServiceClient([closed_url], "token") as client,
+        ServiceClient(Transport([closed_url], "token")) as client,
         pytest.raises(ServiceError, match=r"not known; gave up after (9|10) s"),
     ):
         client.submit_run(FILES)
+
+
+def test_submit_saves_its_run_before_it_imports_msgspec(script, tmp_path):
+    (tmp_path / "model.yaml").write_bytes(FILES["model.yaml"])
+    arguments = [
+        "submit",
+        str(tmp_path),
+        "--no-wait",
+        f"--server={script.start_server([ACCEPTED])}",
+    ]
+    source = f"""
+import sys
+from retrycheck.cli.main import main
+main({arguments})
+print(sorted({{"msgspec", "http.client", "ssl"}} & sys.modules.keys()))
+"""
+    command, environment = [sys.executable, "-c", source], {"RETRYCHECK_TOKEN": "token"}
+    assert subprocess.check_output(command, env=environment, text=True) == "run-1\n[]\n"
+
+
+@pytest.mark.parametrize("body", [{}, {"missing": 1}, {"missing": ["0" * 64]}, "<html>"])
+def test_conflict_that_names_no_sent_file_is_an_error(script, body):
+    with pytest.raises(ServiceError, match="status 409"):
+        script.submit_run([(409, {}, body)], 1)
+
+
+def test_manifest_page_has_the_encoding_of_the_first_release():
+    page = [('é/"a"\\\x7f\u2028😀.yaml', "0" * 64)]
+    assert encode_page(page) == msgspec.json.encode(page)

@@ -12,6 +12,7 @@ import pytest
 from retrycheck.cluster.interfaces import WorkerGranted, WorkerLost, WorkerRecalled
 from retrycheck.cluster.messages import encode_raw
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
+from tests.support.executors import PoolExecutor
 from tests.support.scripted_checker import create_task, search_with_echo
 from tests.support.worker_nodes import (
     has_exited,
@@ -49,7 +50,7 @@ def list_indexes(result):
 @run_in_event_loop
 async def test_each_of_many_checks_gets_its_own_result(tmp_path):
     async with open_cluster(tmp_path, 3) as (pool, _):
-        executor = pool.create_executor("alice")
+        executor = PoolExecutor(pool, "alice")
         results = await asyncio.gather(*(start_check(executor, str(n)) for n in range(3000)))
         assert [result.reason for result in results] == [str(n) for n in range(3000)]
         assert pool.get_statistics().completed_checks_total == 3000
@@ -75,7 +76,7 @@ async def test_a_stream_gets_one_result_for_each_pending_key(tmp_path):
 @run_in_event_loop
 async def test_no_check_waits_behind_a_slow_check_of_its_batch(tmp_path):
     async with open_cluster(tmp_path, 2) as (pool, _):
-        executor = pool.create_executor("alice")
+        executor = PoolExecutor(pool, "alice")
         checks = [
             start_check(executor, str(n), seconds=FOREVER_SECONDS if n == 3 else 0)
             for n in range(20)
@@ -90,7 +91,7 @@ async def test_a_search_gets_one_record_for_each_task(tmp_path):
     async with open_cluster(tmp_path, 3) as (pool, _):
         lists = {"7": {"seconds": 0.4}, "*": {"seconds": 0.001}}
         result = await start_check(
-            pool.create_executor("alice"),
+            PoolExecutor(pool, "alice"),
             "search",
             list_count=500,
             lists=lists,
@@ -104,7 +105,7 @@ async def test_the_lowest_violation_wins_and_stops_the_later_tasks(tmp_path):
         lists = {"0": {}, "1": {"seconds": 0.6, "violates": True}, "2": {"violates": True}}
         lists["*"] = {"seconds": FOREVER_SECONDS}
         result = await start_check(
-            pool.create_executor("alice"), "search", list_count=50, lists=lists
+            PoolExecutor(pool, "alice"), "search", list_count=50, lists=lists
         )
         assert list_indexes(result) == [0, 1]
         await wait_until(lambda: pool.get_statistics().busy_worker_count == 0)
@@ -115,9 +116,7 @@ async def test_a_slow_task_is_partitioned_over_the_free_workers(tmp_path):
     settings = SchedulerSettings(reserved_fraction=0, long_task_seconds=1e6, promotion_ticks=1)
     async with open_cluster(tmp_path, 4, settings) as (pool, _):
         lists = {"1": {"seconds": FOREVER_SECONDS}}
-        result = await start_check(
-            pool.create_executor("alice"), "search", list_count=3, lists=lists
-        )
+        result = await start_check(PoolExecutor(pool, "alice"), "search", list_count=3, lists=lists)
         assert list_indexes(result) == [0, 1, 1, 1, 1, 2]
 
 
@@ -127,9 +126,9 @@ async def test_one_worker_serves_checks_during_a_long_search_until_it_is_cancell
     async with open_cluster(tmp_path, 1, UNPARTITIONED) as (pool, _):
         lists = {"*": {"seconds": FOREVER_SECONDS, "marker": str(marker)}}
         key, task = create_task("hot", list_count=1, lists=lists)
-        hot_check = asyncio.create_task(pool.create_executor("alice").run_check(key, task))
+        hot_check = asyncio.create_task(PoolExecutor(pool, "alice").run_check(key, task))
         await wait_until(lambda: len(read_marker(marker)) == 2)
-        assert (await start_check(pool.create_executor("bob"), "short")).reason == "short"
+        assert (await start_check(PoolExecutor(pool, "bob"), "short")).reason == "short"
         assert pool.get_progress(key).worker_count == 1
         hot_check.cancel()
         await wait_until(lambda: pool.get_statistics().busy_worker_count == 0)
@@ -141,7 +140,7 @@ async def test_one_worker_serves_checks_during_a_long_search_until_it_is_cancell
 async def test_the_check_of_a_lost_worker_runs_again(tmp_path, fault):
     marker, gate = tmp_path / "marker", tmp_path / "gate"
     async with open_cluster(tmp_path, 2) as (pool, _):
-        executor = pool.create_executor("alice")
+        executor = PoolExecutor(pool, "alice")
         check = start_check(executor, "check", gate=str(gate), marker=str(marker))
         (pid,) = await wait_until(lambda: read_marker(marker))
         os.kill(pid, fault)
@@ -159,7 +158,7 @@ async def test_the_check_of_a_lost_worker_runs_again(tmp_path, fault):
 async def test_a_search_is_complete_although_workers_die(tmp_path):
     async with open_cluster(tmp_path, 3) as (pool, node):
         key, task = create_task("search", list_count=2000, lists={"*": {"seconds": 0.004}})
-        check = asyncio.create_task(pool.create_executor("alice").run_check(key, task))
+        check = asyncio.create_task(PoolExecutor(pool, "alice").run_check(key, task))
         for index, pid in enumerate(node.read_pids(), start=1):
             await wait_until(
                 lambda index=index: pool.get_statistics().explored_states_total > 2000 * index
@@ -183,7 +182,7 @@ async def test_a_search_is_complete_although_workers_die(tmp_path):
 async def test_a_failing_task_is_unknown_and_spares_its_batch(tmp_path, script, cause):
     overrun_seconds = 0 if script.get("failure") == "hang" else 300
     async with open_cluster(tmp_path, 2, overrun_seconds=overrun_seconds) as (pool, _):
-        executor = pool.create_executor("alice")
+        executor = PoolExecutor(pool, "alice")
         checks = [start_check(executor, str(n), **(script if n == 5 else {})) for n in range(30)]
         results = await asyncio.gather(*checks)
         failed = results.pop(5)
@@ -196,10 +195,10 @@ async def test_a_failing_task_is_unknown_and_spares_its_batch(tmp_path, script, 
 @run_in_event_loop
 async def test_a_small_run_overtakes_a_backlog(tmp_path, second_submitter):
     async with open_cluster(tmp_path, 2) as (pool, _):
-        executor = pool.create_executor("alice")
+        executor = PoolExecutor(pool, "alice")
         backlog = [start_check(executor, f"backlog {n}", seconds=0.02) for n in range(2000)]
         await backlog[0]
-        executor = pool.create_executor(second_submitter)
+        executor = PoolExecutor(pool, second_submitter)
         await asyncio.gather(*(start_check(executor, str(n)) for n in range(20)))
         assert sum(check.done() for check in backlog) < 1000
 
@@ -212,10 +211,10 @@ async def test_a_worker_serves_one_server_while_another_occupies_it(tmp_path):
         open_pool(search_with_echo) as (second_pool, second_address),
     ):
         with start_scripted_node([first_address, second_address], 1, tmp_path):
-            executor = first_pool.create_executor("alice")
+            executor = PoolExecutor(first_pool, "alice")
             slow_check = start_check(executor, "slow", seconds=FOREVER_SECONDS, marker=str(marker))
             await wait_until(marker.exists)
-            assert (await start_check(second_pool.create_executor("bob"), "b")).reason == "b"
+            assert (await start_check(PoolExecutor(second_pool, "bob"), "b")).reason == "b"
             assert not slow_check.done()
 
 
@@ -263,7 +262,7 @@ async def test_workers_end_the_lease_of_a_stopped_server_and_join_its_successor(
             with pool.open_lease() as lease:
                 lease.request_workers(1)
                 grant = await lease.receive_event()
-                check = start_check(pool.create_executor("alice"), "slow", seconds=0.5)
+                check = start_check(PoolExecutor(pool, "alice"), "slow", seconds=0.5)
                 await pool.close()
             assert (await check).cause == "fault"
             async with open_pool(search_with_echo, address=address) as (successor, _):
@@ -276,7 +275,7 @@ async def test_workers_end_the_lease_of_a_stopped_server_and_join_its_successor(
 async def test_sigterm_lets_the_running_check_finish(tmp_path):
     marker = tmp_path / "marker"
     async with open_cluster(tmp_path, 2) as (pool, node):
-        check = start_check(pool.create_executor("alice"), "check", seconds=1, marker=str(marker))
+        check = start_check(PoolExecutor(pool, "alice"), "check", seconds=1, marker=str(marker))
         await wait_until(marker.exists)
         node.supervisor.terminate()
         assert (await check).verdict == "proven"
@@ -290,7 +289,7 @@ async def test_sigterm_lets_the_running_check_finish(tmp_path):
 async def test_the_processes_exit_when_their_supervisor_is_killed(tmp_path):
     marker = tmp_path / "marker"
     async with open_cluster(tmp_path, 3) as (pool, node):
-        start_check(pool.create_executor("alice"), "check", failure="hang", marker=str(marker))
+        start_check(PoolExecutor(pool, "alice"), "check", failure="hang", marker=str(marker))
         await wait_until(marker.exists)
         processes = [psutil.Process(pid) for pid in node.read_pids()]
         assert len(processes) == 3

@@ -294,11 +294,11 @@ def test_subtasks_spread_over_the_workers_and_close_the_tree():
     assert len(harness.list_indexes("search")) == 11
 
 
-def test_each_task_of_the_solver_gets_a_long_slot_and_is_never_partitioned():
+def test_each_task_of_the_solver_gets_a_worker_at_once_and_is_never_partitioned():
     harness = Harness(16, reserved_fraction=0)
     start_search(harness, "search", list_count=3, engine="solver", lists={"*": {"seconds": 100}})
-    batches = [(len(each.tasks), each.is_long) for _, each in list_task_batches(harness)]
-    assert batches == [(1, True)] * 3
+    batches = {worker_id: len(each.tasks) for worker_id, each in list_task_batches(harness)}
+    assert list(batches.values()) == [1] * 3
     harness.advance_ticks(90)
     assert (harness.stopped_ids, harness.searches) == (set(), {})
     while harness.assignments:
@@ -389,13 +389,67 @@ def test_a_search_that_is_lowered_everywhere_does_not_starve_another_of_its_run(
 
 
 @pytest.mark.parametrize("submitter", ["alice", "bob"])
-def test_two_runs_get_equal_shares_whatever_their_age(submitter):
-    harness = Harness(16)
-    for name, flow in [("old", Flow("alice", worker_seconds=1000)), ("young", Flow(submitter))]:
-        for index in range(500):
+def test_a_large_run_gets_a_smaller_share_than_a_small_one_but_never_none(submitter):
+    harness = Harness(17)
+    for name, flow in [("large", Flow("alice", worker_seconds=10**6)), ("small", Flow(submitter))]:
+        for index in range(100):
             harness.add_check(f"{name} {index}", flow)
     names = [list_names(message)[0].split()[0] for _, message in harness.execute_instructions()]
-    assert names.count("old") == 8
+    assert (names.count("large"), names.count("small")) == (1, 16)
+
+
+def start_backlog(harness, check_count=5000):
+    for index in range(check_count):
+        harness.add_check(str(index))
+    return list(harness.execute_instructions())
+
+
+@pytest.mark.parametrize("submitter", ["alice", "bob"])
+def test_a_small_run_and_its_solver_tasks_overtake_the_running_checks_of_a_backlog(submitter):
+    harness = Harness(8)
+    backlog = start_backlog(harness)
+    start_search(harness, "edit", Flow(submitter), list_count=6, engine="solver")
+    assert len({worker_id for worker_id, _ in list_task_batches(harness)}) == 6
+    while harness.assignments != backlog:
+        harness.answer_assignment(-1)
+    assert list(harness.results) == ["edit"]
+
+
+def test_a_backlog_gets_no_second_slot_and_leaves_an_overtaken_worker_alone():
+    harness = Harness(4)
+    assert len(start_backlog(harness)) == 4
+    harness.add_check("edit", Flow("bob"))
+    worker_id = harness.execute_instructions()[-1][0]
+    harness.answer_assignment([each for each, _ in harness.assignments].index(worker_id))
+    assert [each for each, _ in harness.assignments].count(worker_id) == 1
+
+
+def test_the_tasks_of_an_edit_go_to_workers_that_run_no_check():
+    harness = Harness(8)
+    for index in range(4):
+        harness.add_check(str(index))
+    harness.execute_instructions()
+    start_search(harness, "search", list_count=4, engine="solver")
+    assert len({worker_id for worker_id, _ in harness.assignments}) == 8
+
+
+def test_a_check_resumes_on_the_worker_that_suspended_it():
+    harness = Harness(8)
+    worker_id = start_search(harness, "search", list_count=4, engine="solver")
+    for _ in range(4):
+        harness.answer_assignment()
+    assert [each for each, _ in harness.assignments] == [worker_id]
+
+
+def test_each_worker_runs_consecutive_checks_of_a_backlog():
+    harness = Harness(4)
+    start_backlog(harness, 1000)
+    indexes = {}
+    for _ in range(4 * 16):
+        worker_id, message = harness.assignments[0]
+        indexes.setdefault(worker_id, []).append(int(list_names(message)[0]))
+        harness.answer_assignment(item_count=1)
+    assert list(indexes.values()) == [list(range(n, n + 16)) for n in range(0, 128, 32)]
 
 
 def test_a_violation_waits_a_limited_time_for_an_earlier_task():
@@ -447,6 +501,15 @@ def test_a_lease_grows_onto_new_workers_and_frees_them_when_it_is_cancelled():
     harness.execute_instructions()
     assert (harness.searches, len(harness.stopped_ids)) == ({}, 8)
     assert harness.scheduler.get_statistics().busy_worker_count == 0
+
+
+def test_leases_that_open_together_share_the_workers_from_the_start():
+    harness = Harness(8, reserved_fraction=0)
+    leases = [harness.scheduler.leases.open_lease() for _ in range(2)]
+    for lease in leases:
+        lease.requested_count = 1000
+        harness.execute_instructions()
+    assert [len(lease.grants) for lease in leases] == [4, 4]
 
 
 def test_a_lease_is_recalled_to_its_fair_share_when_tasks_wait():

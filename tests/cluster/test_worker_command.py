@@ -13,13 +13,17 @@ import pytest
 from retrycheck.checker.local import run_check
 from retrycheck.cluster import transport
 from retrycheck.cluster.local import open_local_executor
+from retrycheck.cluster.messages import encode_raw
 from retrycheck.cluster.partitioned.driver import create_partitioned_search
 from retrycheck.cluster.partitioned.store import LocalStore
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
+from retrycheck.pipeline.audit import run_single_check
+from retrycheck.pipeline.entries import read_result
 from retrycheck.plan.engines import SearchBudget
 from retrycheck.plan.results import CheckTask
 from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.schema.values import compute_digest
+from tests.support.executors import PoolExecutor
 from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_path
 from tests.support.worker_nodes import (
     SECRET,
@@ -61,7 +65,7 @@ async def test_spread_searches_give_the_results_of_one_process(tmp_path):
     expected = [run_check(task, {}, UNLIMITED_BUDGET) for task in tasks]
     async with open_real_pool(SchedulerSettings(check_seconds=0)) as (pool, address):
         with start_worker_command([address], 3, tmp_path):
-            assert await run_tasks(pool.create_executor("alice"), tasks) == expected
+            assert await run_tasks(PoolExecutor(pool, "alice"), tasks) == expected
         assert pool.get_statistics().explored_states_total > 0
 
 
@@ -119,11 +123,12 @@ async def test_the_local_executor_gives_the_results_of_one_process_and_leaves_no
     tasks = list_tasks(CORPUS_PATHS[1::3], use_rules=True)
     earlier_processes = set(psutil.Process().children())
     async with open_local_executor(2) as executor:
-        results = await run_tasks(executor, tasks)
+        results = await asyncio.gather(*(run_single_check(executor, task) for task in tasks))
         (supervisor,) = set(psutil.Process().children()) - earlier_processes
         await wait_until(lambda: len(supervisor.children()) == 2)
         processes = [supervisor, *supervisor.children(recursive=True)]
-    assert results == [run_check(task, {}, UNLIMITED_BUDGET) for task in tasks]
+    expected = (run_check(task, {}, UNLIMITED_BUDGET) for task in tasks)
+    assert results == [read_result(bytes(encode_raw(result))) for result in expected]
     assert len(processes) == 3
     await wait_until(lambda: all(map(has_exited, processes)))
 
@@ -133,7 +138,7 @@ async def test_local_checks_are_unknown_if_the_supervisor_dies():
     task = list_tasks(CORPUS_PATHS[:1], use_rules=False)[0]
     earlier_processes = set(psutil.Process().children())
     async with open_local_executor(1) as executor:
-        check = asyncio.create_task(executor.run_check(b"key", task))
+        check = asyncio.create_task(run_single_check(executor, task))
         (supervisor,) = await wait_until(
             lambda: set(psutil.Process().children()) - earlier_processes
         )
@@ -147,6 +152,7 @@ def start_local_run(use_rules, last_statement):
         import asyncio, psutil, sys
         from retrycheck.checker.local import check_by_rule
         from retrycheck.cluster.local import open_local_executor
+        from retrycheck.pipeline.audit import run_single_check
         from retrycheck.plan.results import CheckTask
         from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
         from tests.support.models import CORPUS_PATHS, load_path
@@ -156,7 +162,7 @@ def start_local_run(use_rules, last_statement):
             slices = [build_requirement_slice(m, i) for m in models for i in iter_obligation_ids(m)]
             slice_ = next(s for s in slices if check_by_rule(CheckTask(s, True, True)))
             async with open_local_executor(2) as executor:
-                result = await executor.run_check(b"key", CheckTask(slice_, {use_rules}, True))
+                result = await run_single_check(executor, CheckTask(slice_, {use_rules}, True))
                 has_children = bool(psutil.Process().children())
                 print(result.method, "numpy" in sys.modules, has_children, flush=True)
                 {last_statement}

@@ -50,9 +50,9 @@ class Engine:
             "delete": f"DELETE FROM {table} WHERE {row} AND {condition}",
         }[command.kind]
 
-    def reorder_history(self, units, history):
-        """Return the history that the interpreter has to admit."""
-        return history
+    def translate_run(self, schedule, history):
+        """Return the schedule and the history that the interpreter has to admit."""
+        return schedule, history
 
     def create_tables(self):
         with self.connect() as connection:
@@ -180,12 +180,15 @@ class Mysql(Engine):
         """Return whether `error` is a duplicate key, a deadlock or MariaDB's write conflict."""
         return isinstance(error, pymysql.Error) and error.args[0] in (1062, 1213, 1020)
 
-    def reorder_history(self, units, history):
+    def translate_run(self, schedule, history):
         """Move the statements of each serializable transaction to just before its last command.
 
         MySQL takes no snapshot at that level, but locks every row that it reads, so they have the
-        same results there. The language describes the level by a snapshot.
+        same results there. The language describes the level by a snapshot. Moving an append
+        would change which row is newest, so a transaction with one counts as `read_committed`.
         """
+        schedule = schedule._replace(units=tuple(map(_weaken_appending_unit, schedule.units)))
+        units = schedule.all_units
         last_indexes = {each.unit_index: each.command_index for each in history}
         reordered, deferred = [], {}
         for each in history:
@@ -196,12 +199,18 @@ class Mysql(Engine):
                 deferred.setdefault(each.unit_index, []).append(each)
             else:
                 reordered.append(each)
-        return reordered
+        return schedule, reordered
 
     def _try_to_connect(self, process, directory):
         assert process.poll() is None, (directory / "error.log").read_text()
         with contextlib.suppress(pymysql.OperationalError):
             return self.connect(database=None)
+
+
+def _weaken_appending_unit(unit):
+    appends = any((each.kind, each.table) == ("insert", "history") for each in unit.commands)
+    is_weakened = appends and unit.isolation == "serializable"
+    return unit._replace(isolation="read_committed") if is_weakened else unit
 
 
 ENGINES = {"postgres": Postgres, "mysql": Mysql}

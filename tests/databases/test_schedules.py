@@ -1,4 +1,4 @@
-"""The interpreter admits the histories of PostgreSQL and MySQL, apart from its known limits.
+"""The interpreter admits the histories of PostgreSQL and MySQL.
 
 RETRYCHECK_MODEL_COUNT sets the number of schedules on each engine, and RETRYCHECK_SEED the first
 seed. The test records how often the interpreter also admits a reply that the engine did not give.
@@ -10,7 +10,6 @@ import pytest
 
 from tests.databases.admission import check_admission, format_history
 from tests.databases.engines import ENGINES
-from tests.databases.known_limits import name_known_limit
 from tests.databases.schedules import Command, Schedule, Unit, generate_schedule
 from tests.databases.sessions import ERROR, ScheduleRunner
 from tests.support.random_slices import list_seed_batches
@@ -30,19 +29,16 @@ def test_interpreter_admits_real_histories(engine, seeds, record_property):
         for seed in seeds:
             level = levels[seed % len(levels)]
             schedule = generate_schedule(seed, level, levels)
-            history = engine.reorder_history(schedule.all_units, runner.run_schedule(schedule))
+            schedule, history = engine.translate_run(schedule, runner.run_schedule(schedule))
             admission = check_admission(schedule, history)
-            if admission.excluded_position is not None:
-                limit = name_known_limit(schedule, history[admission.excluded_position])
-                assert limit, f"seed {seed}\n{format_history(schedule, history, admission)}"
-                counts["excluded:", limit] += 1
+            assert admission.excluded_position is None, (
+                f"seed {seed}\n{format_history(schedule, history, admission)}"
+            )
             other_results = {result for _, result in admission.other_results}
             counts[level, "schedules"] += 1
             counts[level, "engine aborts"] += any(each.result == ERROR for each in history)
             counts[level, "only the model aborts"] += ERROR in other_results
             counts[level, "the model has other results"] += bool(other_results - {ERROR})
-    excluded_count = sum(count for (group, _), count in counts.items() if group == "excluded:")
-    assert excluded_count <= 2 + len(seeds) // 100, counts
     record_property("counts", {" ".join(key): count for key, count in sorted(counts.items())})
 
 

@@ -14,10 +14,10 @@ from retrycheck.model.errors import InvalidModelError
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.report.reading import decode_report
 from retrycheck.schema.options import RunOptions
 from tests.support.edit_sequences import ModelHistory
+from tests.support.executors import TaskExecutor
 from tests.support.random_slices import list_seed_batches
 from tests.support.runs import check_task
 

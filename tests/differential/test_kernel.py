@@ -14,7 +14,8 @@ from msgspec.structs import replace
 from retrycheck.plan.engines import SearchBudget
 from retrycheck.plan.searches import ScenarioSearch
 from retrycheck.plan.slicing import build_requirement_slice
-from retrycheck.search.kernel.tables import NONE, Conflict, Model
+from retrycheck.search.kernel.points import Conflict
+from retrycheck.search.kernel.tables import NONE, Model
 from retrycheck.search.lowering import model as model_lowering
 from retrycheck.search.lowering.builders import TableBuilder
 from retrycheck.search.lowering.points import PointLowering

@@ -4,25 +4,34 @@ from typing import NamedTuple
 
 import pytest
 
+from benchmarks.rule_coverage import iter_slices
+from retrycheck.plan.index import ModelIndex
 from retrycheck.rules import (
     atomicity,
     context,
+    events,
     merging,
     messages,
     prove,
     races,
     recoverability,
+    reservations,
     serialization,
     validation,
     views,
+    windows,
     writers,
 )
-from retrycheck.rules.induction import history, idempotency, invariants, merged, pairs, relies
-from retrycheck.rules.induction import races as induction_races
-from retrycheck.rules.induction import recoverability as induction_recoverability
-from retrycheck.rules.prove import apply_induction_rules, apply_path_rules
-from retrycheck.symbolic.terms import TRUE
-from tests.support.random_proofs import find_proof, list_model_slices
+from retrycheck.rules.induction import invariants
+from retrycheck.rules.prove import apply_rules
+from tests.support.models import REPOSITORY_ROOT, load_path
+from tests.support.random_proofs import (
+    GENERATORS,
+    RULE_METHODS,
+    STAGED_GENERATORS,
+    find_proof,
+    list_model_slices,
+)
 from tests.support.rule_oracle import find_proof_error
 
 SECONDS_PER_SEARCH = 6
@@ -33,13 +42,15 @@ class Fault(NamedTuple):
     """`replacement` takes the place of `owner.attribute`.
 
     The scan starts at `first_seed`, which only saves time: a change of a generator makes it go on.
+    `case` names a model of tests/cases/rules for a fault that random models rarely expose.
     """
 
     property: str
     owner: object
     attribute: str
     replacement: object
-    first_seed: int
+    first_seed: int = 0
+    case: str | None = None
 
 
 def return_constant(value):
@@ -51,14 +62,10 @@ def ignore_peer_writes(index, table, key, original=writers.WriterIndex._find_row
     return found._replace(can_delete=False, writes=found.writes[:1])
 
 
-def keep_first_rely(first, second):
-    return second if first == relies.Rely() else first
-
-
 # One fault to a line reads better than wrapped arguments.
 # ruff: noqa: E501
 # fmt: off
-PATH_FAULTS = {
+RULE_FAULTS = {
     "peer_writes_ignored": Fault("idempotency", writers.WriterIndex, "_find_row_writers", ignore_peer_writes, 286),
     "unlocked_check_trusted": Fault("idempotency", views.ClassView, "_get_covering_mutexes", return_constant(None), 384),
     "other_branch_ignored": Fault("idempotency", merging, "passes_effect", return_constant(True), 883),
@@ -72,30 +79,44 @@ PATH_FAULTS = {
     "late_call_ignored": Fault("serialization", serialization, "create_late_call_facts", return_constant(()), 15),
     "read_assumed_current": Fault("race_freedom", validation.ReadValidator, "excludes_writers", return_constant(True), 80),
     "blind_overwrite_ignored": Fault("race_freedom", races._RaceChecker, "find_blind_overwrite", return_constant(None), 1192),
-}
-INDUCTION_FAULTS = {
-    "row_lock_assumed": Fault("idempotency", history.History, "get_row_hold", return_constant(TRUE), 384),
-    "second_writer_ignored": Fault("idempotency", relies.Rely, "combine", keep_first_rely, 320),
-    "duplicate_send_ignored": Fault("idempotency", idempotency, "_iter_duplicates", return_constant(()), 49),
-    "other_send_ignored": Fault("idempotency", merged.MergedAttempt, "iter_uncovered_emissions", return_constant(()), 238),
-    "serial_run_assumed": Fault("recoverability", induction_recoverability, "check_serial_run", return_constant(None), 1531),
-    "completion_assumed": Fault("recoverability", induction_recoverability, "check_completion", return_constant(None), 150),
-    "mutex_assumed": Fault("serialization", pairs, "_is_excluded", return_constant(TRUE), 0),
-    "protection_assumed": Fault("race_freedom", induction_races._RaceChecker, "_is_protected", return_constant(TRUE), 80),
+    "column_assumed_final": Fault("idempotency", windows.Window, "excludes_writes", return_constant(True), case="column_changes_between_attempts"),
+    "row_assumed_reserved": Fault("recoverability", reservations.ReservationChecker, "_excludes_other_inputs", return_constant(True), case="peer_sees_intermediate_state"),
     "row_condition_ignored": Fault("invariants", invariants, "_iter_violations", return_constant(()), 56),
 }
-# fmt: on
-FAULTS = {name: (apply_path_rules, fault) for name, fault in PATH_FAULTS.items()} | {
-    name: (apply_induction_rules, fault) for name, fault in INDUCTION_FAULTS.items()
+STAGED_FAULTS = {
+    "optional_event_assumed": Fault("recoverability", views.ClassView, "has_run", return_constant(True), 2372),
+    "optional_guard_trusted": Fault("idempotency", events.Point, "has_run", return_constant(True), 219),
+    "window_assumed_closed": Fault("race_freedom", windows.Window, "excludes_writes", return_constant(True), 34),
+    "commit_assumed": Fault("idempotency", merging.Merger, "implies_commit", return_constant(True), 58),
+    "miss_assumed_noticed": Fault("race_freedom", races._RaceChecker, "_is_harmless", return_constant(True), 32),
 }
+# fmt: on
+FAULTS = {
+    name: (method, generators, fault)
+    for method, generators, faults in (
+        (apply_rules, GENERATORS, RULE_FAULTS),
+        (RULE_METHODS[-1], STAGED_GENERATORS, STAGED_FAULTS),
+    )
+    for name, fault in faults.items()
+}
+
+
+def iter_models(fault, generators):
+    """Yield the name or the seed of each model, with its slices."""
+    if fault.case is not None:
+        model = load_path(REPOSITORY_ROOT / f"tests/cases/rules/{fault.case}.yaml").model
+        yield fault.case, iter_slices(ModelIndex(model))
+        return
+    for seed in range(fault.first_seed, fault.first_seed + MAX_MODEL_COUNT):
+        yield seed, list_model_slices(seed, generators)
 
 
 @pytest.mark.parametrize("name", FAULTS)
 def test_search_catches_seeded_fault(name, monkeypatch, record_property):
     """Only the proofs that the fault adds or changes need a search."""
-    method, fault = FAULTS[name]
-    for seed in range(fault.first_seed, fault.first_seed + MAX_MODEL_COUNT):
-        for slice_ in list_model_slices(seed):
+    method, generators, fault = FAULTS[name]
+    for seed, slices in iter_models(fault, generators):
+        for slice_ in slices:
             if slice_.goal.property != fault.property:
                 continue
             with monkeypatch.context() as patch:

@@ -8,9 +8,14 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from retrycheck.rules.prove import apply_induction_rules, apply_path_rules
 from retrycheck.schema.requirements import Bounds
-from tests.support.random_proofs import find_proof, list_model_slices
+from tests.support.random_proofs import (
+    GENERATORS,
+    RULE_METHODS,
+    STAGED_GENERATORS,
+    find_proof,
+    list_model_slices,
+)
 from tests.support.random_slices import list_seed_batches
 from tests.support.rule_oracle import find_proof_error
 
@@ -28,11 +33,20 @@ SECONDS_PER_SEARCH = 6
 
 @pytest.mark.parametrize("seeds", list_seed_batches(80), ids=str)
 def test_search_confirms_proofs(seeds, record_property):
+    check_proofs(seeds, GENERATORS, record_property)
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(64, batch_size=16), ids=str)
+def test_search_confirms_proofs_of_staged_handlers(seeds, record_property):
+    check_proofs(seeds, STAGED_GENERATORS, record_property)
+
+
+def check_proofs(seeds, generators, record_property):
     counts = Counter()
     for seed in seeds:
-        for slice_ in list_model_slices(seed):
+        for slice_ in list_model_slices(seed, generators):
             checked_claims = set()
-            for method in (apply_path_rules, apply_induction_rules):
+            for method in RULE_METHODS:
                 if (proof := find_proof(method, slice_)) is None:
                     continue
                 without_facts = find_proof(method, replace(slice_, facts=()))

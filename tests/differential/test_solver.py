@@ -3,8 +3,11 @@
 RETRYCHECK_MODEL_COUNT and RETRYCHECK_SEED select a longer or another sample.
 """
 
+import random
+
 import pytest
 
+from tests.semantics.test_layer_agreement import generate_copying_slice
 from tests.support.alias_slices import generate_alias_slice
 from tests.support.models import REPOSITORY_ROOT
 from tests.support.random_slices import list_random_slices, list_seed_batches
@@ -16,11 +19,15 @@ from tests.support.solver_slices import FAMILIES, generate_solver_slice
 SPARE_SEED_COUNT = 150
 
 
+def compare_random_model(seed):
+    for slice_ in (*list_random_slices(seed, 1), generate_alias_slice(seed)):
+        compare_slice(slice_, seed)
+
+
 @pytest.mark.parametrize("seeds", list_seed_batches(8, 4), ids=str)
 def test_random_models_agree(seeds):
     for seed in seeds:
-        for slice_ in (*list_random_slices(seed, 1), generate_alias_slice(seed)):
-            compare_slice(slice_, seed)
+        compare_random_model(seed)
 
 
 @pytest.mark.parametrize("seeds", list_seed_batches(12, 6), ids=str)
@@ -41,6 +48,35 @@ def test_seeded_fault_is_detected(name):
         assert any("got proven" in each for each in list_solver_mismatches(path))
 
 
-@pytest.mark.parametrize("seed", range(500_084, 500_090))
-def test_a_key_collision_with_a_late_call_agrees(seed):
-    compare_slice(generate_solver_slice("providers", seed), seed)
+@pytest.mark.parametrize(
+    ("family", "seed"),
+    [
+        pytest.param("isolation", 500_062, id="a step before a disabled insert"),
+        pytest.param("isolation", 1_000_132, id="another step before a disabled one"),
+        pytest.param("prefixes", 1_000_076, id="a null key under a prefix"),
+        pytest.param("lags", 5_000_463, id="a strategy puts a marker after its read"),
+        pytest.param("lags", 5_001_683, id="a read lags after an increment that misses"),
+        pytest.param("lags", 33_849, id="a read misses the creation of a later row"),
+        pytest.param("lags", 30_205, id="a read misses that creation under must"),
+        pytest.param("lags", 49_404, id="a crash between a condition and the return"),
+        *(pytest.param("providers", seed, id=f"late {seed}") for seed in range(500_084, 500_090)),
+    ],
+)
+def test_a_slice_that_once_differed_agrees(family, seed):
+    compare_slice(generate_solver_slice(family, seed), seed)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(5_000_443, id="a column with an empty integer range"),
+        pytest.param(5_001_798, id="a baseline crashes in a branch that it does not take"),
+    ],
+)
+def test_a_random_model_that_once_differed_agrees(seed):
+    compare_random_model(seed)
+
+
+@pytest.mark.parametrize("seed", [5_000_064, 5_000_267, 5_000_305])
+def test_a_lagging_read_back_of_one_input_agrees(seed):
+    compare_slice(generate_copying_slice(random.Random(seed)), seed)

@@ -26,6 +26,12 @@ def test_small_handler_without_a_bug_is_proven_with_its_peers(seed, tmp_path):
     check_labels(model, tmp_path)
 
 
+def test_a_peer_that_only_writes_bookkeeping_has_no_label():
+    model = generate_wide_model(73436)
+    assert "settle_booking_case_3:" in model.text
+    assert model.verdicts.keys() == set(iter_obligation_ids(load_text(model.text).model))
+
+
 @pytest.mark.parametrize(("index", "bug"), list(enumerate(WIDE_BUGS)))
 def test_small_handler_with_a_bug_is_disproven(index, bug, tmp_path):
     designs = WIDE_BUGS[bug].designs

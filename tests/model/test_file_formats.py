@@ -130,6 +130,43 @@ def test_different_declarations_are_one_error_that_names_both(first, second):
     assert "a.yaml:1:" in diagnostic.message
 
 
+def test_topic_has_the_fields_of_all_its_copies():
+    template = "topics: {{t: {{identity: id, fields: {{id: string, {}}}}}}}"
+    a, b, c = "a: {optional: int}", "b: {list_of: string}", "c: [x, y]"
+    step = "{publish: t, values: {id: input.id, b: input.b, c: x}}"
+    publisher = {
+        "p.yaml": f"services: {{s: {{operations: {{o: {{subscribe: t, steps: {step}}}}}}}}}"
+    }
+    expected = load_files({"a.yaml": template.format(f"{a}, {b}, {c}")} | publisher)
+    for names in ("abcd", "dcba"):
+        files = dict(zip(names, map(template.format, [a, f"{a}, {b}", c, b]), strict=True))
+        assert load_files(files | publisher).model == expected.model
+    for conflict in ("a: string", "b: string", "b: {list_of: int}"):
+        diagnostics = get_diagnostics(files | publisher | {"e": template.format(conflict)})
+        assert any(f"different `fields.{conflict[0]}`" in item.message for item in diagnostics)
+
+
+@pytest.mark.parametrize("steps", ["[]", "{publish: t, values: {id: input.id}}"])
+def test_required_field_that_a_copy_lacks_and_no_publisher_sends_names_both_copies(steps):
+    topic = "topics: {t: {identity: id, fields: {id: string%s}}}"
+    service = f"services: {{s: {{operations: {{o: {{subscribe: t, steps: {steps}}}}}}}}}"
+    files = {"a.yaml": topic % "", "b.yaml": topic % ", weight: int", "c.yaml": service}
+    diagnostic = get_diagnostics(files)[0]
+    assert (diagnostic.location.file, "a.yaml:1:" in diagnostic.message) == ("b.yaml", True)
+    assert load_files(files | {"b.yaml": topic % ", weight: {optional: int}"})
+
+
+def test_omitted_optional_field_of_a_message_is_null():
+    template = """
+topics: {t: {identity: id, fields: {id: string, a: {optional: int}}}}
+services: {s: {operations: {o: {subscribe: t, steps: [{publish: t, values: {id: input.id%s}}]}}}}
+"""
+    omitted, explicit = (load_files({"a.yaml": template % text}) for text in ("", ", a: null"))
+    assert omitted.model.content_hash == explicit.model.content_hash
+    (diagnostic,) = get_diagnostics({"a.yaml": template % ", aa: 1"})
+    assert diagnostic.code == "unknown-name"
+
+
 def test_repeated_declaration_is_located_in_the_first_file():
     files = {"b.yaml": DECLARATION_PAIRS[0][0], "a.yaml": "\n" + DECLARATION_PAIRS[0][0]}
     assert load_files(files).declaration_locations == {"external mail": Location("a.yaml", 2, 13)}

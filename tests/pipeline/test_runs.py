@@ -7,19 +7,20 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from retrycheck.pipeline import resolver
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.entries import CHECKSUM_BYTES, create_entry
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.report.build import render_fault_report
 from retrycheck.report.reading import decode_report
 from retrycheck.schema.options import RunOptions
+from tests.support.executors import TaskExecutor
 from tests.support.fuzzing import create_generator
 from tests.support.models import load_corpus_model, load_document, load_path
 from tests.support.nodes import PROVEN_MODEL
-from tests.support.reports import read_corpus_document
+from tests.support.reports import create_charge_document, read_corpus_document
 from tests.support.runs import InlineExecutor, check_task, get_verdicts, run_model
 from tests.support.worker_nodes import wait_until
 
@@ -367,3 +368,51 @@ def test_a_fault_report_has_every_selected_obligation():
         ("billing.charge/idempotency", "unknown"),
         ("checkout.pay/idempotency", "unknown"),
     ]
+
+
+class CountingExecutor(TaskExecutor):
+    """Runs one check at a time, in the order of their submission."""
+
+    def __init__(self):
+        super().__init__(self)
+        self.task_keys, self._lock = [], asyncio.Lock()
+
+    async def run_check(self, task_key, task):
+        async with self._lock:
+            await asyncio.sleep(0.01)
+            self.task_keys.append(task_key)
+            return check_task(task)
+
+
+def test_servers_with_one_cache_divide_the_checks_of_a_large_run(monkeypatch):
+    monkeypatch.setattr(resolver, "_REREAD_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(resolver, "_REREAD_PAUSE_FACTOR", 0)
+    loaded = load_document(create_charge_document(["proven"] * 400))
+    cache, executors = MemoryCache(), [CountingExecutor(), CountingExecutor()]
+
+    async def run_both():
+        controls = [RunControl(has_peer_servers=True) for _ in executors]
+        pairs = zip(executors, controls, strict=True)
+        return await asyncio.gather(
+            *(Pipeline().run(loaded, RunOptions(), cache, *p) for p in pairs)
+        )
+
+    first, second = asyncio.run(run_both())
+    assert (first == second, first.is_complete) == (True, True)
+    task_keys = [key for executor in executors for key in executor.task_keys]
+    assert len(task_keys) < 1.5 * len(set(task_keys))
+
+
+def test_interruption_removes_only_the_blocking_checks_of_a_summary_and_only_from_its_own_run():
+    loaded, pipeline = load_corpus_model("message_identity_reused"), Pipeline()
+    cache, cancelled_control = MemoryCache(), RunControl()
+    cancelled_control.cancel()
+
+    def list_summaries(control):
+        run = pipeline.run(loaded, RunOptions(), cache, InlineExecutor(), control)
+        return list(decode_report(asyncio.run(run).join_chunks()).services.values())
+
+    expected = list(run_model(loaded).services.values())
+    assert any(summary.blocking_checks for summary in expected)
+    assert list_summaries(cancelled_control) == [replace(s, blocking_checks=()) for s in expected]
+    assert list_summaries(RunControl()) == expected

@@ -9,8 +9,8 @@ import yaml
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.plan.key_patterns import Origin, iter_overlapping_pairs, relate_keys
-from tests.support.models import load_document
-from tests.support.runs import get_obligations, run_model
+from tests.support.models import REPOSITORY_ROOT, load_document, load_path, read_expected_verdicts
+from tests.support.runs import get_obligations, get_verdicts, run_model
 
 CALLER = """
 topics:
@@ -215,3 +215,33 @@ services:
 def test_a_receiver_duplicates_only_with_values_that_its_sender_sends(condition, verdict):
     text = CASCADE.replace("CONDITION", condition)
     assert check_obligation(text, "shop.place/idempotency").verdict == verdict
+
+
+CASES_DIRECTORY = REPOSITORY_ROOT / "tests" / "cases" / "plan"
+
+
+def test_faults_between_operations_follow_edits():
+    """The variants of one case differ in one service, so a stale context would keep a verdict."""
+    paths = [p for p in sorted(CASES_DIRECTORY.glob("*.yaml")) if read_expected_verdicts(p)]
+    pipeline, cache = Pipeline(), MemoryCache()
+    for path in [*paths, *reversed(paths)]:
+        verdicts = get_verdicts(run_model(load_path(path), pipeline=pipeline, cache=cache))
+        assert verdicts.items() >= read_expected_verdicts(path).items(), path.stem
+
+
+@pytest.mark.parametrize(
+    ("name", "obligation_id", "path"),
+    [
+        ("check_then_act_under_lock", "shop.order/race_freedom", "services shop connection_loss"),
+        ("check_then_act_in_partition", "shop.order/race_freedom", "pools shards handoff"),
+        ("lock_cycle_with_timeout", "east.send/recoverability", "services west lock_wait"),
+        (
+            "caller_retries_within_window",
+            "payments.charge/idempotency",
+            "operations shop.pay retry_window",
+        ),
+    ],
+)
+def test_a_proof_consumes_the_facts_of_its_static_premises(name, obligation_id, path):
+    proof = check_obligation((CASES_DIRECTORY / f"{name}.yaml").read_text(), obligation_id)
+    assert tuple(path.split()) in [fact.path for fact in proof.consumed_facts]

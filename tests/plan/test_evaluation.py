@@ -11,7 +11,7 @@ import pytest
 
 from retrycheck.model.loader import ModelLoader
 from retrycheck.model.steps import Call, Publish, iter_steps
-from retrycheck.plan import cascades, fixpoint, graph
+from retrycheck.plan import cascades, evaluation, fixpoint, graph
 from retrycheck.plan.evaluation import Evaluator
 from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.planner import Planner
@@ -105,20 +105,20 @@ def load_edited_models(seed):
     return models
 
 
-def describe_evaluation(evaluation):
+def describe_evaluation(result):
     """An outcome that replaces a wrong search result is a new object in each evaluation."""
 
     def describe_outcome(outcome):
         return outcome and (outcome.check, outcome.result)
 
-    return set(evaluation.missing_checks), [
+    return set(result.missing_checks), [
         (
             name,
             describe_outcome(status.outcome),
             status.premises,
             [list(map(describe_outcome, chain)) for chain in status.chains],
         )
-        for name, verdicts in evaluation.services.items()
+        for name, verdicts in result.services.items()
         for status in verdicts.obligations
     ]
 
@@ -159,6 +159,12 @@ def find_difference(seed, counts):
 
 @pytest.mark.parametrize("seeds", list_seed_batches(64), ids=str)
 def test_an_updated_evaluation_equals_a_new_one(seeds):
+    assert list(filter(None, (find_difference(seed, Counter()) for seed in seeds))) == []
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(16), ids=str)
+def test_an_updated_copy_of_a_state_equals_a_new_one(seeds, monkeypatch):
+    monkeypatch.setattr(evaluation, "_MIN_CHANGED_LIMIT", 0)
     assert list(filter(None, (find_difference(seed, Counter()) for seed in seeds))) == []
 
 

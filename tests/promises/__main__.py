@@ -40,6 +40,7 @@ def parse_arguments():
     for name in (
         "seed",
         "company_scale",
+        "wide_share",
         *(f"{n}_rate" for n in ("series", "company", "project", "solver", "reread")),
     ):
         default = getattr(defaults, name)

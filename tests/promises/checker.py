@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from retrycheck.client.protocol import DEFAULT_DEADLINE_SECONDS
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from tests.promises.excerpt_checks import check_excerpts
 from tests.promises.exchange_checks import check_exchanges, collect_runs
 from tests.promises.history import History

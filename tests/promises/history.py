@@ -29,7 +29,8 @@ class Submission(msgspec.Struct, frozen=True, omit_defaults=True):
     """`files` maps file names to blob digests. The other digests name submissions.
 
     `reference` differs only in a name that no verdict depends on, and is checked in its stead.
-    `with_facts` is this submission before runtime facts were removed from it.
+    `with_facts` is this submission before runtime facts were removed from it. `base` is the main
+    branch that this pull request edits: only the changed files are sent.
     """
 
     kind: str
@@ -38,6 +39,7 @@ class Submission(msgspec.Struct, frozen=True, omit_defaults=True):
     deadline_seconds: float = 100.0
     reference: str | None = None
     with_facts: str | None = None
+    base: str | None = None
 
 
 class Exchange(msgspec.Struct, omit_defaults=True, kw_only=True):

@@ -36,6 +36,7 @@ class LoadSettings:
     solver_rate: float = 0.0
     reread_rate: float = 10.0
     company_scale: float = 0.03
+    wide_share: float = 0.0
     search_bounds: dict[str, int] = dataclasses.field(
         default_factory=lambda: {"inputs": 3, "concurrency": 3, "retries": 1, "redeliveries": 1}
     )
@@ -66,7 +67,11 @@ class Load:
         self._history = history
         self.client = RecordingClient(session, history, settings.urls, settings.tokens)
         self.workload = Workload(
-            history, settings.seed, settings.company_scale, settings.search_bounds
+            history,
+            settings.seed,
+            settings.company_scale,
+            settings.wide_share,
+            settings.search_bounds,
         )
         self._random = random.Random(settings.seed)
         self._selection_random = random.Random(settings.seed)
@@ -86,6 +91,7 @@ class Load:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(None) as timeout:
                 async with self._tasks:
+                    self._tasks.create_task(self._submit_main_branch())
                     self._start_stream(settings.series_rate, self._submit_series)
                     self._start_stream(settings.company_rate, self._submit_company_edit)
                     if settings.project_rate:
@@ -115,8 +121,15 @@ class Load:
             self._tasks.create_task(self.complete_run(digest, self._random.random() < 0.08))
             await asyncio.sleep(self._random.expovariate(1 / 0.05))
 
+    async def _submit_main_branch(self):
+        if run := await self.complete_run(self.workload.create_main_branch()):
+            self.client.base_run_ids[run.submission] = run.id
+
     async def _submit_company_edit(self):
-        await self.complete_run(self.workload.create_company_edit(), self._random.random() < 0.08)
+        """Once the main branch has its report, most edits are submitted against it."""
+        base = next(iter(self.client.base_run_ids), None)
+        digest = self.workload.create_company_edit(base if self._random.random() < 0.7 else None)
+        await self.complete_run(digest, self._random.random() < 0.08)
 
     async def _submit_solver_check(self):
         await self.complete_run(self.workload.create_solver_check(next(self._solver_bugs)))

@@ -37,6 +37,7 @@ class RecordingClient:
 
     def __init__(self, session, history, urls, tokens):
         self.is_after_faults = False
+        self.base_run_ids = {}
         self._session = session
         self._history = history
         self._urls = urls
@@ -73,7 +74,12 @@ class RecordingClient:
     async def _send_files(self, path, digest, body, **members):
         """Send the manifest, and then the blobs that the service reports as missing."""
         submission = self._history.read_submission(digest)
-        manifest = build_manifest(self._history.read_files(submission))
+        files = self._history.read_files(submission)
+        if submission.base is not None:
+            base_files = self._history.read_submission(submission.base).files
+            files = {n: c for n, c in files.items() if submission.files[n] != base_files.get(n)}
+            body |= {"base": self.base_run_ids[submission.base], "is_partial": True}
+        manifest = build_manifest(files)
         body |= {
             "manifest": manifest.page_digests,
             "blobs": {},

@@ -9,7 +9,6 @@ import msgspec
 from retrycheck.checker.local import run_check
 from retrycheck.checker.version import get_checker_version
 from retrycheck.model.loader import ModelLoader
-from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.plan.engines import SearchBudget
 from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.results import LocalResult
@@ -17,9 +16,11 @@ from retrycheck.plan.slicing import iter_obligation_ids
 from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.reading import InvalidReportError, LazyReport, decode_report
 from retrycheck.report.verification import replay_counterexample
+from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 from retrycheck.semantics.traces.replay import ReplayError
 from tests.promises.history import History
 from tests.promises.violations import Promise, Violation
+from tests.support.executors import TaskExecutor
 from tests.support.runs import get_obligations, render_model
 
 _REFERENCE_BUDGET = SearchBudget(seconds=3600.0, memory_bytes=12 * 2**30)
@@ -76,8 +77,27 @@ def _describe_findings(obligation):
 
 def _digest_summaries(report):
     """Hash the members on which the comparison with a base rests, apart from the verdicts."""
-    content = msgspec.json.encode((report.digests, report.services), order="sorted")
+    services = {
+        n: msgspec.structs.replace(s, blocking_checks=()) for n, s in report.services.items()
+    }
+    content = msgspec.json.encode((report.digests, services), order="sorted")
     return hashlib.sha256(content).digest()
+
+
+def _list_blocking_checks(report):
+    return [check for service in report.services.values() for check in service.blocking_checks]
+
+
+def _collect_finding_keys(report):
+    checks = [(check.goal, check.findings) for check in _list_blocking_checks(report)]
+    checks += ((obligation.id, obligation.findings) for obligation in report.obligations)
+    return {(goal, finding.key) for goal, findings in checks for finding in findings}
+
+
+def _is_interrupted(report):
+    causes = {cause for o in report.obligations for cause in (o.cause, o.check_cause)}
+    causes.update(blocker.cause for o in report.obligations for blocker in o.blockers)
+    return not TRANSIENT_CAUSES.isdisjoint(causes)
 
 
 def load_reference(history, digest):
@@ -126,7 +146,8 @@ class _ReportChecker:
         self._index = ModelIndex(self._model)
         self._reference = load_reference(history, self.submission.reference or digest)
         self._reference_content = history.read_blob(self._reference.report_digest)
-        with_facts = self.submission.with_facts
+        with_facts, base = self.submission.with_facts, self.submission.base
+        self._base_content = base and history.read_blob(load_reference(history, base).report_digest)
         self._reference_with_facts = load_reference(history, with_facts) if with_facts else None
 
     def check_report(self, run, content):
@@ -155,6 +176,8 @@ class _ReportChecker:
         if self.submission.reference is None:
             yield from self._check_declarations(report)
             yield from self._check_gate(content)
+        if self._base_content is not None:
+            yield from self._check_regressions(content)
         for id_, obligation in get_obligations(report).items():
             for promise, message in self._check_obligation(run, report, obligation):
                 yield promise, f"{id_} {message}"
@@ -171,6 +194,14 @@ class _ReportChecker:
         )
         if not is_fault_report and _digest_summaries(report) != self._reference.summaries_digest:
             yield Promise.REPORT_MATCHES_ITS_MODEL, "its `services` or `digests` differ"
+        # These are results of checks, so an interruption can remove some, but add none.
+        reference = decode_report(self._reference_content)
+        if _is_interrupted(report):
+            has_difference = not _collect_finding_keys(report) <= _collect_finding_keys(reference)
+        else:
+            has_difference = _list_blocking_checks(report) != _list_blocking_checks(reference)
+        if has_difference:
+            yield Promise.REPORT_MATCHES_ITS_MODEL, "its `blocking_checks` differ"
 
     def _check_gate(self, content):
         """The reference has the same model, so neither report is a regression against the other."""
@@ -180,6 +211,18 @@ class _ReportChecker:
                 self.counts[f"changes of kind {change.kind}"] += 1
                 if change.is_regression:
                     yield Promise.FAULT_IS_NO_REGRESSION, f"as the {role}, it gives {change}"
+
+    def _check_regressions(self, content):
+        """Against its base, a pull request has no regression that its reference lacks."""
+        self.counts["reports of pull requests with a base"] += 1
+        base = LazyReport(self._base_content)
+        actual, expected = (
+            {change.id for change in compare_reports(base, LazyReport(each)).regressions}
+            for each in (content, self._reference_content)
+        )
+        self.counts["regressions"] += len(actual)
+        if actual - expected:
+            yield Promise.FAULT_IS_NO_REGRESSION, f"against its base, it has {actual - expected}"
 
     def _check_obligation(self, run, report, obligation):
         reference = self._reference.obligations[obligation.id]

@@ -54,7 +54,7 @@ def apply_edit(files, edit):
 class Workload:
     """Equal seeds give equal models, so use a new `seed` for a cluster with a warm cache."""
 
-    def __init__(self, history, seed, company_scale, search_bounds):
+    def __init__(self, history, seed, company_scale, wide_share, search_bounds):
         self._history = history
         self._random = random.Random(seed)
         self._suffixes = (f"_{seed}_{number}".encode() for number in itertools.count())
@@ -62,7 +62,7 @@ class Workload:
         self._freight = read_model_files(Path(__file__).with_name("freight"))
         self._hot_text = (REPOSITORY_ROOT / "benchmarks" / "hot_operation.yaml").read_bytes()
         self._wide_files = read_model_files(Path(__file__).with_name("wide_handler.yaml"))
-        self._company = generate_company(seed, company_scale, wide_share=0)
+        self._company = generate_company(seed, company_scale, wide_share=wide_share)
         weights = {**EDIT_KINDS, "busiest_topic": 8, "runtime_fact": 20, "revert": 15}
         self._company_edits = iter_edits(self._company, seed, weights)
 
@@ -115,11 +115,19 @@ class Workload:
         # The name of this file changes, so a file that was not replaced shows.
         return self._history.add_submission("component", files | {f"{suffix.decode()}.yaml": b"{}"})
 
-    def create_company_edit(self):
+    def create_main_branch(self):
+        return self._history.add_submission(
+            "company", self._company.files, deadline_seconds=LONG_DEADLINE_SECONDS
+        )
+
+    def create_company_edit(self, base):
+        """`base` is the result of `create_main_branch`, or None for a submission of all files."""
         edit = next(self._company_edits)
         files = {**self._company.files, **edit.changed_files}
         options = RunOptions(use_cache=self._random.random() < 0.9)
-        return self._history.add_submission("company", files, options=options)
+        # Without the cache, a run with a base may skip the slow checks of that base.
+        base = base if options.use_cache else None
+        return self._history.add_submission("company", files, options=options, base=base)
 
     def create_solver_check(self, has_bug):
         """Return a check that only the solver decides, and that no cache has."""

@@ -286,3 +286,13 @@ def test_text_shows_one_execution_and_one_help_for_several_targets():
     assert len(dropped) > text.count("unknown[dropped-input]") > 0
     assert all(item.segments[0].violation.text in " ".join(text.split()) for item in dropped)
     assert text.count("delivery: best_effort") == 1
+
+
+def test_an_idempotency_that_a_read_only_callee_blocks_names_the_edit_that_proves_it():
+    path = REPOSITORY_ROOT / "tests/cases/plan/query_then_unrelated_write.yaml"
+    document = yaml.safe_load(path.read_text())
+    assert "add `bookkeeping: true`" in format_text(create_view(render_document(document), None))
+    document["services"]["loans"]["operations"]["grant"]["steps"][0]["bookkeeping"] = True
+    obligations = json.loads(render_document(document))["obligations"]
+    verdicts = {each["id"]: each["verdict"] for each in obligations}
+    assert verdicts["loans.grant/idempotency"] == "proven"

@@ -202,6 +202,16 @@ def test_new_bookkeeping_table_is_exempt_only_as_an_inbox(step, is_weakening):
     assert bool(list_weakenings(MODEL, edit_document(MODEL, edits))) == is_weakening
 
 
+def test_new_bookkeeping_table_without_a_unique_key_is_no_inbox():
+    table = {"key": "id", "bookkeeping": True, "unique": False}
+    insert = {"insert": "inbox", "key": "input.event_id"}
+    edits = {"services/billing/tables/inbox": table, f"{CHARGE}/steps/5": insert}
+    assert (
+        "mark on table inbox"
+        in list_weakenings(MODEL, edit_document(MODEL, edits))["billing.charge"]
+    )
+
+
 def test_inbox_is_exempt_only_while_it_is_new_and_only_inserted_into():
     table, insert = "services/billing/tables/inbox", {"insert": "inbox", "key": "input.event_id"}
     plain = edit_document(MODEL, {table: {"key": "id"}, f"{CHARGE}/steps/5": insert})

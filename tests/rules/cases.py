@@ -61,12 +61,14 @@ def build_case_slice(
     tables=None,
     is_request=False,
     others=None,
+    pollers=None,
     bounds=None,
 ):
     """Return the slice of `shop.own`. `steps`, `peer` and `others` are YAML lists without brackets.
 
     `requirement` is an entry of `requires` or a `Goal`. `facts` apply to every operation, and
     `external_facts` to `psp`. `tables` holds options that replace those of the standard tables.
+    `pollers` maps a table to the `where` and the steps of a poller.
     """
     handlers = {"own": steps, **({"peer": peer} if peer else {}), **(others or {})}
     text = " ".join(handlers.values())
@@ -75,6 +77,9 @@ def build_case_slice(
     message = {"fields": fields, "identity": "id"}
     trigger = {"request": message} if is_request else {"subscribe": "inputs"}
     operations = {n: {**trigger, "steps": yaml.safe_load(f"[{s}]")} for n, s in handlers.items()}
+    for table, (where, body) in (pollers or {}).items():
+        poll = {"table": table, "where": where}
+        operations[f"poll_{table}"] = {"poll": poll, "steps": yaml.safe_load(f"[{body}]")}
     if not isinstance(requirement, Goal):
         operations["own"]["requires"] = requirement
     declared_tables = {n: t | (tables or {}).get(n, {}) for n, t in TABLES.items() if n in text}

@@ -78,6 +78,28 @@ RECORD_VERSION = wrap_in_transaction("""
      where: row.version < input.version, as: advanced},
     {if: advanced, then: [{insert: history, key: input.key}]}""")
 RECORD_PAYMENT = f"{PAY}, {{if: paid, then: [{{insert: history, key: input.key}}]}}"
+LAGGING_READ = "{read: holds, key: input.key, lagging: true, as: h}"
+LAGGING_RESULT = RETURN_STORED_TOKEN.replace(
+    "as: stored}", "lagging: true, as: stored}, {if: not exists(stored), then: [{fail: later}]}"
+)
+LOOKUP = "{lookup: psp, key: input.id, as: earlier}"
+CREATE_CLAIM = (
+    "{insert: claims, key: [own, input.id], values: {stage: started}, on_conflict: ignore}"
+)
+WORKING_CLAIMS = {"claims": {"bookkeeping": False}}
+SWEEPER = {
+    "claims": (
+        "row.stage == started",
+        "{update: claims, key: [input.consumer, input.id], set: {stage: done}}",
+    )
+}
+RESTOCKER = {"orders": ("row.stock == 0", "{update: orders, key: input.key, set: {stock: 1}}")}
+REOPENER = {"orders": ("row.stock == 0", "{update: orders, key: input.key, set: {status: new}}")}
+LOCKED_COPY = "{read: totals, key: input.key, for_update: true, as: t}, {call: psp, key: input.id, values: {amount: t.total}}"
+RESET_TOTAL = "{update: totals, key: input.key, set: {total: 0}}"
+IGNORE_TIMEOUT = "{call: psp, key: input.id, on_timeout: []}"
+INSERT_HOLD = "{insert: holds, key: input.id}"
+EMPTY_HOLDS = {"holds": {"initial": "absent"}}
 STOCK_INVARIANT = {"orders": {"invariant": "row.stock >= 0"}}
 STATUS_TRANSITIONS = {"orders": {"transitions": {"status": {"new": ["paid"], "paid": ["sent"]}}}}
 INBOX_RETENTION = {"inbox": {"retention": "24h"}}
@@ -145,6 +167,15 @@ PROVEN = [
     declare_case("error_handler_fails", "guarded-work", IDEMPOTENT, wrap_in_inbox(INCREMENT).replace("isolation", "on_error: [{fail: database}], isolation")),
     declare_case("peer_appends_same_label", "resumed-work", RESUMABLE, wrap_in_inbox(RECORD_PAYMENT), wrap_in_inbox(RECORD_PAYMENT.replace("status: paid", "status: sent")).replace("own", "peer"), facts={"early_inputs": "excluded"}),
     declare_case("early_input_excluded", ("resumed-work", {"early_inputs"}), RESUMABLE, MARK_HOLD, CREATE_HOLD, facts={"early_inputs": "excluded"}),
+    declare_case("lagging_check_before_keyed_call", "guarded-work", IDEMPOTENT, f"{LAGGING_READ}, {{if: exists(h), then: [{CHARGE}]}}", CREATE_HOLD),
+    declare_case("lagging_read_of_stored_result", "stable-result", REPLAYED, f"{STORE_TOKEN}, {LAGGING_RESULT}", is_request=True),
+    declare_case("lookup_is_no_read", "current-reads", RACE_FREE, f"{LOOKUP}, {{if: not exists(earlier), then: [{CHARGE}, {INCREMENT}]}}"),
+    declare_case("sweeper_sets_same_literal", "current-reads", RACE_FREE, f"{CREATE_CLAIM}, {CHARGE}, {FINISH_CLAIM}", pollers=SWEEPER, tables=WORKING_CLAIMS),
+    declare_case("poller_of_unobserved_rows", "guarded-work", IDEMPOTENT, wrap_in_inbox(PAY), pollers=RESTOCKER),
+    declare_case("late_call_after_resend", "exclusive-windows", {"serialization": {"key": "id"}}, f"{INSERT_INBOX}, {{if: is_new, then: [{{call: mail, retry: true}}]}}"),
+    declare_case("unnoticed_timeout", "guarded-work", IDEMPOTENT, f"{IGNORE_TIMEOUT}, {wrap_in_inbox(INCREMENT)}"),
+    declare_case("peer_overwrites_twice", "guarded-work", IDEMPOTENT, wrap_in_inbox(f"{{read: positions, key: input.key, as: p}}, {{if: p.token == input.key, then: [{ANNOUNCE}]}}"), OVERWRITE),
+    declare_case("guarded_plain_insert", "resumed-work", RESUMABLE, wrap_in_inbox(INSERT_HOLD), tables=EMPTY_HOLDS),
     declare_case("stale_version_is_not_early", "resumed-work", RESUMABLE, RECORD_VERSION, RECORD_VERSION.replace("key: input.key}]", "key: input.id}]"), tables={"positions": {"initial": "any"}}),
 ]
 NEAR_MISSES = [
@@ -210,7 +241,7 @@ NEAR_MISSES = [
     declare_case("unguarded_transition", None, INVARIANTS, REOPEN, tables=STATUS_TRANSITIONS),
     declare_case("call_after_lost_connection", None, SERIALIZED, wrap_in_lock(f"{READ_THEN_WRITE}, {CHARGE}"), external_facts={"late_calls": "excluded"}),
     declare_case("row_lock_lost_before_call", None, SERIALIZED, wrap_in_transaction(f"{LOCKED_READ_THEN_WRITE}, {CHARGE}"), external_facts={"late_calls": "excluded"}),
-    declare_case("late_call_after_resend", None, {"serialization": {"key": "id"}}, f"{INSERT_INBOX}, {{if: is_new, then: [{{call: mail, retry: true}}]}}"),
+    declare_case("copy_is_reset_after_commit", None, RACE_FREE, f"{wrap_in_transaction(LOCKED_COPY)}, {RESET_TOTAL}", INCREMENT),
     declare_case("late_call", None, SERIALIZED, wrap_in_lock(f"{READ_THEN_WRITE}, {CHARGE}"), service_facts=CONNECTED),
     declare_case("loop_without_key", None, IDEMPOTENT, CHARGE_ITEMS.replace("psp", "mail")),
     declare_case("retention_below_window", None, IDEMPOTENT, wrap_in_inbox(INCREMENT), tables=INBOX_RETENTION, facts={"retry_window": "14d"}),
@@ -218,6 +249,13 @@ NEAR_MISSES = [
     declare_case("overwrite_of_shared_key", None, IDEMPOTENT, "{call: store, key: input.key, values: {label: input.id}}"),
     declare_case("error_swallowed", None, RESUMABLE, wrap_in_inbox(INCREMENT).replace("isolation", "on_error: [], isolation")),
     declare_case("early_input", None, RESUMABLE, MARK_HOLD, CREATE_HOLD),
+    declare_case("lagging_guard", None, IDEMPOTENT, wrap_in_lock(wrap_in_transaction(CHECK_THEN_INSERT.replace("as: seen", "lagging: true, as: seen")))),
+    declare_case("replica_lacks_initial_row", None, REPLAYED, f"{LAGGING_READ}, {{if: exists(h), then: [{{return: found}}]}}", is_request=True),
+    declare_case("lagging_check_under_lock", None, RACE_FREE, wrap_in_lock(CHECK_STOCK.replace("as: current", "lagging: true, as: current"))),
+    declare_case("lookup_decides_result", None, REPLAYED, f"{LOOKUP}, {{if: exists(earlier), then: [{{return: known}}]}}, {CHARGE}", is_request=True),
+    declare_case("poller_reopens_status", None, IDEMPOTENT, PAY_AND_ANNOUNCE, pollers=REOPENER),
+    declare_case("plain_insert_before_guard", None, RESUMABLE, f"{INSERT_HOLD}, {wrap_in_inbox(INCREMENT)}", tables=EMPTY_HOLDS),
+    declare_case("plain_insert_of_shared_key", None, RESUMABLE, wrap_in_inbox(INSERT_HOLD.replace("input.id", "input.key")), tables=EMPTY_HOLDS),
     declare_case("rejection_after_work", None, RESUMABLE, f"{CHARGE}, {{if: input.urgent, then: [{{return: invalid, rejected: true}}]}}", is_request=True),
 ]
 REPEATS = [

@@ -14,7 +14,10 @@ from retrycheck.model.loader import ModelLoader
 from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.results import RuleProof
 from retrycheck.plan.slicing import build_requirement_slice
-from retrycheck.rules.prove import apply_induction_rules, apply_rules, prove_by_rule
+from retrycheck.rules.prove import (
+    apply_rules,
+    prove_by_rule,
+)
 from tests.rules.cases import (
     ANNOUNCE,
     CHARGE,
@@ -26,11 +29,13 @@ from tests.rules.cases import (
     wrap_in_lock,
     wrap_in_transaction,
 )
-from tests.rules.patterns import CONNECTED, RESUMABLE
-from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_path
-from tests.support.rule_oracle import find_proof_error, is_violated
+from tests.rules.patterns import CONNECTED, CREATE_HOLD, EMPTY_HOLDS, INSERT_HOLD, REOPEN, RESUMABLE
+from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_path, read_expected_verdicts
+from tests.support.random_proofs import RULE_METHODS, find_proof
+from tests.support.rule_oracle import find_proof_error, is_violated, search_slice
 
 IDEMPOTENT = {"idempotency": True}
+CASE_PATHS = sorted((REPOSITORY_ROOT / "tests/cases/rules").glob("*.yaml"))
 
 
 @pytest.mark.parametrize("path", CORPUS_PATHS, ids=lambda path: path.stem)
@@ -39,6 +44,16 @@ def test_search_confirms_each_proof_in_corpus(path):
     assert slices
     for slice_ in slices:
         if (proof := prove_by_rule(slice_)) is not None:
+            assert find_proof_error(slice_, proof) == (None, True), slice_.goal
+
+
+@pytest.mark.parametrize("path", CASE_PATHS, ids=lambda path: path.stem)
+@pytest.mark.parametrize("method", RULE_METHODS, ids=["paths", "joined", "all_joined"])
+def test_search_confirms_each_proof_in_case(path, method):
+    slices = list(iter_slices(ModelIndex(load_path(path).model)))
+    assert slices
+    for slice_ in slices:
+        if (proof := find_proof(method, slice_)) is not None:
             assert find_proof_error(slice_, proof) == (None, True), slice_.goal
 
 
@@ -95,14 +110,13 @@ def test_reason_is_one_sentence_that_names_guard(requirement, steps, expected_te
     assert reason.endswith(".") and ". " not in reason
 
 
-def test_peer_guard_in_foreign_written_table_is_not_trusted():
-    peer = wrap_in_inbox("{update: orders, key: input.key, set: {stock: row.stock + 1}}")
-    steps = f"{{read: orders, key: input.key, as: o}}, {{if: o.stock == 2, then: [{CHARGE}]}}"
-    purge = {"purge": "{delete: inbox, key: [own, input.id]}"}
-    assert prove_by_rule(build_case_slice(IDEMPOTENT, steps, peer)) is not None
-    slice_ = build_case_slice(IDEMPOTENT, steps, peer, others=purge)
-    assert slice_.foreign_written_tables == ("inbox",)
+def test_table_of_outside_writer_starts_with_any_content():
+    peer = f"{{read: holds, key: input.key, as: h}}, {{if: exists(h), then: [{REOPEN}]}}"
+    tables, others = {"holds": {"initial": "absent"}}, {"hold": CREATE_HOLD}
+    slice_ = build_case_slice(IDEMPOTENT, PAY, peer, tables=tables, others=others)
+    assert slice_.foreign_written_tables == ("holds",)
     assert prove_by_rule(slice_) is None
+    assert is_violated(slice_)
 
 
 def test_two_commits_are_proven_with_more_inputs_than_concurrency():
@@ -118,6 +132,13 @@ def test_no_proof_when_no_scenario_returns():
     assert prove_by_rule(build_case_slice({"recoverability": "resumable"}, steps)) is None
 
 
+def test_no_proof_when_guarded_transaction_inserts_one_key_twice():
+    steps = wrap_in_inbox(f"{INSERT_HOLD}, {INSERT_HOLD}")
+    slice_ = build_case_slice(RESUMABLE, steps, tables=EMPTY_HOLDS)
+    assert prove_by_rule(slice_) is None
+    assert search_slice(slice_).verdict != "proven"
+
+
 def test_cached_analysis_follows_tables_and_externals():
     slice_ = build_case_slice(IDEMPOTENT, f"{CHARGE}, {wrap_in_inbox(INCREMENT)}")
     tables = slice_.tables | {"inbox": replace(slice_.tables["inbox"], unique=False)}
@@ -127,21 +148,41 @@ def test_cached_analysis_follows_tables_and_externals():
     assert prove_by_rule(replace(slice_, externals=externals)) is None
 
 
-def test_induction_replaces_paths_for_many_branches():
-    def build_branches(count):
-        read = "{{read: settings, key: name_{0}, as: s{0}}}, {{if: s{0}.enabled, then: [{1}]}}"
-        branches = ", ".join(read.format(index, INCREMENT) for index in range(count))
-        return build_case_slice(IDEMPOTENT, wrap_in_inbox(branches))
+@pytest.mark.parametrize("name", ["optional_steps", "recovery_points", "state_machine"])
+@pytest.mark.parametrize("method", RULE_METHODS[:2])
+def test_paths_prove_staged_handler(name, method):
+    path = REPOSITORY_ROOT / f"tests/cases/rules/{name}.yaml"
+    for obligation in read_expected_verdicts(path):
+        slice_ = build_requirement_slice(load_path(path).model, obligation)
+        assert isinstance(method(slice_), RuleProof), obligation
 
-    assert prove_by_rule(build_branches(4)).rule == "guarded-work"
-    assert prove_by_rule(build_branches(40)).rule == "merged-work"
 
-
-def test_induction_refuses_wide_handler_with_unguarded_step():
+def build_optional_steps(step, count):
     read = "{{read: settings, key: name_{0}, as: s{0}}}, {{if: s{0}.enabled, then: [{1}]}}"
-    branches = ", ".join(read.format(index, ANNOUNCE) for index in range(40))
+    return ", ".join(read.format(index, step) for index in range(count))
+
+
+def test_branches_in_transaction_are_joined():
+    slice_ = build_case_slice(IDEMPOTENT, wrap_in_inbox(build_optional_steps(INCREMENT, 40)))
+    assert prove_by_rule(slice_).rule == "guarded-work"
+
+
+def test_branches_with_single_statements_are_joined():
+    insert = "{insert: holds, key: input.id, on_conflict: ignore}"
+    slice_ = build_case_slice({"race_freedom": True}, build_optional_steps(insert, 20))
+    assert prove_by_rule(slice_).rule == "current-reads"
+
+
+def test_rules_give_up_on_many_branches_with_commits():
+    insert = wrap_in_transaction("{insert: holds, key: input.id, on_conflict: ignore}")
+    slice_ = build_case_slice(IDEMPOTENT, build_optional_steps(insert, 12))
+    assert "steps on all paths together" in apply_rules(slice_).reason
+
+
+def test_miss_names_unguarded_step_of_wide_handler():
+    branches = build_optional_steps(ANNOUNCE, 40)
     miss = apply_rules(build_case_slice(IDEMPOTENT, f"{wrap_in_inbox(branches)}, {INCREMENT}"))
-    assert miss.rule == "merged-work"
+    assert miss.rule == "guarded-work"
     assert "`update: totals`" in miss.reason
 
 
@@ -166,7 +207,7 @@ def test_rules_give_up_on_exponential_values():
 
 
 @pytest.mark.parametrize(("copied_value", "is_proven"), [("o.version", True), ("null", False)])
-def test_induction_knows_whether_copied_column_can_be_null(copied_value, is_proven):
+def test_rule_knows_whether_copied_column_can_be_null(copied_value, is_proven):
     steps = f"""
         {{read: orders, key: input.key, for_update: true, as: o}},
         {{if: exists(o), then: [
@@ -175,13 +216,13 @@ def test_induction_knows_whether_copied_column_can_be_null(copied_value, is_prov
     slice_ = build_case_slice(
         RESUMABLE, wrap_in_inbox(steps), tables={"orders": {"initial": "any"}}
     )
-    assert isinstance(apply_induction_rules(slice_), RuleProof) is is_proven
+    assert isinstance(apply_rules(slice_), RuleProof) is is_proven
     assert is_violated(slice_) is not is_proven
 
 
-@pytest.mark.parametrize("seed", [222, 235])
-def test_induction_proves_wide_handler(seed):
-    wide_model = generate_wide_model(seed, size_factor=1)
+@pytest.mark.parametrize("seed", range(222, 240))
+def test_rules_prove_wide_handler(seed):
+    wide_model = generate_wide_model(seed, size_factor=1, bug=None)
     model = ModelLoader().load({"model.yaml": wide_model.text.encode()}).model
     obligations = [name for name in wide_model.verdicts if ".process_" in name]
     assert obligations
@@ -190,7 +231,7 @@ def test_induction_proves_wide_handler(seed):
         assert isinstance(apply_rules(build_requirement_slice(model, name)), RuleProof), name
 
 
-def test_induction_accepts_operation_without_steps():
+def test_rule_accepts_operation_without_steps():
     slice_ = build_case_slice({"ordering": {"key": "key"}}, CHARGE)
     slice_ = replace(slice_, operation=replace(slice_.operation, steps=()))
-    assert isinstance(apply_induction_rules(slice_), RuleProof)
+    assert isinstance(apply_rules(slice_), RuleProof)

@@ -8,6 +8,7 @@ from retrycheck.plan.searches import ScenarioSearch
 from retrycheck.plan.slicing import build_requirement_slice
 from retrycheck.search.lowering.dead_values import find_relevance
 from retrycheck.semantics.properties.checks import build_checks
+from tests.support import tiny_models
 from tests.support.models import load_document
 from tests.support.search_checks import REDUCTION_SETS, compare_with_plain_search
 
@@ -129,15 +130,48 @@ def test_version_columns_keep_the_findings(steps, requirement):
     assert compare_with_plain_search(scenario_search, REDUCTION_SETS, 12, 8 << 20) > 0
 
 
+@pytest.mark.parametrize("steps", list(iter_versioned_handlers()))
+def test_version_columns_keep_the_races(steps):
+    slice_ = build_slice(steps, "race_freedom", peer_steps=[create_update(INCREMENT)])
+    scenario_search = ScenarioSearch(slice_, "may", use_reductions=True)
+    assert compare_with_plain_search(scenario_search, REDUCTION_SETS[-3:], 6, 8 << 20) > 0
+
+
 @pytest.mark.parametrize(
-    ("steps", "expected_columns"),
+    ("steps", "dead_columns", "version_columns"),
     [
-        ([create_update({"balance": "row.balance + 1"})], {"balance", "version"}),
-        ([LOCKED_READ, create_update({"balance": "account.balance + 1"})], {"version"}),
-        ([READ, create_update({"version": "row.version + 1"}, where=CHECK)], {"balance"}),
+        ([create_update({"balance": "row.balance + 1"})], BOTH, set()),
+        ([LOCKED_READ, create_update({"balance": "account.balance + 1"})], BOTH, {"balance"}),
+        ([READ, create_update({"balance": "account.balance + 1"})], {"version"}, set()),
+        ([READ, create_update(INCREMENT, where=CHECK)], BOTH, {"version"}),
+        ([READ, create_update(INCREMENT, where=f"not ({CHECK})")], {"balance"}, set()),
     ],
-    ids=["increment", "copy", "version check"],
+    ids=["increment", "locked copy", "unlocked copy", "version check", "negated check"],
 )
-def test_race_freedom_observes_the_columns_that_a_step_reads(steps, expected_columns):
+def test_race_freedom_observes_the_values_that_can_be_stale(steps, dead_columns, version_columns):
     slice_ = build_slice([{"transaction": steps}], "race_freedom")
-    assert classify_columns(slice_) == (expected_columns, set())
+    assert classify_columns(slice_) == (dead_columns, version_columns)
+
+
+@pytest.mark.parametrize(
+    ("steps", "inert_indexes", "tables"),
+    [
+        ("{insert: log, key: input.id}", [0], set()),
+        ("{insert: log, key: input.id}, {read: log, key: all}", [], set()),
+        ("{insert: empty, key: fresh()}", [0], set()),
+        ("{insert: empty, key: fresh()}, {delete: empty, key: input.id}", [], set()),
+        ("{publish: sent, values: {id: fresh(), note: x}}", [0], set()),
+        ("{let: {id: fresh()}}, {publish: sent, values: {id: id, note: x}}", [], set()),
+        ("{UPSERT, set: {n: row.n + 1}}", [], {"empty"}),
+        ("{UPSERT, set: {n: 1}}", [], set()),
+        ("{UPSERT, set: {n: row.n + 1}, where: row.n < 5}", [], set()),
+    ],
+)
+def test_inert_steps_and_unobserved_tables(steps, inert_indexes, tables):
+    upsert = "insert: empty, key: all, values: {n: 1}, on_conflict: update"
+    slice_ = tiny_models.build_slice(f"[{steps.replace('UPSERT', upsert)}]")
+    relevance = find_relevance(slice_, build_checks(slice_))
+    assert [each.index for each in relevance.inert_steps] == inert_indexes
+    assert relevance.unobserved_tables == tables
+    scenario_search = ScenarioSearch(slice_, "may", use_reductions=True)
+    assert compare_with_plain_search(scenario_search, REDUCTION_SETS, 2, 8 << 20) > 0

@@ -16,7 +16,7 @@ def search_condition(condition, weight="{int: {min: 2}}", reads=READS):
     """Return the slice, which does duplicate work if `condition` can hold, and its result."""
     slice_ = build_slice(
         f"[{reads}, {{if: {condition}, then: [{{call: plain}}]}}]",
-        fields="id: string, truck: string",
+        fields="id: string, truck: string, limit: int",
         tables=f"loads: {{key: [truck, id], columns: {{weight: {weight}, is_open: bool}}}}",
     )
     return slice_, search_all(lower_search(ScenarioSearch(slice_, "must", use_reductions=True)))
@@ -44,15 +44,43 @@ def test_condition_on_other_rows(condition, is_possible):
         assert replay_trace(slice_, "must", trace).violation.code == "duplicate-work"
 
 
+BOUNDED = {"weight": "{int: {min: 1, max: 9}}"}
+
+
+def replace_filter(condition):
+    return {"reads": READS.replace("row.is_open", condition)}
+
+
 @pytest.mark.parametrize(
-    "options",
+    ("options", "condition", "is_possible"),
     [
-        {"weight": "{int: {min: 1, max: 9}}"},
-        {"reads": READS.replace("row.is_open", "row.weight > 3")},
-        {"reads": READS.replace("row.is_open", "row.id != input.id")},
+        (BOUNDED, "all_loads.sum == 100", True),
+        (BOUNDED, "all_loads.count == 11 and all_loads.sum == 99", True),
+        (BOUNDED, "all_loads.count == 11 and all_loads.sum == 100", False),
+        ({"weight": "[2, 5]"}, "all_loads.count == 2 and all_loads.sum == 7", True),
+        (replace_filter("row.weight > 3"), "open_loads.count == 4", True),
+        (replace_filter("row.weight < 2"), "exists(open_loads)", False),
+        (replace_filter("row.id != input.id"), "open_loads.sum == 100", True),
+        (replace_filter("row.id == input.id"), "exists(open_loads)", True),
+        (replace_filter("row.weight + 1 > input.limit"), "open_loads.count == 3", True),
+        (replace_filter("row.weight > input.limit"), "open_loads.sum < 0", False),
+        (
+            {"reads": READS.replace("sum: row.weight", "sum: row.weight - input.limit")},
+            "all_loads.sum < 0",
+            True,
+        ),
     ],
-    ids=["maximum", "condition on the summand", "condition on an input"],
 )
-def test_read_that_the_groups_do_not_cover_is_a_limit(options):
-    _, result = search_condition("all_loads.sum == 100", **options)
+def test_other_forms_of_a_read(options, condition, is_possible):
+    slice_, result = search_condition(condition, **options)
+    if is_possible:
+        assert replay_trace(slice_, "must", result.find_violation()).violation
+    else:
+        assert (result.find_violation(), result.find_limit()) == (None, None)
+
+
+def test_counts_that_no_rows_have_are_a_limit():
+    options = replace_filter("row.id != input.id")
+    _, result = search_condition("open_loads.count > all_loads.count", **options)
+    assert result.find_violation() is None
     assert "read by prefix" in result.find_limit()

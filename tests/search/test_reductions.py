@@ -81,7 +81,7 @@ def test_random_model(seed):
     assert any(compare_model(model, b, 4, seed) for b in (BOUNDS[seed % len(BOUNDS)], smallest))
 
 
-def test_order_of_a_topic_ties_a_continuation_to_other_inputs():
+def test_continuation_waits_for_no_input_of_another_component():
     path = REPOSITORY_ROOT / "tests" / "cases" / "patterns" / "job_before_commit.yaml"
     bounds = {"inputs": 2, "concurrency": 2, "retries": 0, "redeliveries": 0}
     assert compare_model(load_path(path).model, bounds, 100) > 0

@@ -12,6 +12,7 @@ from retrycheck.plan.searches import ScenarioSearch, SearchTask
 from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.schema.requirements import Bounds
 from retrycheck.search import state_space
+from retrycheck.search.contexts import capture_context
 from retrycheck.search.engine import Reduction, lower_search
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.traces.replay import replay_trace
@@ -151,6 +152,46 @@ def test_partitions_add_up_to_the_local_search(name, use_reductions):
     compare_searches(name, use_reductions)
 
 
+@pytest.mark.parametrize("use_reductions", [False, True])
+@pytest.mark.parametrize("variant", ["bug", "fix"])
+def test_context_has_the_histories_that_show_orphaned_work(variant, use_reductions):
+    path = REPOSITORY_ROOT / f"tests/cases/semantics/charge_then_slot_taken_{variant}.yaml"
+    slice_ = build_requirement_slice(load_path(path).model, "shop.book/recoverability")
+    search = lower_search(ScenarioSearch(slice_, "may", use_reductions))
+    result = search_all(PartitionedEngine(search))
+    assert is_exhaustive(result) == (variant == "fix")
+    if variant == "bug":
+        replay_trace(slice_, "may", result.find_violation())
+
+
+@pytest.mark.parametrize("name", MODEL_NAMES)
+def test_context_has_every_member_that_the_baseline_sets(monkeypatch, name):
+    """A member that is added to `Scenario` and omitted from contexts fails this test."""
+    captured = []
+
+    def read_members(workspace):
+        machine = workspace.machine
+        return {
+            (type(record), member_name): getattr(record, member_name)
+            for record in (machine.scenario, machine.valuation, machine.symmetry)
+            for member_name, member in record.members.items()
+            if isinstance(member.annotation, type) and issubclass(member.annotation, int)
+        }
+
+    def capture_members(workspace):
+        captured.append(read_members(workspace))
+        return capture_context(workspace)
+
+    monkeypatch.setattr(state_space, "capture_context", capture_members)
+    model = load_corpus_model(name).model
+    for obligation_id in iter_obligation_ids(model):
+        slice_ = build_requirement_slice(model, obligation_id)
+        search = lower_search(ScenarioSearch(slice_, "may", use_reductions=False))
+        task = SearchTask(search.list_count - 1)
+        space = search.open_state_space(task, search.prepare_context(task))
+        assert read_members(space._workspace) == captured.pop(), obligation_id
+
+
 def test_digest_survives_the_repacking_of_a_large_search():
     model = load_path(REPOSITORY_ROOT / "benchmarks" / "hot_operation.yaml").model
     bounds = {"inputs": 2, "concurrency": 3, "retries": 1, "redeliveries": 1}
@@ -183,6 +224,8 @@ def test_partitioned_leaves_and_their_subtasks_cover_every_list(monkeypatch, see
         assert is_exhaustive(actual) == is_exhaustive(expected), seed
         if trace := actual.find_violation():
             replay_trace(slice_, "may", trace)
+        elif expected.find_violation():  # Random walks can meet a limit before the violation.
+            assert any(record.summary.limit for record in actual.records), seed
         else:
             assert actual.collect_reached_steps() == expected.collect_reached_steps(), seed
             assert actual.collect_repeats() == expected.collect_repeats(), seed

@@ -63,20 +63,6 @@ def test_coverage_does_not_depend_on_order(budgets):
     assert forward.compute_coverage() == backward.compute_coverage()
 
 
-@pytest.mark.parametrize("budgets", [((), ()), (BUDGET_BITS, BUDGET_TOP_BITS)])
-@pytest.mark.parametrize("counts", [(2_000, 9_000), (5_000, 3_000), (300, 100)])
-def test_truncate_restores_the_earlier_set(budgets, counts):
-    first, second = generate_states(3, counts[0]), generate_states(4, counts[1])
-    state_set = PackedStateSet(2, MEMORY_BYTES, *budgets)
-    insert_states(state_set, first)
-    length, coverage = len(state_set), state_set.compute_coverage()
-    expected = insert_states(state_set, second)
-    state_set.truncate(length)
-    assert state_set.compute_coverage() == coverage
-    assert not insert_states(state_set, first).any()
-    assert (insert_states(state_set, second) == expected).all()
-
-
 def test_memory_limit_leaves_the_set_unchanged():
     state_set = PackedStateSet(2, 20_000)
     insert_states(state_set, generate_states(5, 100))
@@ -86,12 +72,9 @@ def test_memory_limit_leaves_the_set_unchanged():
     assert state_set.compute_coverage() == coverage
 
 
-def test_stale_first_log_entry_does_not_hide_a_new_state():
+def test_empty_log_does_not_hide_the_initial_state():
     state_set = PackedStateSet(2, MEMORY_BYTES)
     assert insert_states(state_set, np.zeros((2, 2), np.uint64)).tolist() == [True, False]
-    for _ in range(2):
-        state_set.truncate(0)
-        assert insert_states(state_set, np.ones((2, 2), np.uint64)).tolist() == [True, False]
 
 
 @pytest.mark.parametrize("word_count", [1, 2, 5])

@@ -167,7 +167,9 @@ def test_sources_decide_the_order_and_the_waiting_test_inverts_it(sources, outbo
         slice_ = replace(slice_, facts=(*slice_.facts, fact))
     may, must = (resolve_facts(slice_, semantics)["shop.run"] for semantics in ("may", "must"))
     assert (may.ordering.condition is not None, must.ordering.condition is not None) == expected
-    assert (may.waiting, must.waiting) == (must.ordering, may.ordering)
+    assert must.waiting == may.ordering
+    # A blocked topic holds back later messages even if they reached it out of order.
+    assert may.waiting == must.ordering._replace(condition=())
     published = resolve_facts(replace_goal(slice_, order="published"), "may")["shop.run"]
     assert published.ordering.condition == ()
 

@@ -1,23 +1,28 @@
 """Properties of the interpreter on random models."""
 
 import random
-from itertools import islice
+from itertools import islice, pairwise
 
 import pytest
 from msgspec.structs import replace
 
+from retrycheck.plan.facts import add_facts, overrides_assumption
 from retrycheck.schema.traces import Trace
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
-from retrycheck.semantics.properties.baseline import BaselineMachine, ReducedBaselineMachine
+from retrycheck.semantics.properties.baseline import BaselineMachine, create_baseline_machine
+from retrycheck.semantics.properties.first_attempts import FirstAttemptJudge
 from retrycheck.semantics.properties.totals import count_total
 from retrycheck.semantics.traces.replay import replay_trace, shorten_trace
 from tests.support.random_slices import list_random_slices, list_seed_batches
 from tests.support.sample_scenarios import list_scenarios
 
 WALK_COUNT = 20
-MAX_STATE_COUNT = 3000
-seed_batches = pytest.mark.parametrize("seeds", list_seed_batches(48, 24), ids=str)
+
+
+def parametrize_seeds(*regression_seeds):
+    batches = [*list_seed_batches(48, 24), regression_seeds]
+    return pytest.mark.parametrize("seeds", batches, ids=str)
 
 
 def iter_cases(seeds):
@@ -53,19 +58,24 @@ def assert_admits(interpreter, path, violation, seed):
     assert violation is None or transition.violation or interpreter.check_state(state), seed
 
 
-@seed_batches
+@parametrize_seeds(5000232, 5000515, 5000516, 5000534, 5000584, 5000671, 5000710)
 def test_removing_facts_only_enlarges_may_and_only_shrinks_must(seeds):
     for seed, rng, slice_, scenario in iter_cases(seeds):
         fewer = replace(slice_, facts=tuple(f for f in slice_.facts if rng.random() < 0.6))
-        ascending = [(fewer, "must"), (slice_, "must"), (slice_, "may"), (fewer, "may")]
-        first = Interpreter(*ascending[0], scenario)
-        interpreters = [Interpreter(*each, scenario, first.baseline) for each in ascending]
-        for index, smaller in enumerate(interpreters[:-1]):
-            for _ in range(WALK_COUNT // 2):
-                assert_admits(interpreters[index + 1], *walk_randomly(smaller, rng), seed)
+        removed = (fact for fact in slice_.facts if fact not in fewer.facts)
+        restored = add_facts(fewer, (f for f in removed if overrides_assumption(slice_, f)))
+        chains = [[(restored, "must"), (slice_, "must"), (slice_, "may"), (restored, "may")]]
+        if restored != fewer:
+            # An assumption replaces the removed fact. That must not disprove what was proven.
+            chains += [[(fewer, "must"), (each, "may")] for each in (slice_, fewer)]
+        baseline = Interpreter(slice_, "must", scenario).baseline
+        for chain in chains:
+            for smaller, larger in pairwise(Interpreter(*e, scenario, baseline) for e in chain):
+                for _ in range(WALK_COUNT // 2):
+                    assert_admits(larger, *walk_randomly(smaller, rng), seed)
 
 
-@seed_batches
+@parametrize_seeds(5001280)
 def test_random_counterexamples_shorten_and_replay(seeds):
     trace_count = 0
     for seed, rng, slice_, scenario in iter_cases(seeds):
@@ -73,18 +83,21 @@ def test_random_counterexamples_shorten_and_replay(seeds):
         walks = (walk_randomly(interpreter, rng) for _ in range(WALK_COUNT))
         violations = () if interpreter.baseline.is_skipped else (each for each in walks if each[1])
         for path, violation in islice(violations, 2):
+            # If the last state has two violations, a replay reports that of the first attempt.
+            first_attempt_violation = FirstAttemptJudge(interpreter).check_state(path[-1].state)
+            expected = path[-1].violation or first_attempt_violation or violation
             trace = Trace(scenario, tuple(each.action for each in path))
             shortened = shorten_trace(slice_, "may", trace, interpreter.baseline)
             assert len(shortened.actions) <= len(trace.actions), seed
             for each in (trace, shortened):
                 segment = replay_trace(slice_, "may", each, interpreter.baseline)
-                assert segment.violation.code == violation.code, seed
+                assert segment.violation.code == expected.code, seed
                 assert all(event.text for event in segment.events), seed
             trace_count += 1
     assert trace_count
 
 
-@seed_batches
+@parametrize_seeds(5000578, 5000602, 5000900, 5001004, 5001265)
 def test_reduced_baseline_has_the_same_maximal_totals(seeds):
     for seed, _, slice_, scenario in iter_cases(seeds):
         context = ScenarioContext(
@@ -92,7 +105,7 @@ def test_reduced_baseline_has_the_same_maximal_totals(seeds):
         )
         plain, reduced = (
             {state.history.total for state in machine(context).iter_states()}
-            for machine in (BaselineMachine, ReducedBaselineMachine)
+            for machine in (BaselineMachine, create_baseline_machine)
         )
         assert reduced <= plain, seed
         reduced_totals = list(map(count_total, reduced))

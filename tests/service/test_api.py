@@ -9,7 +9,7 @@ from urllib.parse import urlencode
 
 import pytest
 
-from retrycheck.client.protocol import MAX_REQUEST_BYTES
+from retrycheck.client.limits import MAX_REQUEST_BYTES
 from tests.support.api import REPORT, Api
 from tests.support.cluster import get_metric
 from tests.support.fuzzing import JSON_ATOMS, create_generator, mutate_frame, mutate_json
@@ -55,7 +55,10 @@ def test_excerpt_has_the_services_that_differ_from_the_base(api):
     for encoding in ("identity", "zstd"):
         headers = {"Accept-Encoding": encoding}
         reply = api.call("POST", excerpt, {"base": base_id}, headers, run_id=run_id)
-        assert reply == (200, {"services": services, "report": report, "base": base})
+        assert reply == (
+            200,
+            {"services": services, "report": report, "base": base, "base_id": base_id},
+        )
     for requested_id, body, expected in [
         (invalid_id, {}, (422, "invalid_model")),
         (run_id, {"base": invalid_id}, (422, "invalid_base")),

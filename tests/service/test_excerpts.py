@@ -10,9 +10,10 @@ import pytest
 import yaml
 
 from benchmarks.company import EDIT_KINDS, generate_company, iter_edits
+from retrycheck.cli.destinations import add_output_arguments
 from retrycheck.cli.exits import CommandError
 from retrycheck.cli.main import main
-from retrycheck.cli.output import ReportWriter, add_output_arguments
+from retrycheck.cli.output import ReportWriter
 from retrycheck.client.protocol import ExcerptRequest
 from retrycheck.client.service import ServiceClient
 from retrycheck.model.loader import ModelLoader

@@ -128,6 +128,25 @@ def test_no_run_is_given_to_a_planner_that_another_run_blocks(deployment, server
     assert get_metric(server.node.url, "retrycheck_takeovers_total") == 0
 
 
+def test_idle_planner_returns_to_the_base_of_its_run_and_survives_an_invalid_one(
+    deployment, server
+):
+    deployment.start_workers(server.node)
+    base_id = server.client.submit_run(create_large_files()).id
+    assert_proven(server.client, base_id)
+    server.wait_for_forks()
+    invalid_id = server.client.submit_run(create_large_files() | {"bad.yaml": b"["}).id
+    wait_until(lambda: server.client.get_status(invalid_id).has_ended)
+    for run_id in (base_id, invalid_id):
+        load_count = len(server.list_loads())
+        assert_proven(server.client, server.client.submit_run(create_large_files(), base=run_id).id)
+        (run_pid, _), (rewind_pid, _) = wait_until(
+            lambda count=load_count: len(loads := server.list_loads()[count:]) == 2 and loads
+        )
+        assert run_pid == rewind_pid
+    assert get_metric(server.node.url, "retrycheck_planner_failures_total") == 0
+
+
 def test_planner_that_has_grown_is_replaced_and_no_run_is_interrupted(sqlite_deployment):
     node = sqlite_deployment.start_server(prelude=LEAK_MEMORY)
     sqlite_deployment.start_workers(node)

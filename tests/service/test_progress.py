@@ -7,7 +7,7 @@ from retrycheck.service.planner.messages import CheckProgress
 
 
 def test_state_count_keeps_the_searches_that_have_ended_or_started_again(store):
-    execution = RunExecution(store.start_run(), {}, lambda: None)
+    execution = RunExecution(store.start_run(), {}, lambda: None, has_peer_servers=False)
 
     def get_state_count(counts):
         def get_search(key):

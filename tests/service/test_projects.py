@@ -179,6 +179,49 @@ def test_pending_removal_takes_effect_when_nothing_needs_the_component(company):
     assert company.publish("dispatch", None)["code"] == "not_found"
 
 
+@pytest.mark.parametrize(
+    "text",
+    [
+        "services: {dispatch: {operations: {book: {requires: {idempotency: false}}}}}",
+        "services: {dispatch: {operations: {book: {bounds: {retries: 0}}}}}",
+        "externals: {carrier: {on_duplicate: known}}",
+        "externals: {carrier: {idempotency: by_key}}\n---\nexternals: {carrier: {retention: 9d}}",
+        "bounds: {retries: 0}",
+        "bounds: {items: 1}",
+    ],
+)
+def test_only_a_token_of_the_whole_project_changes_another_component(cluster, company, text):
+    token = cluster.create_token("other", f"--scope=publish:{company.name}/other")
+    head = company.get_head()
+    error = Project(Api(cluster.url, token), company.name).publish("other", text)["error"]
+    assert "other/model.yaml:" in error
+    assert "publish:PROJECT/*" in error
+    assert "error" not in company.publish("dispatch", SUBSCRIBER)
+    assert company.get_head() == head
+    assert "error" not in company.publish("other", text)
+    assert "error" not in company.publish("dispatch", SUBSCRIBER + "# edited")
+
+
+def test_token_of_a_component_splits_its_own_declarations(cluster, project):
+    token = cluster.create_token("own", f"--scope=publish:{project.name}/own")
+    extension = "services: {dispatch: {operations: {book: {requires: {idempotency: false}}}}}"
+    text = f"{TOPIC}{SUBSCRIBER}---\n{extension}\nbounds: {{retries: 2}}"
+    assert "error" not in Project(Api(cluster.url, token), project.name).publish("own", text)
+
+
+def test_shared_topic_gains_a_field_one_component_at_a_time(project):
+    project.publish("orders", TOPIC + PUBLISHER)
+    project.publish("dispatch", TOPIC + SUBSCRIBER)
+    project.publish("returns", TOPIC + PUBLISHER.replace("orders:", "returns:"))
+    topic = TOPIC.replace("string}", "string, note: {optional: string}}")
+    publisher = PUBLISHER.replace("input.order_id", "input.order_id, note: input.order_id")
+    for component, text in (("orders", topic + publisher), ("dispatch", topic + SUBSCRIBER)):
+        assert project.get_verdict(
+            project.submit(component, text)["id"], "dispatch.book/idempotency"
+        )
+        assert "error" not in project.publish(component, text)
+
+
 def test_component_replaces_only_its_own_files(project):
     texts = {
         name: create_unique_files()["model.yaml"].decode() for name in ("a", "a-b", "a.b", "ab")

@@ -13,7 +13,10 @@ from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_path
 from tests.support.solver_checks import list_solver_mismatches
 
 CASES_DIRECTORY = REPOSITORY_ROOT / "tests" / "cases"
-LIMIT_PATH = CASES_DIRECTORY / "corrections" / "pg_for_update_misses_appended_row.yaml"
+LIMIT_PATHS = [
+    CASES_DIRECTORY / "corrections" / f"{name}.yaml"
+    for name in ("pg_for_update_misses_appended_row", "mysql_unchanged_row_keeps_snapshot")
+]
 NARROW_PATHS = [
     *CORPUS_PATHS,
     *sorted(Path(__file__).parent.glob("*.yaml")),
@@ -21,11 +24,11 @@ NARROW_PATHS = [
         path
         for name in ("corrections", "races", "patterns", "sagas")
         for path in sorted((CASES_DIRECTORY / name).glob("*.yaml"))
-        if path != LIMIT_PATH
+        if path not in LIMIT_PATHS
     ),
 ]
 # As docs/solver.md lists them.
-LACKING_NAMES = ("poll", "continuations", "retention", "retry_window", "compensates", "lagging")
+LACKING_NAMES = ("poll", "continuations", "prefixread.lagging")
 
 
 def has_missing_feature(path):
@@ -50,6 +53,7 @@ def test_a_narrow_model_holds_or_needs_a_missing_feature(path):
         assert [each for each in mismatches if "got unknown" not in each] == []
 
 
-def test_a_lock_on_an_appended_row_is_a_limit():
-    (mismatch,) = list_solver_mismatches(LIMIT_PATH)
-    assert "which is not unique and has inserts" in mismatch
+@pytest.mark.parametrize("path", LIMIT_PATHS, ids=lambda path: path.stem)
+def test_a_row_version_on_which_databases_differ_is_a_limit(path):
+    (mismatch,) = list_solver_mismatches(path)
+    assert "databases differ on the version of a row" in mismatch

@@ -15,6 +15,8 @@ from retrycheck.plan.slicing import build_requirement_slice
 from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.traces.replay import replay_trace
 from retrycheck.solver.engine import create_solver_engine
+from retrycheck.symbolic.terms import FALSE
+from retrycheck.symbolic.values import Formulas
 from tests.support.models import REPOSITORY_ROOT, load_text
 from tests.support.solver_checks import BUDGET, search_list
 from tests.support.solver_slices import generate_solver_slice
@@ -62,6 +64,8 @@ def test_a_task_reports_each_finding():
     summary = search_list(slice_, "must", 0)
     assert len(summary.further_violations) >= 1
     assert replay_trace(slice_, "must", summary.violation).violation.finding_key.target == "mailer"
+    assert [each.target for each in summary.exhausting_findings] == ["mailer", "printer"]
+    assert summary.reached_steps == (1, 2)
 
 
 def test_an_exhausted_budget_is_a_limit():
@@ -72,7 +76,12 @@ def test_an_exhausted_budget_is_a_limit():
 
 
 def test_a_construct_without_an_encoding_is_a_limit():
-    assert "not unique" in search_list(build_slice("append"), "may", 0).limit
+    assert "databases differ" in search_list(build_slice("append"), "may", 0).limit
+
+
+def test_a_definition_without_a_solution_is_a_limit(monkeypatch):
+    monkeypatch.setattr(Formulas, "is_in_range", lambda *arguments: FALSE)
+    assert "has no execution" in search_list(build_slice("notify"), "may", 0).limit
 
 
 @pytest.mark.parametrize("has_stop_request", [True, False])

@@ -17,6 +17,7 @@ import psutil
 from prometheus_client.parser import text_string_to_metric_families
 
 from retrycheck.client.service import ServiceClient
+from retrycheck.client.transport import Transport
 
 COMMAND = (sys.executable, "-m", "retrycheck")
 # The first start of a checker version compiles the kernel.
@@ -131,7 +132,7 @@ class LocalCluster:
         return {"RETRYCHECK_SERVER": self.url, "RETRYCHECK_TOKEN": self.token}
 
     def create_client(self, urls=None, token=None, **keywords):
-        return ServiceClient(urls or self.urls, token or self.token, **keywords)
+        return ServiceClient(Transport(urls or self.urls, token or self.token, **keywords))
 
     def create_token(self, submitter, *options):
         arguments = (submitter, "--data-dir", self.data_directory, *options)

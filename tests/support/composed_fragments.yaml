@@ -242,3 +242,133 @@ AFTER:
   - []
   - [SEND]
   - [SECONDARY]
+# Handlers with several commits on one row, with optional steps, and their peers.
+STAGED_HANDLER:
+  - - transaction:
+        - {read: tickets, key: input.id, for_update: true, as: ticket}
+        - {if: "ticket.phase not in (pending, working)", then: [{return: refused}]}
+        - if: ticket.phase == pending
+          then: [TICKET_REFUSAL, {update: tickets, key: input.id, set: {phase: working}}, TICKET_OPTION]
+    - {read: tickets, key: input.id, as: frozen}
+    - FROZEN_SEND
+    - transaction:
+        - {update: tickets, key: input.id, where: row.phase == working, set: {phase: done}, as: is_done}
+        - {if: not is_done, then: [{return: ok}]}
+        - FROZEN_WORK
+  - - {update: tickets, key: input.id, where: row.phase == pending, set: {phase: working}}
+    - {read: tickets, key: input.id, as: frozen}
+    - {if: frozen.phase != working, then: [{return: ok}]}
+    - FROZEN_SEND
+    - transaction:
+        - {update: tickets, key: input.id, where: row.phase == working, set: {phase: done}, as: is_done}
+        - {if: is_done, then: [FROZEN_WORK]}
+  - - transaction:
+        - {insert: tickets, key: input.id, values: {phase: pending, is_express: false}, on_conflict: ignore, as: is_new}
+        - if: is_new
+          then:
+            - {read: orders, key: input.key, for_update: true, as: order}
+            - if: not exists(order) or order.status == sent
+              then: [{update: tickets, key: input.id, set: {phase: refused}}, {return: refused}]
+            - {update: tickets, key: input.id, set: {is_express: order.stock > 0}}
+            - ORDER_OPTION
+    - {read: tickets, key: input.id, as: frozen}
+    - {if: frozen.phase == refused, then: [{return: refused}]}
+    - RECOVERY_POINTS
+  - - OPTIONAL_SEND
+    - transaction:
+        - {insert: inbox, key: [OWN, input.id], on_conflict: ignore, as: is_new}
+        - {if: not is_new, then: [{return: ok}]}
+        - {read: orders, key: input.key, for_update: true, as: order}
+        - {if: not exists(order) or order.status == sent, then: [EXIT]}
+        - ORDER_OPTION
+        - ORDER_OPTION
+    - OPTIONAL_SEND
+  - - {read: orders, key: input.key, as: order}
+    - {if: not exists(order) or order.status == sent, then: [EXIT]}
+    - transaction:
+        - {insert: inbox, key: [OWN, input.id], on_conflict: ignore, as: is_new}
+        - {if: not is_new, then: [{return: ok}]}
+        - {update: orders, key: input.key, where: row.version == order.version, set: {version: order.version + 1}, as: swapped}
+        - {if: not swapped, then: [{fail: conflict}]}
+        - ORDER_OPTION
+  - [OPTIONAL_SEND, DEDUPLICATED, OPTIONAL_SEND]
+RECOVERY_POINTS:
+  - - if: frozen.phase == pending
+      then:
+        - FROZEN_SEND
+        - transaction:
+            - {update: tickets, key: input.id, where: row.phase == pending, set: {phase: working}, as: is_working}
+            - {if: is_working, then: [SECONDARY]}
+    - {read: tickets, key: input.id, as: later}
+    - if: later.phase == working
+      then: [FROZEN_SEND, {update: tickets, key: input.id, where: row.phase == working, set: {phase: done}}]
+  - - transaction:
+        - {read: tickets, key: input.id, for_update: true, as: later}
+        - {if: later.phase == pending, then: [FROZEN_SEND, SECONDARY, {update: tickets, key: input.id, set: {phase: done}}]}
+  - [FROZEN_SEND]
+TICKET_REFUSAL:
+  - []
+  - [{if: ticket.is_express and input.urgent, then: [{update: tickets, key: input.id, set: {phase: refused}}, {return: refused}]}]
+TICKET_OPTION:
+  - []
+  - [SECONDARY]
+  - [{if: ticket.is_express, then: [SECONDARY]}]
+  - [{if: input.urgent, then: [{update: tickets, key: input.id, set: {is_express: true}}], else: [SECONDARY]}]
+  - [ORDER_WORK]
+FROZEN_SEND:
+  - []
+  - [{call: psp, key: [OWN, step_N, input.id], values: {is_express: frozen.is_express}}]
+  - [{if: frozen.is_express, then: [{call: psp, key: [OWN, step_N, input.id]}]}]
+  - [{if: frozen.is_express or input.urgent, then: [SEND], else: [AFTER]}]
+FROZEN_WORK:
+  - [SECONDARY]
+  - [{if: frozen.is_express, then: [SECONDARY]}]
+  - [ORDER_WORK]
+  - [{if: frozen.is_express, then: [ORDER_WORK]}]
+ORDER_WORK:
+  - - {read: orders, key: input.key, for_update: true, as: order_N}
+    - {if: order_N.stock > 0, then: [{update: orders, key: input.key, set: {stock: row.stock - 1}}]}
+  - [{update: orders, key: input.key, where: row.status == new, set: {status: paid}}]
+ORDER_OPTION:
+  - [{if: order.stock > 0, then: [{update: orders, key: input.key, set: {stock: order.stock - 1}}], else: [SECONDARY]}]
+  - [{if: input.urgent, then: [{update: orders, key: input.key, set: {status: paid}}, {if: order.status == new, then: [SECONDARY]}]}]
+  - - {if: order.status == new, then: [{let: {fee_N: 1}}], else: [{let: {fee_N: order.stock}}]}
+    - {update: orders, key: input.key, set: {stock: row.stock + fee_N}}
+  - - if: input.urgent
+      then:
+        - {read: totals, key: input.key, for_update: true, as: total_N}
+        - {if: total_N.total == 1, then: [EXIT]}
+        - {update: totals, key: input.key, set: {total: total_N.total + 1}}
+  - - {if: input.urgent, then: [{read: holds, key: input.key, as: hold_N}]}
+    - {if: exists(hold_N), then: [SECONDARY]}
+  - [{if: order.status == paid, then: [STATEMENT], else: [STATEMENT]}]
+  - [{if: order.status == paid, then: [SEND]}]
+OPTIONAL_SEND:
+  - []
+  - [{if: input.urgent, then: [SEND]}]
+  - [{if: input.urgent, then: [SEND], else: [SEND]}]
+  - - {if: input.urgent, then: [{call: bank, key: [OWN, step_N, input.id], as: reply_N}]}
+    - {if: reply_N.outcome == declined, then: [SEND]}
+  - [{read: holds, key: input.key, as: hold_N}, {if: exists(hold_N), then: [SEND]}]
+  - [{read: settings, key: OWN, as: setting_N}, {if: setting_N.enabled, then: [SEND]}]
+STAGED_PEER:
+  - [TICKET_CHANGE]
+  - [TICKET_CHANGE]
+  - [{transaction: [TICKET_CHANGE, SECONDARY]}]
+  - - transaction:
+        - {insert: inbox, key: [OWN, input.id], on_conflict: ignore, as: is_new}
+        - {if: is_new, then: [TICKET_CHANGE]}
+  - - transaction:
+        - {insert: inbox, key: [OWN, input.id], on_conflict: ignore, as: is_new}
+        - {if: is_new, then: [{update: orders, key: input.key, set: {stock: row.stock + 1, version: row.version + 1}}]}
+  - [{transaction: [GUARDED]}]
+TICKET_CHANGE:
+  - [{update: tickets, key: input.key, where: row.phase == pending, set: {phase: refused}}]
+  - [{update: tickets, key: input.key, where: row.phase == pending, set: {is_express: true}}]
+  - [{update: tickets, key: input.key, where: row.phase == done, set: {phase: closed}}]
+  - - {update: tickets, key: input.key, where: row.phase == done, set: {phase: closed}, as: is_closed_N}
+    - {if: is_closed_N, then: [SECONDARY]}
+  - [{update: tickets, key: input.key, where: row.phase != working, set: {is_express: true}}]
+  - [{update: tickets, key: input.key, where: row.phase == working, set: {phase: pending}}]
+  - [{update: tickets, key: input.key, set: {is_express: true}}]
+  - [{read: tickets, key: input.key, as: ticket_N}, {if: ticket_N.phase == working, then: [STATEMENT]}]

@@ -35,6 +35,7 @@ holds: {key: key, columns: {reason: string}}
 totals: {key: key, columns: {total: int}, initial: {total: 0}}
 history: {key: key, columns: {kind: string}, unique: false, initial: absent}
 settings: {key: name, columns: {enabled: bool}, initial: present}
+tickets: {key: id, columns: {phase: [pending, working, done, closed, refused], is_express: bool}}
 """)
 FRAGMENTS = yaml.safe_load(Path(__file__).with_name("composed_fragments.yaml").read_text())
 EXTERNALS = {
@@ -50,21 +51,36 @@ MESSAGE = {"fields": {"id": "string", "key": "string"}, "identity": "id"}
 SERIAL_FACTS = {"pool": "workers", "routing": {"key": "key"}, "after_failure": "block"}
 DELIVERIES = ["at_least_once"] * 4 + ["until_acknowledged", "at_most_once", "best_effort"]
 MAX_STEP_COUNT = 16
+MAX_STAGED_STEP_COUNT = 26
 
 
-def generate_composed_model(seed, features=INTERPRETER_FEATURES):
+def generate_composed_model(seed, features=INTERPRETER_FEATURES, is_staged=False):
     """Return a valid model document whose operation `shop.first` has every requirement."""
     rng = random.Random(seed)
-    while not is_valid_document(document := _generate_document(rng)):
+    while not is_valid_document(document := _generate_document(rng, is_staged)):
         pass
     return extend_document(document, seed, features)
 
 
-def _generate_document(rng):
+def generate_staged_model(seed):
+    """Return a model with a handler of several commits or of optional steps, and its peers."""
+    return generate_composed_model(
+        seed, INTERPRETER_FEATURES if seed % 4 == 0 else frozenset(), True
+    )
+
+
+def _generate_document(rng, is_staged):
     names = ["first", "second", "third"][: rng.choice([1, 1, 2, 2, 2, 3])]
     lifetime = rng.choice([None, None, None, None, "session", "session", "ttl"])
     isolation = rng.choice(ISOLATION_LEVELS[:1] * 2 + ISOLATION_LEVELS)
-    handlers = {name: _generate_handler(name, lifetime, isolation, rng) for name in names}
+    groups = dict.fromkeys(names, ("HANDLER", "UNIT")) | {"first": ("HANDLER", "UNITS")}
+    if is_staged:
+        groups = dict.fromkeys(names, ("STAGED_PEER",))
+        groups[rng.choice(["first", *names])] = ("STAGED_HANDLER",)
+    handlers = {
+        name: _generate_handler(name, rng.choice(groups[name]), lifetime, isolation, rng)
+        for name in names
+    }
     text = json.dumps(handlers)
     fields = MESSAGE["fields"] | {n: t for n, t in OPTIONAL_FIELDS.items() if f"input.{n}" in text}
     message = {"fields": fields, "identity": "id"}
@@ -84,10 +100,10 @@ def _generate_document(rng):
     }
 
 
-def _generate_handler(name, lifetime, isolation, rng):
-    group = rng.choice(["HANDLER", "UNITS"] if name == "first" else ["HANDLER", "UNIT"])
-    steps = [None] * (MAX_STEP_COUNT + 1)
-    while len(steps) > MAX_STEP_COUNT or len(list(iter_steps(steps))) > MAX_STEP_COUNT:
+def _generate_handler(name, group, lifetime, isolation, rng):
+    limit = MAX_STAGED_STEP_COUNT if group.startswith("STAGED") else MAX_STEP_COUNT
+    steps = [None] * (limit + 1)
+    while len(steps) > limit or len(list(iter_steps(steps))) > limit:
         steps = _expand_steps([group], name, count(), rng)
     for step in iter_steps(steps):
         if "transaction" in step:

@@ -84,16 +84,58 @@ def iter_continuation_slices():
 def iter_prefix_slices():
     """An input adds a row while the rows under its prefix stay below a limit."""
     steps = """[{isolation: ISOLATION, transaction: [
-        {read: loads, prefix: all, sum: row.weight, as: loaded},
+        {read: loads, prefix: all, OPTIONS sum: row.weight, as: loaded},
         {if: loaded.sum < 2, then: [{insert: loads, key: [all, input.id], values: {weight: 1},
             on_conflict: update}]}]}]"""
     table = "loads: {key: [truck, id], columns: {weight: int}, initial: any}"
     requirements = ("race_freedom: true", "serialization: {key: group}")
-    for isolation, requires in product(("read_committed", "serializable"), requirements):
+    reads = (
+        ("read_committed", ""),
+        ("serializable", "where: row.id != input.id,"),
+        ("serializable", "lagging: true,"),
+    )
+    for (isolation, options), requires in product(reads, requirements):
         yield build_slice(
-            steps.replace("ISOLATION", isolation),
+            steps.replace("ISOLATION", isolation).replace("OPTIONS", options),
             requires,
             fields="id: string, group: [only]",
             tables=table,
             **SINGLE_ATTEMPTS,
+        )
+
+
+def iter_expiry_slices():
+    """The initial rows of a table with `retention` vanish, also under a poller."""
+    table = "kept: {key: id, columns: {is_done: bool}, initial: present, retention: 1h}"
+    mark = "{update: kept, key: input.id, where: not row.is_done, set: {is_done: true}, as: is_new}"
+    upsert = "{insert: kept, key: input.id, values: {is_done: true}, on_conflict: update}"
+    poller = f"work: {{poll: {{table: kept, where: not row.is_done}}, steps: [{CALL}, {mark}]}}"
+    handlers = (f"{mark}, {{if: is_new, then: [{CALL}]}}", f"{CALL}, {upsert}")
+    for steps, requires, operations in product(
+        handlers, ("idempotency: true", RESUMABLE), ("", poller)
+    ):
+        yield build_slice(
+            f"[{steps}]", requires, tables=table, operations=operations, redeliveries=0
+        )
+
+
+def iter_consumer_value_slices():
+    """A consumer inspects a call's result, and another operation publishes its messages."""
+    publish = "{publish: sent, values: {id: input.id, note: x}}"
+    compare = f"{{call: keyed, key: input.id, as: r}}, {{if: r.id != input.id, then: [{FINISH}]}}"
+    claim = f"{{transaction: [{CLAIM}, {{if: is_new, then: [{FINISH}]}}]}}"
+    poll = "poll: {table: jobs, where: row.status == new}"
+    other = f"other: {{request: {{fields: {{id: string}}, identity: id}}, steps: [{publish}]}}"
+    consumers = (
+        (ENQUEUE, f"work: {{{poll}, steps: [{compare}]}}", 1),
+        (f"{publish}, {ENQUEUE}", f"work: {{subscribe: sent, steps: [{claim}]}}, {other}", 2),
+    )
+    for steps, operations, input_count in consumers:
+        yield build_slice(
+            f"[{steps}]",
+            RESUMABLE,
+            tables=TABLES,
+            operations=operations,
+            concurrency=1,
+            **SINGLE_ATTEMPTS | {"inputs": input_count},
         )

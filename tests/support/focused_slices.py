@@ -109,4 +109,6 @@ FOCUSED_SLICES = {
     "races": fault_slices.iter_race_slices,
     "prefix_reads": fault_slices.iter_prefix_slices,
     "continuations": fault_slices.iter_continuation_slices,
+    "expiry": fault_slices.iter_expiry_slices,
+    "consumer_values": fault_slices.iter_consumer_value_slices,
 }

@@ -83,7 +83,7 @@ class _PinnedLayout(VariableLayout):
         }
         for each in scenario.call_results:
             for name, value in each.members.items():
-                self._strings[self.results[each.input_index][each.step_index, name]] = value
+                self._strings[self.get_result_variables(each)[name]] = value
 
     def _add_column(self, name, values, preferred_integer):
         """A sample has no other rows."""

@@ -16,6 +16,7 @@ from retrycheck.search import tasks
 from retrycheck.search.engine import lower_search
 from retrycheck.search.kernel.terms import FALSE, TAG_BITS, TAG_MASK, TRUE
 from retrycheck.search.symbolic.atoms import SYMBOL, Valuation, make_integer
+from retrycheck.search.symbolic.counterexamples import add_aggregated_rows
 from retrycheck.search.workspace import borrow_workspace
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import explore_scenario
@@ -88,8 +89,8 @@ class _RandomValuation(Valuation):
             tuple(ScenarioInput(name, messages[index]) for name, index in inputs),
             {name: self._draw_row(name) for name in domain.tables},
             call_results=tuple(
-                CallResult(index, step, {name: rng.choice(self._strings) for name in members})
-                for index, step, members, *_ in domain.results
+                CallResult(index, step, {n: rng.choice(self._strings) for n in members}, consumer)
+                for index, step, members, _, _, consumer in domain.results
             ),
             string_order=tuple(order),
         )
@@ -99,6 +100,8 @@ class _RandomValuation(Valuation):
         """They take long to draw, so only an admissible scenario gets them."""
         keyed_rows = []
         for name in self._layout.domain.tables:
+            if name in self._layout.context.other_rows:  # Further rows would be in its groups.
+                continue
             length = len(search.slice.tables[name].key)
             keys = list(product([*self._strings, *self._integers], repeat=min(length, 2)))
             for key in self._rng.sample(keys, min(len(keys), MAX_KEYED_ROW_COUNT)):
@@ -107,7 +110,8 @@ class _RandomValuation(Valuation):
                 if not search.slice.tables[name].invariant or self._admits_row(search, keyed_row):
                     keyed_rows.append(keyed_row)
                     self._rows[name, tuple(map(self._codec.encode_value, key))] = keyed_row.row
-        self.scenario = replace(self.scenario, keyed_rows=tuple(keyed_rows))
+        scenario = replace(self.scenario, keyed_rows=tuple(keyed_rows))
+        self.scenario = add_aggregated_rows(self._layout.context, scenario)
 
     def _admits_row(self, search, keyed_row):
         scenario = replace(self.scenario, keyed_rows=(keyed_row,))
@@ -143,6 +147,8 @@ class _RandomValuation(Valuation):
 
     def _evaluate_row(self, variable):
         name = list(self._layout.context.slice.tables)[variable.table]
+        if any(start <= variable.column for start in self._layout.group_starts[name]):
+            return make_integer(0)
         key = tuple(map(self.evaluate_term, variable.key))
         row = self._rows.get((name, key), self.scenario.initial_rows[name])
         if (offset := variable.column - self._layout.table_starts[name]) == 0:

@@ -111,7 +111,7 @@ class Mutator:
             column = self.choose(*columns)
             self.tables.setdefault("extra", {"key": "id", "columns": {column: columns[column]}})
         name, table = self.choose(*self.tables.items())
-        keys = [s["key"] for s in self.steps if name in map(s.get, STATEMENT_KINDS)]
+        keys = [s["key"] for s in self.steps if "key" in s and name in map(s.get, STATEMENT_KINDS)]
         key = [self.create_value("string") for _ in convert_to_list(table["key"])]
         kind = self.choose(*STATEMENT_KINDS, "read", "insert", "update")
         step = {kind: name, "key": self.choose(key, *keys, *keys), "as": self.create_name()}

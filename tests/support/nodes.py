@@ -10,6 +10,7 @@ import uuid
 from pathlib import Path
 
 from retrycheck.client.service import ServiceClient
+from retrycheck.client.transport import Transport
 from retrycheck.cluster.credentials import generate_secret
 from retrycheck.service.local_cluster.ports import HOST, reserve_port
 from tests.support.cluster import COMMAND, kill_process_tree, wait_until
@@ -76,7 +77,7 @@ class Deployment(contextlib.ExitStack):
 
     def create_client(self, *servers, token=None, **keywords):
         urls = [server.url for server in servers]
-        return self.enter_context(ServiceClient(urls, token or self.token, **keywords))
+        return self.enter_context(ServiceClient(Transport(urls, token or self.token, **keywords)))
 
     def start_server(self, *options, prelude="", should_wait=True, predecessor=None):
         server = predecessor or Server(self)

@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import yaml
 
-from retrycheck.cli.output import ReportWriter, add_output_arguments
+from retrycheck.cli.destinations import add_output_arguments
+from retrycheck.cli.output import ReportWriter
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline

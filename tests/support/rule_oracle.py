@@ -4,13 +4,18 @@ import time
 
 from msgspec.structs import replace
 
+from retrycheck.checker.coverage import is_exhaustive
+from retrycheck.checker.layers import LayeredSearch
 from retrycheck.checker.local import run_check
+from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.plan.engines import SearchBudget
 from retrycheck.plan.premises import filter_relevant_repeats
 from retrycheck.plan.results import CheckTask
+from retrycheck.semantics.bounds.relaxation import admit_later_rows
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import explore_scenario
+from retrycheck.solver.mixed_values import may_mix_values
 from tests.support.sample_scenarios import list_scenarios
 
 MEMORY_BYTES = 2**30
@@ -50,13 +55,32 @@ def find_proof_error(slice_, proof, seconds=120):
         return None, False
     if result.cause == "unsupported_feature":
         return _find_sample_error(slice_, proof, seconds)
-    if result.findings:
-        return f"the search finds {result.findings[0].segment.violation.text}", True
-    if missing := _list_omitted_repeats(slice_, proof, result.repeats):
+    for violation in (finding.segment.violation for finding in result.findings):
+        # No rule looks for mixed values: `check_by_rule` discards a proof if they are possible.
+        if not (violation.finding_key.kind == "mixed-values" and may_mix_values(slice_)):
+            return f"the search finds {violation.text}", True
+    missing = _list_omitted_repeats(slice_, proof, result.repeats)
+    if missing and set(result.consumed_facts) != set(proof.consumed_facts):
+        # `result.repeats` holds for the consumed facts only, and the others can exclude a repeat.
+        repeats = _search_repeats(slice_, seconds)
+        missing = missing if repeats is None else [step for step in missing if step in repeats]
+    if missing:
         return f"the proof omits the repeats {missing}", True
-    if result.verdict != "proven" and result.cause not in ("limit", "low_bounds"):
+    is_settled = result.verdict == "proven" or result.findings
+    if not is_settled and result.cause not in ("limit", "low_bounds"):
         return f"the search does not prove: {result.reason}", True
     return None, result.cause != "limit"
+
+
+def _search_repeats(slice_, seconds):
+    """Return the repeats under all facts of `slice_`, or `None` if the search is not exhaustive."""
+    task = CheckTask(slice_, use_rules=False, use_reductions=True, use_solver=True)
+    search = LayeredSearch(SearchRunner(task, {}, SearchBudget(seconds, MEMORY_BYTES)), True)
+    try:
+        result = search.run_search(admit_later_rows(slice_), "may")
+    except BudgetSpentError:
+        return None
+    return result.collect_repeats() if is_exhaustive(result) else None
 
 
 def _find_sample_error(slice_, proof, seconds):

@@ -84,12 +84,12 @@ def _choose_scenario(domain, chooser):
         for name, table in domain.tables.items()
     }
     results, returned = [], []
-    for input_index, step_index, member_names, is_distinct, _ in domain.results:
+    for input_index, step_index, member_names, is_distinct, _, consumer in domain.results:
         members = {
             name: chooser.choose_result(name, returned * is_distinct) for name in member_names
         }
         returned += members.values() if is_distinct else ()
-        results.append(CallResult(input_index, step_index, members))
+        results.append(CallResult(input_index, step_index, members, consumer))
     # A symbol that a row holds becomes a literal, since all rows of the table have it.
     held = [value for row in filter(None, rows.values()) for value in row.values()]
     symbols = list(dict.fromkeys(each for each in held if isinstance(each, Symbol)))

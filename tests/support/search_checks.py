@@ -17,8 +17,6 @@ from retrycheck.plan.slicing import (
 from retrycheck.schema.goals import FindingKey, Goal, StepReference
 from retrycheck.search.engine import Reduction
 from retrycheck.search.features import KERNEL_FEATURES
-from retrycheck.search.lowering.other_rows import describe_other_rows
-from retrycheck.semantics.properties.checks import build_checks
 from retrycheck.semantics.traces.replay import replay_trace
 from tests.support.kernel_searches import BUDGET, lower_samples, search_list
 from tests.support.sample_scenarios import iter_samples
@@ -46,9 +44,7 @@ def iter_dependency_goals(model, operation):
 
 
 def is_supported(slice_):
-    groups = (describe_other_rows(slice_, name) for name in build_checks(slice_).prefix_tables)
-    is_exact = all(each.group_count for each in groups)
-    return is_exact and not list_missing_features(slice_, KERNEL_FEATURES)
+    return not list_missing_features(slice_, KERNEL_FEATURES)
 
 
 def close_finding(slice_, violation):
@@ -107,6 +103,17 @@ def compare_with_plain_search(scenario_search, reduction_sets, sample_size, memo
     )
 
 
+def _remove_further_marks(record, expected):
+    """A relaxed search can also reach and repeat the steps that need slightly larger bounds."""
+    marks = {
+        name: tuple(
+            m for m in getattr(record.summary, name) if m in getattr(expected.summary, name)
+        )
+        for name in ("reached_steps", "repeats")
+    }
+    return replace(record, summary=replace(record.summary, **marks))
+
+
 def _compare_sample(scenario_search, reduction_sets, sample, budget):
     """Compare again after closing each finding. Return whether the first plain search fits."""
     expected = search_list(lower_samples(scenario_search, (), [sample]), 0, budget)
@@ -114,6 +121,9 @@ def _compare_sample(scenario_search, reduction_sets, sample, budget):
         return False
     for reductions in reduction_sets:
         record = search_list(lower_samples(scenario_search, reductions, [sample]), 0)
+        assert record is not None, f"{reductions} exceed the budget that the plain search meets"
+        if Reduction.RELAXATION in reductions:
+            record = _remove_further_marks(record, expected)
         assert_same_summary(scenario_search, record, expected)
     if (trace := expected.summary.violation) is not None:
         violation = replay_trace(scenario_search.slice, scenario_search.semantics, trace).violation
@@ -122,9 +132,10 @@ def _compare_sample(scenario_search, reduction_sets, sample, budget):
     return True
 
 
-# Each reduction alone, all that work in a partitioned search, and all.
+# Each reduction alone, all that work in a partitioned search, all that are exact, and all.
 REDUCTION_SETS = (
     *((reduction,) for reduction in Reduction),
     tuple(reduction for reduction in Reduction if reduction != Reduction.INDEPENDENCE),
+    tuple(reduction for reduction in Reduction if reduction != Reduction.RELAXATION),
     tuple(Reduction),
 )

@@ -11,7 +11,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from retrycheck.model.expressions import Constant
+from retrycheck.model.expressions import Constant, iter_nodes
 from retrycheck.model.steps import PrefixRead, get_expressions, iter_steps
 from retrycheck.plan.engines import SearchBudget
 from retrycheck.plan.features import list_missing_features
@@ -37,7 +37,6 @@ from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.execution.actions import FAULT_KINDS, REDELIVER, STOP_FAULTS
 from retrycheck.semantics.execution.evaluation import NotAnIntegerError
-from retrycheck.semantics.execution.flatten import iter_nodes
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import explore_scenario
 from retrycheck.semantics.traces.admissibility import find_scenario_error
@@ -45,6 +44,7 @@ from retrycheck.semantics.traces.replay import ReplayError, replay_trace
 from retrycheck.solver.decoding import DecodingError
 from retrycheck.solver.engine import create_solver_engine
 from retrycheck.solver.features import SOLVER_FEATURES
+from retrycheck.solver.properties import comparison
 from tests.support.cases import list_mismatches
 from tests.support.solver_executions import ExecutionFormula
 
@@ -235,9 +235,14 @@ def compare_list(slice_, semantics, list_index, rng):
                 outcomes[key.kind] += 1
                 closed = tuple(sorted((*slice_.goal.closed_findings, key)))
                 slice_ = replace(slice_, goal=replace(slice_.goal, closed_findings=closed))
+            if summary.exhausting_findings:
+                summary = replace(summary, violation=None)
+                break
         except (ReplayError, DecodingError, AssertionError) as error:
             raise DisagreementError(f"{context}: {error}") from error
     if summary.limit is not None:
+        if "has no execution" in summary.limit:
+            raise DisagreementError(f"{context}: {summary.limit}")
         return outcomes + Counter(["limit"])
     compare_with_interpreter(slice_, semantics, list_index, summary, rng, context)
     is_covered = compare_with_kernel(slice_, semantics, list_index, summary, context)
@@ -255,7 +260,11 @@ def compare_slice(slice_, seed):
         bounds = replace(slice_.bounds, retries=retries, redeliveries=redeliveries)
         try:
             list_index = max(rng.randrange(list_count), rng.randrange(min(list_count, 2)))
-            outcomes += compare_list(replace(slice_, bounds=bounds), semantics, list_index, rng)
+            # No query of a small slice is slow, so only this patch lets lemmas take part.
+            with mock.patch.object(
+                comparison, "_EASY_QUERY_UNITS", 0 if semantics == "may" else 10**6
+            ):
+                outcomes += compare_list(replace(slice_, bounds=bounds), semantics, list_index, rng)
         except DisagreementError as error:
             raise DisagreementError(f"seed {seed}: {error}") from error
     return outcomes

@@ -19,8 +19,8 @@ from retrycheck.solver.queries import Queries
 from retrycheck.solver.scenarios import FixedScenario
 from retrycheck.solver.timelines import wrap_event
 from retrycheck.solver.totals import build_total, compare_counts
+from retrycheck.symbolic.budgets import Budget
 from retrycheck.symbolic.records import EXISTENCE
-from retrycheck.symbolic.solving import Budget
 from retrycheck.symbolic.terms import FALSE, TRUE
 from retrycheck.symbolic.values import find_part
 
@@ -45,7 +45,8 @@ class ExecutionFormula:
         """`transitions` end in a state without actions."""
         state = transitions[-1].state
         conditions = [*self._match_attempts(transitions), *self._match_total(state)]
-        for row_id, row in state.rows:
+        for row_id, _ in state.rows:
+            row = transitions[-1].context.get_committed_row(state, row_id)
             conditions += self._match_row(row_id, row)
         for index, delivery in enumerate(state.deliveries):
             is_settled = self._executions.is_settled(index, self._executions.final)

@@ -83,8 +83,8 @@ FAULTS = {
     "no_null": Fault("solver.scenarios", "if None in domain.literals:", "if not options:", "calls"),
     "row_lock_is_never_released": Fault(
         "solver.tables",
-        "(is_blocked, is_same, is_earlier, is_unreleased)",
-        "(is_blocked, is_same, is_earlier)",
+        "(*each, is_unreleased)",
+        "(*each)",
         "isolation",
     ),
     "lease_never_expires": Fault(
@@ -130,10 +130,9 @@ FAULTS = {
     ),
     "prefix_has_no_other_rows": Fault(
         "solver.other_rows",
-        "terms.disjoin(*weights.values()), is_valid)",
-        "TRUE, terms.conjoin(self.is_concrete, -terms.disjoin(*weights.values())))",
+        "terms.is_in_range(group.size, 1, None), is_valid)",
+        "TRUE, terms.conjoin(self.is_concrete, -terms.is_in_range(group.size, 1, None)))",
         "prefixes",
-        3,
     ),
     "new_row_breaks_nothing": Fault(
         "solver.properties.invariants",
@@ -141,7 +140,36 @@ FAULTS = {
         "self._stores_row(), -self._is_new(), self._breaks_any(self.table.invariant)",
         "solver/new_row_breaks_invariant.yaml",
     ),
+    "no_lag": Fault("solver.lags", "if not attempt.policy.has_errors:", "if True:", "lags", 14),
+    "lag_finds_initial_row": Fault(
+        "solver.lags", '.initial != "present":', ".initial is None:", "lags", 14
+    ),
+    "work_is_never_undone": Fault(
+        "solver.totals", "if can_undo and entry.effect", "if False", "sagas", 3
+    ),
+    "rows_never_expire": Fault(
+        "solver.tables", "if retention.is_table and", "if False and", "retention"
+    ),
+    "initial_rows_never_expire": Fault(
+        "solver.retention", "in checks.expiring_tables:", "in ():", "retention"
+    ),
+    "keys_never_expire": Fault("solver.providers", "== owner", "is None", "retention"),
     # Properties that miss a violation.
+    "compensable_work_is_no_duplicate": Fault(
+        "solver.properties.direct",
+        "is_reset_between(other, earlier, later)",
+        "-FALSE if later.step.compensates else FALSE",
+        "cases/sagas/saga_release_repeated.yaml",
+    ),
+    "undoable_work_is_never_denied": Fault(
+        "solver.properties.rejections", "if self._undoable else ()", "if False else ()", "sagas", 2
+    ),
+    "pause_needs_no_compensation": Fault(
+        "solver.baselines",
+        "self.is_feasible, has_resumed,",
+        "self.is_feasible,",
+        "solver/pause_without_compensation.yaml",
+    ),
     "duplicates_within_one_attempt_only": Fault(
         "solver.properties.direct",
         "executed.get((first, later.step.index), ())",
@@ -176,7 +204,7 @@ FAULTS = {
     ),
     "no_unnoticed_miss": Fault(
         "solver.races.violations",
-        "races.has_unnoticed_miss(),",
+        "self.has_unnoticed_miss(),",
         "",
         "cases/races/probe_charge_then_ignored_guard_bug.yaml",
     ),
@@ -207,16 +235,16 @@ FAULTS = {
         "corpus/busy_lock_drops_job.yaml",
     ),
     "order_atoms_are_equivalent": Fault(
-        "solver.timelines",
-        "imply(sign * term, sign * other.term)",
-        "equate(term, other.term)",
+        "symbolic.smt.orders",
+        "self._clauses.append((-atom, other))",
+        "self._clauses += ((-atom, other), (atom, -other))",
         "races",
     ),
     "only_writers_start": Fault(
         "solver.projections",
         "-projected.changes_cell(each)",
         "-each.run.is_started",
-        "corpus/busy_lock_drops_job.yaml",
+        "solver/slot_taken_between_attempts.yaml",
     ),
     "unproven_lemma": Fault(
         "solver.lemmas", "if solver.is_satisfiable(premise, -lemma):", "if False:", "calls", 12

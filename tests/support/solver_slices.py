@@ -66,6 +66,18 @@ FAMILIES = {
         [*TOTALS[::2], *SERIALIZATION[:1], {"result_replay": True}, *[{"race_freedom": True}] * 3],
         "count " * 3 + "line " * 4 + "transaction transaction branch write call",
     ),
+    "sagas": (
+        [*TOTALS, *TOTALS[2:], {"race_freedom": True}],
+        "saga " * 5 + "read write branch call transaction lock",
+    ),
+    "lags": (
+        [*TOTALS, *SERIALIZATION, {"result_replay": True}, *[{"race_freedom": True}] * 3],
+        "lagging_read " * 4 + "write " * 4 + "branch branch transaction guarded call",
+    ),
+    "retention": (
+        [*TOTALS, *TOTALS, {"result_replay": True}, {"race_freedom": True}],
+        "inbox " * 3 + "keyed_call " * 3 + "branch branch write write read lookup abandon",
+    ),
     "conditions": (
         [{"invariants": True}] * 5 + [*TOTALS[::2], {"race_freedom": True}],
         "write " * 4 + "read read move move transaction transaction branch call abandon",
@@ -92,14 +104,21 @@ def generate_solver_slice(family, seed):
             tables = tables | {
                 "lines": TABLES["items"] | {"key": ["order", "id"], "initial": initial}
             }
+        externals, runtime = EXTERNALS | STATEFUL_EXTERNALS, _generate_runtime(rng, operations)
+        if family == "retention":
+            tables = tables | {n: tables[n] | {"retention": "2d"} for n in {table, "claims"}}
+            keyed = ("keyed", "card", "lenient", "strict")
+            externals |= {name: externals[name] | {"retention": "2d"} for name in keyed}
+            window = rng.choice([{}, {"retry_window": "1d"}, {"retry_window": "3d"}])
+            runtime["operations"] = {n: f | window for n, f in runtime["operations"].items()}
         document = {
             "topics": {"events": message, "sent": {"fields": {"id": "string"}, "identity": "id"}},
-            "externals": EXTERNALS | STATEFUL_EXTERNALS,
+            "externals": externals,
             "services": {
                 "shop": {"tables": tables, "operations": operations},
                 "bank": {"operations": {"pay": CALLEE}},
             },
-            "runtime": _generate_runtime(rng, operations),
+            "runtime": runtime,
         }
         try:
             model = load_document(document).model
@@ -185,6 +204,32 @@ class _Handler:
         self._keys.append(f"{name}.ref")
         return [step | self._choose_options(0 if table else 0.25, for_update=True)]
 
+    def _generate_lagging_read(self, depth):
+        (step,) = self._generate_read(depth)
+        branch = self._generate_branch(depth) if depth < 2 else ()
+        return [step | {"for_update": False, "lagging": True}, *branch]
+
+    def _generate_saga(self, depth):
+        """A step, and its compensation, which usually depends on a condition and then ends."""
+        choice = self._rng.choice
+        generators = [self._generate_write, self._generate_write, self._generate_call]
+        (step,) = choice(generators)(depth)
+        if self._rng.random() < 0.4:
+            counter = {"update": self._tables[0], "key": "input.order"}
+            step = counter | {"set": {"n": "row.n + 1"}, "where": "row.n < 1"}
+            step["as"] = self._create_binding()
+            undo = counter | {"set": {"n": "row.n - 1"}}
+        else:
+            (undo,) = choice([*generators, self._generate_publish])(depth)
+        undo["compensates"] = step.setdefault("as", self._create_binding())
+        for each in (step, undo):
+            each.pop("bookkeeping", None)
+        if not self._is_in_transaction and self._rng.random() < 0.25:
+            undo = {"transaction": [undo]}
+        endings = [[], [self._generate_ending()], [{"return": "no", "rejected": True}]]
+        branch = {"if": self._choose_recent(self._conditions), "then": [undo, *choice(endings)]}
+        return choice([[step, branch]] * 4 + [[step, undo], [branch, step]])
+
     def _generate_write(self, depth):
         choice, number = self._rng.choice, self._choose_recent(self._numbers)
         kind = choice(["insert", "insert", "update", "update", "update", "delete"])
@@ -242,6 +287,18 @@ class _Handler:
             step["call"] = self._rng.choice(self._stateful_targets)
             step["key"] = self._rng.choice([*self._keys, "input.id", ["input.order", "input.note"]])
         return [step]
+
+    def _generate_keyed_call(self, depth):
+        (step,) = self._generate_call(depth)
+        if step["call"] != "bank.pay":
+            step["call"] = self._rng.choice(["keyed", "card", "lenient", "strict"])
+            step["key"] = self._rng.choice([*self._keys[:3], "input.id", "input.id"])
+        return [step]
+
+    def _generate_inbox(self, depth):
+        step = self._create_statement("insert", "claims") | {"on_conflict": "ignore"}
+        step["key"] = self._rng.choice(["input.id", step["key"]])
+        return [step, {"if": f"not {step['as']}", "then": [self._generate_ending()]}]
 
     def _generate_lookup(self, depth):
         choice, name = self._rng.choice, self._create_binding()

@@ -6,7 +6,7 @@ import uuid
 
 from retrycheck.client.compression import decompress_frames
 from retrycheck.client.manifest import build_manifest
-from retrycheck.client.protocol import generate_run_id
+from retrycheck.client.names import generate_run_id
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage.admission import ADMIT_RUN, NewRun
 from retrycheck.service.storage.blobs import compress_blobs, read_frames

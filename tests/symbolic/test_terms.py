@@ -1,11 +1,12 @@
-"""Folded terms and values, solved by Z3, against Python's evaluation of the same expressions."""
+"""Folded terms and values, solved, against Python's evaluation of the same expressions."""
 
 import random
 
 import pytest
 
-from retrycheck.symbolic.assignments import AbstractValue
-from retrycheck.symbolic.solving import Budget, Solver
+from retrycheck.symbolic.budgets import Budget
+from retrycheck.symbolic.smt.assignments import AbstractValue
+from retrycheck.symbolic.smt.solver import LazySolver
 from retrycheck.symbolic.terms import FALSE, TRUE
 from retrycheck.symbolic.values import Formulas, wrap_condition, wrap_term
 
@@ -57,7 +58,8 @@ class ExpressionBuilder:
             (terms.select(p, x, y), first if is_p else second),
         ]
         selected = terms.select_value(p, u, v)
-        alias = terms.create_value_alias(terms.compute_shape(selected), lambda: selected)
+        shape = frozenset({None, *(part.sort for part in selected)})
+        alias = terms.create_value_alias(shape, lambda: selected)
         self.values += [
             (selected, left if is_p else right),
             (alias, left if is_p else right),
@@ -72,7 +74,7 @@ def test_terms_have_the_values_of_their_expressions(seed):
     for _ in range(30):
         builder.add_expressions()
     terms = builder.terms
-    solver = Solver(terms, Budget(10**8))
+    solver = LazySolver(terms, Budget(10**8))
     solver.require(*builder.constraints)
     scalars = builder.flags + builder.integers
     assert solver.is_satisfiable()
@@ -87,7 +89,7 @@ def test_terms_have_the_values_of_their_expressions(seed):
 def test_definition_is_built_only_when_a_query_needs_it():
     terms, calls = Formulas(), []
     alias = terms.create_alias("Bool", lambda: calls.append("built") or FALSE)
-    solver = Solver(terms, Budget(10**6))
+    solver = LazySolver(terms, Budget(10**6))
     assert solver.is_satisfiable(terms.create_variable("Bool"))
     assert not calls
     assert not solver.is_satisfiable(alias)
@@ -98,7 +100,7 @@ def test_function_has_one_value_for_equal_arguments():
     terms = Formulas()
     first, second = terms.create_variable("Text"), terms.create_variable("Text")
     results = [terms.apply_function("cell", "Int", (each,)) for each in (first, second)]
-    solver = Solver(terms, Budget(10**6))
+    solver = LazySolver(terms, Budget(10**6))
     assert not solver.is_satisfiable(terms.equate(first, second), -terms.equate(*results))
     assert solver.is_satisfiable(-terms.equate(*results))
     assignment = solver.get_assignment()
@@ -112,6 +114,6 @@ def test_long_chain_of_selections_does_not_exhaust_the_stack():
     for index in range(3000):
         literal = terms.create_literal_term(str(index % 7))
         term = terms.select(terms.create_variable("Bool"), literal, term)
-    solver = Solver(terms, Budget(10**9))
+    solver = LazySolver(terms, Budget(10**9))
     assert solver.is_satisfiable(terms.equate(term, terms.create_literal_term("first")))
     assert not solver.is_satisfiable(terms.equate(term, terms.create_literal_term("absent")))

@@ -79,6 +79,8 @@ class BugInjector:
         steps_by_bug: dict[str, list[Step]] = {
             "increment_is_unguarded": [update | {"set": {"used": "row.used + 1"}}],
             "timeout_is_ignored": [call | {"on_timeout": []}],
+            # Within the decision, the lock of a statistics row could serialize this read.
+            "quota_is_not_locked": [{"read": quotas, "key": "overall", "as": "quota"}],
         }
         if position == "within":
             steps_by_bug = {
@@ -87,10 +89,7 @@ class BugInjector:
                 "publish_after_commit": [{"let": {"must_publish": True}}],
                 # The first peer changes the note, and nothing else that the handler tests.
                 "mutable_value_among_arguments": [call | {"values": {"note": "current.note"}}],
-                "quota_is_not_locked": [
-                    {"read": quotas, "key": "overall", "as": "quota"},
-                    update | {"set": {"used": "quota.used + 1"}},
-                ],
+                "quota_is_not_locked": [update | {"set": {"used": "quota.used + 1"}}],
             }
         return [
             step for bug, steps in steps_by_bug.items() for step in self.list_steps(bug, *steps)

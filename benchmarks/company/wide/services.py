@@ -2,8 +2,16 @@
 
 import random
 from dataclasses import dataclass
+from typing import Any
 
-from benchmarks.company.designs import DEFAULT_PROPERTIES, Service, Topic
+from benchmarks.company.designs import (
+    DEFAULT_PROPERTIES,
+    Service,
+    Step,
+    Topic,
+    iter_steps,
+    list_used_tables,
+)
 from benchmarks.company.files import render_service_files, render_shared_files, render_topic_files
 from benchmarks.company.vocabulary import ENTITIES
 from benchmarks.company.wide.aggregates import get_added_requirements, render_wide_aggregate
@@ -74,8 +82,20 @@ def generate_wide_model(
 
 
 def _get_proofs(aggregate: WideAggregate) -> dict[str, str]:
-    operations = render_wide_aggregate(SERVICE_NAME, aggregate).operations
+    rendered = render_wide_aggregate(SERVICE_NAME, aggregate)
+    operations = [
+        name
+        for name, operation in rendered.operations.items()
+        if _can_do_work(operation["steps"], rendered.tables)
+    ]
     handler = aggregate.handler_names[0]
     obligations = [f"{handler}/{name}" for name in get_added_requirements(aggregate)]
     obligations += [f"{name}/{default}" for name in operations for default in DEFAULT_PROPERTIES]
     return {f"{SERVICE_NAME}.{obligation}": "proven" for obligation in obligations}
+
+
+def _can_do_work(steps: list[Step], tables: dict[str, Any]) -> bool:
+    """An operation that only writes `bookkeeping` tables has no default requirement."""
+    return any("publish" in step for step in iter_steps(steps)) or not all(
+        tables[name].get("bookkeeping") for name in list_used_tables(steps)
+    )

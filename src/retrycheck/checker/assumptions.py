@@ -13,7 +13,6 @@ from retrycheck.model.steps import (
     Publish,
     Read,
     Step,
-    Transaction,
     Update,
     Write,
     iter_steps,
@@ -21,6 +20,7 @@ from retrycheck.model.steps import (
 from retrycheck.plan.assumptions import ASSUMPTIONS, AssumptionCode
 from retrycheck.plan.collisions import is_key_stored
 from retrycheck.plan.key_patterns import KeyAnalysis, has_call_result
+from retrycheck.plan.merged_sends import can_merge_inputs
 from retrycheck.plan.premises import get_sending_step
 from retrycheck.plan.results import LocalResult
 from retrycheck.plan.slices import Slice
@@ -55,6 +55,8 @@ def _iter_goal_codes(slice_: Slice, proof: LocalResult) -> Iterator[AssumptionCo
         yield "increasing-sequence"
     if goal.property in _COMPARES_TOTALS and slice_.peers:
         yield "idempotent-peers"
+    if goal.property == "recoverability" and can_merge_inputs(slice_):
+        yield "merged-sends"
     if goal.property == "recoverability" and proof.method != "rule":
         kinds = set(map(type, iter_steps(operation.steps)))
         if Fail in kinds and not kinds.isdisjoint((Read, PrefixRead, Update, Delete)):
@@ -82,14 +84,6 @@ def _iter_step_codes(slice_: Slice, step: Step) -> Iterator[AssumptionCode]:
         yield "lag-ends" if step.lagging else "primary-reads"
     if isinstance(step, Read | PrefixRead | Write) and slice_.tables[step.table].retention is None:
         yield "kept-rows"
-    if isinstance(step, Read | Update | Delete) and not slice_.tables[step.table].unique:
-        yield "newest-row"
-    if (
-        isinstance(step, Transaction)
-        and step.isolation != "read_committed"
-        and _reads_own_write(step)
-    ):
-        yield "read-after-own-write"
     if isinstance(step, Lock) and step.lifetime == "session":
         yield "session-lock-connection"
     if isinstance(step, Publish) and step.outbox is not None and is_recoverability:
@@ -99,6 +93,9 @@ def _iter_step_codes(slice_: Slice, step: Step) -> Iterator[AssumptionCode]:
     if isinstance(step, Call | Lookup) and (external := slice_.externals.get(step.target)):
         if isinstance(step, Call) and step.binding and external.idempotency != "read_only":
             yield "distinct-results"
+        is_read = external.idempotency == "read_only" and step.binding
+        if is_read and slice_.goal.property == "race_freedom":
+            yield "independent-reads"
         if step.key and is_key_stored(external):
             if external.retention is None:
                 yield "kept-keys"
@@ -106,13 +103,3 @@ def _iter_step_codes(slice_: Slice, step: Step) -> Iterator[AssumptionCode]:
                 yield "distinct-provider-keys"
         if external.failed_outcomes and is_recoverability:
             yield "failures-end"
-
-
-def _reads_own_write(transaction: Transaction) -> bool:
-    written_tables = set()
-    for step in iter_steps(transaction.steps):
-        if isinstance(step, Write):
-            written_tables.add(step.table)
-        elif isinstance(step, Read | PrefixRead) and step.table in written_tables:
-            return True
-    return False

@@ -3,6 +3,7 @@
 import heapq
 import threading
 import time
+from collections.abc import Sequence
 from typing import NamedTuple, assert_never
 
 from msgspec.structs import replace
@@ -47,12 +48,21 @@ class SearchPrefix(NamedTuple):
 
 
 def search_in_order(
-    engine: SearchEngine, limits: SearchLimits, budget: SearchBudget
+    engine: SearchEngine,
+    limits: SearchLimits,
+    budget: SearchBudget,
+    known_results: Sequence[TaskResult] = (),
 ) -> SearchPrefix:
-    """Run the tasks of `engine` in this thread, until none is needed or `budget` is spent."""
+    """Run the tasks of `engine` in this thread, until none is needed or `budget` is spent.
+
+    Each of `known_results` covers a whole list.
+    """
     end_time, stop_event = time.monotonic() + budget.seconds, threading.Event()
-    tree, results = TaskTree(engine.list_count, limits), []
-    pending = [(task.position, task) for task in tree.list_root_tasks()]
+    tree, results = TaskTree(engine.list_count, limits), list(known_results)
+    for known in results:
+        tree.add_result(known)
+    known_positions = {known.position for known in results}
+    pending = [(t.position, t) for t in tree.list_root_tasks() if t.position not in known_positions]
     while pending:
         position, task = pending[0]
         if not tree.is_needed(position):

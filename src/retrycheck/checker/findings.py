@@ -1,10 +1,14 @@
 """Turns a violating trace into a finding, which the interpreter has confirmed."""
 
+from contextlib import suppress
+
+from retrycheck.checker.memo import memoize_step
 from retrycheck.checker.missing_facts import MissingFactFinder
 from retrycheck.plan.results import Finding
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.facts import format_fact_path
 from retrycheck.schema.traces import Segment, Semantics, Trace
+from retrycheck.schema.values import compute_digest
 from retrycheck.semantics.traces.admissibility import find_scenario_error
 from retrycheck.semantics.traces.replay import (
     Baseline,
@@ -15,55 +19,82 @@ from retrycheck.semantics.traces.replay import (
 )
 
 
-def create_must_finding(slice_: Slice, trace: Trace) -> Finding:
-    """Raise `ReplayError` if the interpreter disagrees with `trace`."""
-    segment = _build_segment(slice_, "must", trace)
-    return Finding("must", segment, reason=_format_sentence(segment))
+class FindingBuilder:
+    """Serves slices that differ only in facts and closed findings, and so share their baselines."""
 
+    def __init__(self, fact_finder: MissingFactFinder) -> None:
+        self._fact_finder = fact_finder
+        self._baselines: dict[bytes, Baseline] = {}
 
-def confirm_in_must(slice_: Slice, segment: Segment) -> Finding | None:
-    """Return the finding of a may execution that is a must execution too."""
-    try:
-        return create_must_finding(slice_, segment.trace)
-    except ReplayError:
+    def is_violation(self, slice_: Slice, may_trace: Trace) -> bool:
+        """Tell whether `may_trace` violates the goal under the findings that are closed by now."""
+        return _is_violation(slice_, may_trace, baseline=self._get_baseline(slice_, may_trace))
+
+    def create_must_finding(self, slice_: Slice, trace: Trace) -> Finding:
+        """Raise `ReplayError` if the interpreter disagrees with `trace`."""
+        segment = self._build_segment(slice_, "must", trace)
+        return Finding("must", segment, reason=_format_sentence(segment))
+
+    def confirm_in_must(self, slice_: Slice, may_trace: Trace) -> Finding | None:
+        """Return the finding of a may execution that, whole or shortened, is a must execution."""
+        with suppress(ReplayError):
+            return self.create_must_finding(slice_, may_trace)
+        shortened = self._build_segment(slice_, "may", may_trace).trace
+        with suppress(ReplayError):
+            return self.create_must_finding(slice_, shortened)
         return None
 
+    def create_may_finding(self, slice_: Slice, may_trace: Trace) -> Finding:
+        segment = self._build_segment(slice_, "may", may_trace)
+        baseline = self._get_baseline(slice_, may_trace)
+        missing = self._fact_finder.find_missing_facts(slice_, segment.trace, baseline)
+        if missing is None:
+            cause = _explain_may_only(slice_, segment.trace)
+        else:
+            paths = ", ".join(map(format_fact_path, missing.paths))
+            cause = f"It depends on undeclared facts: {paths}."
+            if missing.trace != segment.trace:
+                segment = self._build_segment(missing.completed_slice, "must", missing.trace)
+        reason = f"This may happen: {_format_sentence(segment)} {cause}"
+        return Finding("may", segment, missing.paths if missing else (), reason)
 
-def build_may_segment(slice_: Slice, trace: Trace) -> Segment:
-    return _build_segment(slice_, "may", trace)
+    def _build_segment(self, slice_: Slice, semantics: Semantics, trace: Trace) -> Segment:
+        return _build_segment(slice_, semantics, trace, baseline=self._get_baseline(slice_, trace))
+
+    def _get_baseline(self, slice_: Slice, trace: Trace) -> Baseline:
+        if (key := compute_digest(trace.scenario)) not in self._baselines:
+            self._baselines[key] = Baseline(slice_, trace.scenario)
+        return self._baselines[key]
 
 
-def create_may_finding(slice_: Slice, segment: Segment, finder: MissingFactFinder) -> Finding:
-    missing = finder.find_missing_facts(slice_, segment.trace)
-    if missing is None:
-        cause = _explain_may_only(slice_, segment.trace)
-    else:
-        cause = (
-            f"It depends on undeclared facts: {', '.join(map(format_fact_path, missing.paths))}."
-        )
-        if missing.trace != segment.trace:
-            segment = _build_segment(missing.completed_slice, "must", missing.trace)
-    reason = f"This may happen: {_format_sentence(segment)} {cause}"
-    return Finding("may", segment, missing.paths if missing else (), reason)
+@memoize_step
+def _is_violation(slice_: Slice, may_trace: Trace, *, baseline: Baseline) -> bool:
+    try:
+        replay_trace(slice_, "may", may_trace, baseline)
+    except ReplayError:
+        return False
+    return True
+
+
+@memoize_step
+def _build_segment(
+    slice_: Slice, semantics: Semantics, trace: Trace, *, baseline: Baseline
+) -> Segment:
+    shortened = shorten_trace(slice_, semantics, trace, baseline)
+    return replay_trace(slice_, semantics, shortened, baseline)
 
 
 def _explain_may_only(slice_: Slice, trace: Trace) -> str:
     """Say what settles a may execution that no absent fact makes a must execution."""
     if find_scenario_error(slice_, trace.scenario, "must") is not None:
         return (
-            "It starts from rows that `initial` excludes, but that inputs beyond the bounds may "
-            "produce. If they can, widen `initial` or raise `bounds`; if not, guard the step."
+            "It starts from rows that `initial` excludes, but that earlier inputs may produce. If "
+            "they can, change the steps as its fix says, or widen `initial` to confirm it; if not, "
+            "guard the step."
         )
     return explain_may_only(slice_, trace) or (
         "No runtime fact excludes it or confirms it: a direct publisher may repeat a message, for "
         "example. Change the steps as its fix says, or `accept` it."
-    )
-
-
-def _build_segment(slice_: Slice, semantics: Semantics, trace: Trace) -> Segment:
-    baseline = Baseline(slice_, trace.scenario)
-    return replay_trace(
-        slice_, semantics, shorten_trace(slice_, semantics, trace, baseline), baseline
     )
 
 

@@ -21,14 +21,18 @@ def check_bounds(slice_: Slice) -> LocalResult | None:
         for name, default in msgspec.structs.asdict(Bounds()).items()
         if (value := getattr(slice_.bounds, name)) < default
     ]
-    lists = slice_.operation.input.lists.values()
-    item_count = min((len(field.elements) for field in lists), default=DEFAULT_ITEM_COUNT)
-    if item_count < DEFAULT_ITEM_COUNT:
+    if (item_count := count_items(slice_)) < DEFAULT_ITEM_COUNT:
         low_bounds.append(f"items is {item_count}, below its default of {DEFAULT_ITEM_COUNT}")
     if not low_bounds:
         return None
     reason = f"The search found no violation, but cannot prove: {'; '.join(low_bounds)}."
     return create_unknown("low_bounds", reason)
+
+
+def count_items(slice_: Slice) -> int:
+    """Return the lowest bound on the length of a list, which also bounds the proofs of rules."""
+    lists = (each for o in (slice_.operation, *slice_.peers) for each in o.input.lists.values())
+    return min((len(field.elements) for field in lists), default=DEFAULT_ITEM_COUNT)
 
 
 def check_guard_resets(slice_: Slice) -> LocalResult | None:

@@ -3,22 +3,28 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.search_runner import SearchRunner
-from retrycheck.model.steps import If, iter_steps
+from retrycheck.checker.widths import has_wide_operation
 from retrycheck.plan.features import collect_features
-from retrycheck.plan.searches import FULL_LIMITS, TRIAL_LIMITS, EngineName, SearchResult
+from retrycheck.plan.searches import (
+    FULL_LIMITS,
+    TRIAL_LIMITS,
+    EngineName,
+    SearchLimits,
+    SearchResult,
+)
 from retrycheck.plan.slices import Slice
-from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.traces import Semantics
 from retrycheck.search.features import KERNEL_FEATURES
 from retrycheck.semantics.features import INTERPRETER_FEATURES
 from retrycheck.solver.features import SOLVER_FEATURES
 
-# At the default bounds, the solver decides a slice in which an operation has more `if` steps or a
-# list has more states than this: see journal/layers.md.
-_MAX_NARROW_IF_COUNT = 14
-_MAX_TRIAL_STATE_COUNT = 5_000_000
+_MAX_SMALL_ATTEMPT_COUNT = 8
+# At small bounds, the solver decides a slice in which a list has more states than this.
+_SMALL_TRIAL_LIMITS = replace(TRIAL_LIMITS, state_count=1_000_000)
 # The search for further findings must not keep a known counterexample from its report.
-_DISPROVEN_LIMITS = replace(FULL_LIMITS, solver_resource_count=150_000_000, ends_search=True)
+_DISPROVEN_LIMITS = SearchLimits(100_000, 20_000_000, 30_000_000, ends_search=True)
+# A violation from later rows stands if the search with setup inputs reaches these.
+_SETUP_LIMITS = SearchLimits(2_000, 1_500_000, 25_000_000, ends_search=True)
 
 
 class UnsupportedFeaturesError(Exception):
@@ -39,38 +45,41 @@ class LayeredSearch:
         self.is_disproven = False
         self.last_engine: EngineName = "kernel"
 
-    def run_search(self, slice_: Slice, semantics: Semantics) -> SearchResult:
+    def run_search(
+        self, slice_: Slice, semantics: Semantics, has_setup_inputs: bool = False
+    ) -> SearchResult:
+        self.is_wide |= _has_small_bounds(slice_) and has_wide_operation(slice_)
+        for engine, limits in self._list_layers(slice_, has_setup_inputs):
+            self.last_engine = engine
+            result = self._runner.run_search(slice_, semantics, engine, limits)
+            if result.find_violation() is not None or result.find_limit() is None:
+                break
+            self.is_wide |= not has_setup_inputs
+        return result
+
+    def _list_layers(
+        self, slice_: Slice, has_setup_inputs: bool
+    ) -> list[tuple[EngineName, SearchLimits]]:
+        trial = _SMALL_TRIAL_LIMITS if _has_small_bounds(slice_) else TRIAL_LIMITS
+        full = _DISPROVEN_LIMITS if self.is_disproven else FULL_LIMITS
+        if has_setup_inputs and self._runner.use_reductions:
+            trial = full = _SETUP_LIMITS
         features = collect_features(slice_)
         unknown_to_kernel = features - (KERNEL_FEATURES & INTERPRETER_FEATURES)
-        has_solver = self._use_solver and features <= SOLVER_FEATURES & INTERPRETER_FEATURES
-        if unknown_to_kernel and not has_solver:
-            raise UnsupportedFeaturesError(unknown_to_kernel)
-        self.last_engine = "kernel"
-        # The solver's time grows much faster with the bounds than the kernel's.
-        has_default_bounds = slice_.bounds == Bounds()
-        self.is_wide |= has_default_bounds and _count_branches(slice_) > _MAX_NARROW_IF_COUNT
-        if has_solver and not unknown_to_kernel and not self.is_wide:
-            state_count = _MAX_TRIAL_STATE_COUNT if has_default_bounds else None
-            limits = replace(TRIAL_LIMITS, state_count=state_count)
-            result = self._runner.run_search(slice_, semantics, "kernel", limits)
-            self.is_wide = _needs_other_engine(result)
-            if not self.is_wide:
-                return result
-        if has_solver:
-            limits = _DISPROVEN_LIMITS if self.is_disproven else FULL_LIMITS
-            result = self._runner.run_search(slice_, semantics, "solver", limits)
-            if unknown_to_kernel or self.is_disproven or not _needs_other_engine(result):
-                self.last_engine = "solver"
-                return result
-        return self._runner.run_search(slice_, semantics, "kernel")
+        if not (self._use_solver and features <= SOLVER_FEATURES & INTERPRETER_FEATURES):
+            if unknown_to_kernel:
+                raise UnsupportedFeaturesError(unknown_to_kernel)
+            is_limited = has_setup_inputs or _has_small_bounds(slice_)
+            return [("kernel", full if is_limited else FULL_LIMITS)]
+        layers: list[tuple[EngineName, SearchLimits]] = [("solver", full)]
+        if not unknown_to_kernel and not self.is_wide:
+            layers.insert(0, ("kernel", trial))
+        if not unknown_to_kernel and full == FULL_LIMITS:
+            layers.append(("kernel", full))
+        return layers
 
 
-def _count_branches(slice_: Slice) -> int:
-    return max(
-        sum(isinstance(step, If) for step in iter_steps(operation.steps))
-        for operation in (slice_.operation, *slice_.peers)
-    )
-
-
-def _needs_other_engine(result: SearchResult) -> bool:
-    return result.find_violation() is None and result.find_limit() is not None
+def _has_small_bounds(slice_: Slice) -> bool:
+    """The solver's time grows much faster with the number of attempts than the kernel's."""
+    bounds = slice_.bounds
+    return bounds.inputs * (1 + bounds.retries + bounds.redeliveries) <= _MAX_SMALL_ATTEMPT_COUNT

@@ -8,12 +8,16 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
+from retrycheck.checker.guards import count_items
 from retrycheck.checker.tasks import PendingSearch
+from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.plan.premises import filter_relevant_repeats
 from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.plan.searches import SearchResult
 from retrycheck.plan.slices import Slice
 from retrycheck.rules.prove import prove_by_rule
+from retrycheck.semantics.bounds.generated_keys import name_generated_keys
+from retrycheck.semantics.properties.mixed_values import list_shared_values
 
 if TYPE_CHECKING:
     from retrycheck.plan.engines import SearchBudget
@@ -21,10 +25,12 @@ if TYPE_CHECKING:
 
 def check_by_rule(task: CheckTask) -> LocalResult | None:
     """Return the proof of a rule, if `task` allows rules and one applies. Loads no kernel."""
-    if not task.use_rules:
+    if not task.use_rules or count_items(task.slice) < DEFAULT_ITEM_COUNT:
+        return None
+    if name_generated_keys(task.slice) is not None:
         return None
     proof = prove_by_rule(task.slice)
-    if proof is None:
+    if proof is None or _may_mix_values(task.slice):
         return None
     result = LocalResult(
         verdict="proven",
@@ -35,6 +41,15 @@ def check_by_rule(task: CheckTask) -> LocalResult | None:
         repeats=filter_relevant_repeats(task.slice, proof.repeats),
     )
     return _add_assumptions(task.slice, result)
+
+
+def _may_mix_values(slice_: Slice) -> bool:
+    """No rule looks for this violation. Few slices have a candidate, so few import the solver."""
+    if not list_shared_values(slice_):
+        return False
+    from retrycheck.solver.mixed_values import may_mix_values
+
+    return may_mix_values(slice_)
 
 
 def _add_assumptions(slice_: Slice, result: LocalResult) -> LocalResult:
@@ -59,10 +74,19 @@ def run_check(
     from retrycheck.checker.layers import LayeredSearch
     from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
     from retrycheck.checker.searching import check_by_search
+    from retrycheck.checker.slice_variants import (
+        cover_generated_keys,
+        cover_kept_rows,
+        cover_poller_values,
+    )
 
-    runner = SearchRunner(task.use_reductions, completed_searches, budget)
+    runner = SearchRunner(task, completed_searches, budget)
+    search = LayeredSearch(runner, task.use_solver)
     try:
-        result = check_by_search(task.slice, LayeredSearch(runner, task.use_solver))
+        result = cover_generated_keys(task.slice, check_by_search(task.slice, search), search)
+        result = cover_kept_rows(task.slice, result, search)
     except BudgetSpentError as error:
         return error.pending
+    result = cover_poller_values(task.slice, result)
+    result = replace(result, covered_lists=tuple(runner.covered_lists.solved))
     return _add_assumptions(task.slice, result)

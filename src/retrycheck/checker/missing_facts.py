@@ -9,7 +9,7 @@ from retrycheck.plan.facts import add_facts, is_replay_path, iter_fact_paths, li
 from retrycheck.plan.slices import UNNAMED_OUTBOXES, Slice
 from retrycheck.schema.facts import Fact, FactPath, FactValue
 from retrycheck.schema.requirements import Bounds
-from retrycheck.schema.traces import Trace
+from retrycheck.schema.traces import Semantics, Trace
 from retrycheck.semantics.traces.replay import Baseline, ReplayError, replay_trace
 
 _Group = list[FactPath]
@@ -40,7 +40,9 @@ class MissingFactFinder:
         self._search = search
         self._harmless_facts: set[tuple[Fact, ...]] = set()
 
-    def find_missing_facts(self, slice_: Slice, trace: Trace) -> MissingFacts | None:
+    def find_missing_facts(
+        self, slice_: Slice, trace: Trace, baseline: Baseline
+    ) -> MissingFacts | None:
         """Return absent facts that, with some values, disprove the goal.
 
         `trace` is a violating may execution. The result is `None` if no fact can make it a must
@@ -48,15 +50,16 @@ class MissingFactFinder:
         """
         # An input that never completes may need an order, because it waits for an earlier input.
         for is_ordered in (False, True):
-            groups = _find_needed_groups(slice_, trace, is_ordered)
+            groups = _find_needed_groups(slice_, trace, baseline, is_ordered)
             if groups is None:
                 continue
             # Another execution may need fewer facts: a retry instead of a concurrent duplicate.
             for group in list(groups):
                 others = [other for other in groups if other is not group]
-                if others and (
-                    violation := self._search_violation(_declare_facts(slice_, others, is_ordered))
-                ):
+                completed = _declare_facts(slice_, others, is_ordered)
+                violation = self._search_violation(completed) if others else None
+                # The report replays it on `slice_`, where a `stale` action may not be enabled.
+                if violation and _is_counterexample(slice_, "may", violation):
                     groups, trace = others, violation
             paths = {_get_declarable_path(path) for group in groups for path in group}
             return MissingFacts(
@@ -78,15 +81,22 @@ class MissingFactFinder:
         return violation
 
 
-def _find_needed_groups(slice_: Slice, trace: Trace, is_ordered: bool) -> list[_Group] | None:
-    baseline = Baseline(slice_, trace.scenario)
+def _is_counterexample(
+    slice_: Slice, semantics: Semantics, trace: Trace, baseline: Baseline | None = None
+) -> bool:
+    try:
+        replay_trace(slice_, semantics, trace, baseline)
+    except ReplayError:
+        return False
+    return True
 
+
+def _find_needed_groups(
+    slice_: Slice, trace: Trace, baseline: Baseline, is_ordered: bool
+) -> list[_Group] | None:
     def is_counterexample(groups: list[_Group]) -> bool:
-        try:
-            replay_trace(_declare_facts(slice_, groups, is_ordered), "must", trace, baseline)
-        except ReplayError:
-            return False
-        return True
+        completed = _declare_facts(slice_, groups, is_ordered)
+        return _is_counterexample(completed, "must", trace, baseline)
 
     names = {item.operation for item in trace.scenario.inputs}
     groups: list[_Group] = []

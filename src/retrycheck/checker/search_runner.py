@@ -3,10 +3,12 @@
 import time
 from collections.abc import Mapping
 
+from retrycheck.checker.covered_lists import CoveredLists
 from retrycheck.checker.engines import EngineFactory, search_in_order
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.checker.version import get_checker_version
-from retrycheck.plan.engines import SearchBudget
+from retrycheck.plan.engines import SearchBudget, TaskResult
+from retrycheck.plan.results import CheckTask
 from retrycheck.plan.searches import (
     FULL_LIMITS,
     EngineName,
@@ -31,11 +33,12 @@ class BudgetSpentError(Exception):
 class SearchRunner:
     def __init__(
         self,
-        use_reductions: bool,
+        task: CheckTask,
         completed_searches: Mapping[bytes, SearchResult],
         budget: SearchBudget,
     ) -> None:
-        self._use_reductions = use_reductions
+        self.covered_lists = CoveredLists(task.covered_lists)
+        self.use_reductions = task.use_reductions
         self._completed_searches = dict(completed_searches)
         self._engines = EngineFactory()
         self._memory_bytes = budget.memory_bytes
@@ -49,20 +52,24 @@ class SearchRunner:
         limits: SearchLimits = FULL_LIMITS,
     ) -> SearchResult:
         """Search every scenario of `slice_` up to a violation, or raise `BudgetSpentError`."""
-        search = ScenarioSearch(slice_, semantics, self._use_reductions, engine, limits)
+        search = ScenarioSearch(slice_, semantics, self.use_reductions, engine, limits)
         key = compute_digest((get_checker_version(), search))
         if key not in self._completed_searches:
-            self._completed_searches[key] = self._run_tasks(key, search)
+            known_results = self.covered_lists.list_results(search)
+            self._completed_searches[key] = self._run_tasks(key, search, known_results)
+        self.covered_lists.add_result(search, self._completed_searches[key])
         return self._completed_searches[key]
 
-    def _run_tasks(self, key: bytes, search: ScenarioSearch) -> SearchResult:
+    def _run_tasks(
+        self, key: bytes, search: ScenarioSearch, known_results: list[TaskResult]
+    ) -> SearchResult:
         engine = self._engines.create_engine(search)
         start_time = time.monotonic()
         seconds = self._end_time - start_time
         if search.engine == "solver" and seconds < _MIN_SOLVER_SECONDS:
             seconds = 0.0
         budget = SearchBudget(seconds, self._memory_bytes)
-        tree, results, tasks = search_in_order(engine, search.limits, budget)
+        tree, results, tasks = search_in_order(engine, search.limits, budget, known_results)
         if not tasks:
             return tree.build_result()
         seconds = time.monotonic() - start_time

@@ -20,8 +20,8 @@ _DECIDING_PACKAGES = (
     "cluster",
     "pipeline",
 )
-# The kernel computes exactly, so only the version of the solver can change a result.
-_DECIDING_LIBRARIES = ("z3-solver",)
+# The kernel computes exactly, so only the versions of the solvers can change a result.
+_DECIDING_LIBRARIES = ("python-sat", "z3-solver")
 
 
 @functools.cache

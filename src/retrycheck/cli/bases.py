@@ -6,12 +6,10 @@ import os
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
 from retrycheck.cli.destinations import get_format, protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import read_source
-from retrycheck.client.protocol import is_run_id
+from retrycheck.client.names import is_run_id
 from retrycheck.paths import ModelSource
 
 _START_OF_REPORT = b'{"format":1,"model_hash":'
@@ -27,12 +25,6 @@ class Base(NamedTuple):
     source: ModelSource | None = None
     report_json: bytes | None = None
     run_id: str | None = None
-
-
-class _ReportHeader(msgspec.Struct):
-    """No valid model has this key."""
-
-    model_hash: str
 
 
 def read_base(arguments: argparse.Namespace, *, accepts_run: bool) -> Base:
@@ -68,6 +60,10 @@ def _read_file(path: Path) -> bytes:
 
 def _is_report(content: bytes) -> bool:
     """Damage must not make a report pass for an invalid model, so its start is enough."""
+    import msgspec
+
+    # No valid model has this key.
+    header_type = msgspec.defstruct("Header", [("model_hash", str)])
     with contextlib.suppress(ValueError, RecursionError):
-        return bool(msgspec.json.decode(content, type=_ReportHeader))
+        return bool(msgspec.json.decode(content, type=header_type))
     return content.startswith(_START_OF_REPORT)

@@ -3,20 +3,21 @@
 import argparse
 
 from retrycheck.cli.bases import read_base
-from retrycheck.cli.destinations import protect_sources
+from retrycheck.cli.destinations import add_output_arguments, protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import (
     add_deadline_argument,
     add_jobs_argument,
     add_run_arguments,
-    get_run_options,
+    get_option_members,
     read_source,
 )
-from retrycheck.cli.output import ReportWriter, add_output_arguments
+from retrycheck.cli.output import ReportWriter
 from retrycheck.cli.progress import open_progress_line
 from retrycheck.local.runs import ExecutionSettings, check_models
 from retrycheck.model.errors import InvalidModelError
 from retrycheck.paths import ModelSource
+from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage.transactions import StoreError
 
 
@@ -52,7 +53,7 @@ def _check_sources(arguments: argparse.Namespace, sources: list[ModelSource]) ->
     try:
         with open_progress_line() as draw_progress:
             settings = ExecutionSettings(arguments.jobs, arguments.deadline, draw_progress)
-            return check_models(sources, get_run_options(arguments), settings)
+            return check_models(sources, RunOptions(**get_option_members(arguments)), settings)
     except (OSError, StoreError) as error:
         hint = "set RETRYCHECK_CACHE_DIR to a writable directory, or pass --no-cache"
         raise CommandError(f"{error}\n  hint: {hint}", ExitCode.SERVICE_FAILED) from error

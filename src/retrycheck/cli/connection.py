@@ -1,19 +1,25 @@
 """What the commands of the service share: the connection, progress lines and exit codes."""
 
+from __future__ import annotations
+
 import argparse
 import contextlib
 import os
 import sys
 import time
 from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cli.progress import format_progress
 from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceError
-from retrycheck.client.protocol import DEFAULT_PORT, RunStatus
-from retrycheck.client.service import ServiceClient
-from retrycheck.client.transport import DEFAULT_RETRY_SECONDS
+from retrycheck.client.limits import DEFAULT_PORT
+from retrycheck.client.transport import DEFAULT_RETRY_SECONDS, Transport
+
+if TYPE_CHECKING:
+    from retrycheck.client.protocol import RunStatus
+    from retrycheck.client.service import ServiceClient
 
 SERVER_VARIABLE = "RETRYCHECK_SERVER"
 TOKEN_VARIABLE = "RETRYCHECK_TOKEN"
@@ -45,7 +51,19 @@ def add_connection_arguments(parser: argparse.ArgumentParser) -> None:
 
 @contextlib.contextmanager
 def open_client(arguments: argparse.Namespace) -> Iterator[ServiceClient]:
-    """Yield a client, and convert its errors to `CommandError`."""
+    with open_transport(arguments) as transport:
+        yield create_client(transport)
+
+
+def create_client(transport: Transport) -> ServiceClient:
+    from retrycheck.client.service import ServiceClient
+
+    return ServiceClient(transport, _Notices().print_progress)
+
+
+@contextlib.contextmanager
+def open_transport(arguments: argparse.Namespace) -> Iterator[Transport]:
+    """Convert each `ServiceError` within the context to `CommandError`."""
     has_server, retry_seconds = arguments.server is not None, arguments.retry_seconds
     urls = arguments.server.replace(",", " ").split() if has_server else [_DEFAULT_URL]
     if retry_seconds is None:
@@ -57,12 +75,10 @@ def open_client(arguments: argparse.Namespace) -> Iterator[ServiceClient]:
             "to cluster.json, and `retrycheck admin create-token` creates others.",
             ExitCode.SERVICE_FAILED,
         )
-    notices = _Notices()
     try:
-        with ServiceClient(
-            urls, token, retry_seconds, notices.print_retry, notices.print_progress
-        ) as client:
-            yield client
+        transport = Transport(urls, token, retry_seconds, _Notices().print_retry)
+        with contextlib.closing(transport):
+            yield transport
     except ServiceError as error:
         is_invalid = isinstance(error, ConfigurationError) or (
             isinstance(error, RefusalError) and error.reply.code in _INVALID_INPUT_CODES

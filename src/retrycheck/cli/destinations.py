@@ -21,6 +21,29 @@ _FORMATS_BY_SUFFIX = {
 }
 
 
+def add_output_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--format",
+        choices=FORMATS,
+        help="the format of the report (default: by the suffix of --output, or text)",
+    )
+    parser.add_argument("--output", type=Path, metavar="FILE", help="write the report to FILE")
+    parser.add_argument(
+        "--verbose", action="store_true", help="explain every finding of a large text report"
+    )
+    parser.add_argument(
+        "--model-root",
+        type=Path,
+        metavar="DIR",
+        help="the directory of the model's files, for the paths in the report (default: of MODEL)",
+    )
+    parser.add_argument(
+        "--allow-weakened",
+        action="store_true",
+        help="list weakenings against the base, but do not let them set the exit code",
+    )
+
+
 def get_format(arguments: argparse.Namespace) -> str:
     suffix = "" if arguments.output is None else arguments.output.suffix.lower()
     return str(arguments.format or _FORMATS_BY_SUFFIX.get(suffix, "text"))
@@ -46,7 +69,8 @@ def protect_sources(arguments: argparse.Namespace, sources: Iterable[ModelSource
     output: Path | None = arguments.output
     if output is None or not os.path.isfile(output):
         return
-    paths = (source.root / name for source in sources for name in source.files)
+    size = os.path.getsize(output)
+    paths = (s.root / name for s in sources for name, file in s.files.items() if len(file) == size)
     # `report` reads no model, and no format is YAML.
     is_yaml = output.suffix.lower() in set(MODEL_FILE_SUFFIXES) - set(_FORMATS_BY_SUFFIX)
     if (is_yaml and _is_below(output, arguments.model_root)) or any(

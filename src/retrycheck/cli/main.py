@@ -16,6 +16,7 @@ from types import ModuleType
 from retrycheck.cli.exits import CommandError, ExitCode, discard_standard_output
 
 _COLLECTION_THRESHOLD = 100_000
+_HELP_WIDTH = 78
 _CRASH_MESSAGE = "retrycheck crashed, so this run has no result. Please report the error above."
 _COMMANDS = {
     "check": "check a model on this machine",
@@ -70,6 +71,7 @@ def main(argv: Sequence[str] | None = None) -> int:
 def _run_command(argv: Sequence[str]) -> int:
     parser = argparse.ArgumentParser(
         prog="retrycheck",
+        formatter_class=_create_help_formatter,
         description="Verify microservices under retries, redelivery, reordering and races.",
         epilog="To start, run `retrycheck init`, and then `retrycheck check model`.",
     )
@@ -78,7 +80,9 @@ def _run_command(argv: Sequence[str]) -> int:
     )
     subparsers = parser.add_subparsers(metavar="COMMAND", dest="command_name")
     if argv and (name := argv[0]) in _COMMANDS:
-        subparser = subparsers.add_parser(name, description=_COMMANDS[name])
+        subparser = subparsers.add_parser(
+            name, description=_COMMANDS[name], formatter_class=_create_help_formatter
+        )
         module = _import_command(name)
         module.add_arguments(subparser)
         subparser.set_defaults(run_command=module.run_command)
@@ -93,6 +97,11 @@ def _run_command(argv: Sequence[str]) -> int:
         parser.print_help(sys.stderr)
         return ExitCode.INVALID
     return int(arguments.run_command(arguments))
+
+
+def _create_help_formatter(prog: str) -> argparse.HelpFormatter:
+    """argparse creates one for each argument, and would import shutil to find the width."""
+    return argparse.HelpFormatter(prog, width=_HELP_WIDTH)
 
 
 def _import_command(name: str) -> ModuleType:

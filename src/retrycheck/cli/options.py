@@ -3,13 +3,13 @@
 import argparse
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
 
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
-from retrycheck.client.protocol import MAX_DEADLINE_SECONDS
+from retrycheck.client.limits import MAX_DEADLINE_SECONDS
 from retrycheck.files import ModelFilesError
 from retrycheck.paths import ModelSource, read_model_source
-from retrycheck.schema.options import RunOptions
 
 
 def add_run_arguments(parser: argparse.ArgumentParser) -> None:
@@ -77,15 +77,13 @@ def add_jobs_argument(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def get_run_options(arguments: argparse.Namespace) -> RunOptions:
-    return RunOptions(
-        select=tuple(arguments.select),
-        bounds=arguments.bounds,
-        use_cache=not arguments.no_cache,
-        use_rules=not arguments.no_rules,
-        use_reductions=not arguments.no_reductions,
-        use_solver=not arguments.no_solver,
-    )
+def get_option_members(arguments: argparse.Namespace) -> dict[str, Any]:
+    """Return the members of `RunOptions` that differ from their defaults."""
+    members = {"select": tuple(arguments.select), "bounds": arguments.bounds}
+    switches = ("cache", "rules", "reductions", "solver")
+    return {name: value for name, value in members.items() if value} | {
+        f"use_{name}": False for name in switches if getattr(arguments, f"no_{name}")
+    }
 
 
 def read_source(paths: Sequence[Path], prefix: str = "") -> ModelSource:
@@ -97,6 +95,8 @@ def read_source(paths: Sequence[Path], prefix: str = "") -> ModelSource:
 
 
 def parse_bounds(text: str) -> dict[str, int]:
+    from retrycheck.schema.options import RunOptions
+
     bounds = {}
     for item in text.split(","):
         name, _, value = (part.strip() for part in item.partition("="))

@@ -10,14 +10,14 @@ import itertools
 import os
 import sys
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 from types import ModuleType
 from typing import TYPE_CHECKING
 
-from retrycheck.cli.destinations import FORMATS, get_format, get_model_root, write_blocks
+from retrycheck.cli.destinations import get_format, get_model_root, write_blocks
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.client.errors import RefusalError
-from retrycheck.client.protocol import get_component_prefix
+from retrycheck.client.names import get_component_prefix
+from retrycheck.client.protocol import RunStatus
 from retrycheck.report.header import InvalidReportError, ReportHeader, decode_header, format_summary
 from retrycheck.report.settings import ViewSettings
 
@@ -31,29 +31,6 @@ _NO_OBLIGATION_MESSAGE = (
     "the model has no requirement, so nothing was checked\n"
     "  hint: an operation that writes, calls or publishes has requirements, unless it opts out"
 )
-
-
-def add_output_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--format",
-        choices=FORMATS,
-        help="the format of the report (default: by the suffix of --output, or text)",
-    )
-    parser.add_argument("--output", type=Path, metavar="FILE", help="write the report to FILE")
-    parser.add_argument(
-        "--verbose", action="store_true", help="explain every finding of a large text report"
-    )
-    parser.add_argument(
-        "--model-root",
-        type=Path,
-        metavar="DIR",
-        help="the directory of the model's files, for the paths in the report (default: of MODEL)",
-    )
-    parser.add_argument(
-        "--allow-weakened",
-        action="store_true",
-        help="list weakenings against the base, but do not let them set the exit code",
-    )
 
 
 class ReportWriter:
@@ -73,6 +50,13 @@ class ReportWriter:
         print(text, file=sys.stderr)
         summary = " ".join(line.strip() for line in text.splitlines()[:_MAX_NOTICE_LINE_COUNT])
         self._settings = self._settings._replace(notices=(*self._settings.notices, summary))
+
+    def note_pending_components(self, run: RunStatus) -> None:
+        if names := [name for name in run.pending_components if name != run.component]:
+            self.add_notice(
+                f"the head of {run.project} lacks the latest publication of {', '.join(names)}, "
+                "which would make it invalid"
+            )
 
     def note_invalid_base(self, base: str, errors: object) -> None:
         """An edit that repairs the base must be able to pass, so that is no error of this run."""
@@ -123,10 +107,12 @@ class ReportWriter:
     ) -> ExitCode:
         # These imports precede the wait, so that they take place while the service works.
         from retrycheck.client.reports import InvalidBaseError, open_reports
+        from retrycheck.report.reading import prepare_decoders
         from retrycheck.report.view import create_lazy_view
 
         if self._format != "json":
             self._import_renderer()
+        prepare_decoders()
         with _convert_report_errors():
             try:
                 report, base = open_reports(client, run_id, base_id)

@@ -1,11 +1,15 @@
 """The progress of a run, as one line."""
 
+from __future__ import annotations
+
 import contextlib
 import os
 import sys
 from collections.abc import Callable, Iterator
+from typing import TYPE_CHECKING
 
-from retrycheck.client.protocol import RunProgress
+if TYPE_CHECKING:
+    from retrycheck.client.protocol import RunProgress
 
 _ERASE_LINE = "\r\x1b[K"
 

@@ -4,8 +4,8 @@ import argparse
 from collections.abc import Callable
 
 from retrycheck.cli.exits import CommandError, ExitCode
-from retrycheck.cli.output import ReportWriter
-from retrycheck.client.protocol import MAX_LABEL_COUNT, RunStatus, check_label, check_name
+from retrycheck.client.limits import MAX_LABEL_COUNT
+from retrycheck.client.names import check_label, check_name
 
 
 def add_project_arguments(parser: argparse.ArgumentParser, *, is_required: bool = False) -> None:
@@ -43,14 +43,6 @@ def get_labels(arguments: argparse.Namespace) -> dict[str, str]:
         message = f"--label takes at most {MAX_LABEL_COUNT} keys, and one value for each"
         raise CommandError(message, ExitCode.INVALID)
     return labels
-
-
-def note_pending_components(writer: ReportWriter, run: RunStatus) -> None:
-    if names := [name for name in run.pending_components if name != run.component]:
-        writer.add_notice(
-            f"the head of {run.project} lacks the latest publication of {', '.join(names)}, "
-            "which would make it invalid"
-        )
 
 
 def _parse_label(text: str) -> tuple[str, str]:

@@ -4,13 +4,13 @@ import argparse
 import sys
 
 from retrycheck.cli.connection import add_connection_arguments, announce_run, open_client
-from retrycheck.cli.destinations import protect_sources
+from retrycheck.cli.destinations import add_output_arguments, protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import add_deadline_argument, add_model_argument, read_source
-from retrycheck.cli.output import ReportWriter, add_output_arguments
-from retrycheck.cli.projects import add_project_arguments, get_labels, note_pending_components
+from retrycheck.cli.output import ReportWriter
+from retrycheck.cli.projects import add_project_arguments, get_labels
 from retrycheck.client.errors import ServiceError
-from retrycheck.client.protocol import DEFAULT_DEADLINE_SECONDS
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -56,7 +56,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             print(run.id)
         elif run is not None:
             with announce_run(client, "the new head is", run.id, run.base):
-                note_pending_components(writer, run)
+                writer.note_pending_components(run)
                 try:
                     writer.write_run_report(client, run.id, run.base)
                 except ServiceError as error:

@@ -3,9 +3,8 @@
 import argparse
 
 from retrycheck.cli.connection import add_connection_arguments, open_client
-from retrycheck.cli.destinations import protect_sources
-from retrycheck.cli.output import ReportWriter, add_output_arguments
-from retrycheck.cli.projects import note_pending_components
+from retrycheck.cli.destinations import add_output_arguments, protect_sources
+from retrycheck.cli.output import ReportWriter
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,5 +29,5 @@ def run_command(arguments: argparse.Namespace) -> int:
             base_id = run.base
         # Without the directory of the component, its name tells its files from the others.
         writer = ReportWriter(arguments, None if arguments.model_root is None else run.component)
-        note_pending_components(writer, run)
+        writer.note_pending_components(run)
         return writer.write_run_report(client, run.id, base_id)

@@ -9,7 +9,8 @@ import msgspec
 from retrycheck.cli.connection import add_connection_arguments, open_client
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cli.projects import add_project_arguments, get_labels
-from retrycheck.client.protocol import DEFAULT_LISTED_RUN_COUNT, RunStatus
+from retrycheck.client.limits import DEFAULT_LISTED_RUN_COUNT
+from retrycheck.client.protocol import RunStatus
 from retrycheck.model.escaping import escape_controls
 
 _HEADINGS = ("RUN", "STATE", "SUBMITTED", "SUBMITTER", "COMPONENT", "LABELS")

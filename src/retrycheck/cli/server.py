@@ -8,7 +8,7 @@ from pathlib import Path
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cli.operating import add_capacity_arguments, add_store_argument, convert_errors
-from retrycheck.client.protocol import DEFAULT_PORT
+from retrycheck.client.limits import DEFAULT_PORT
 from retrycheck.cluster.addresses import split_address
 from retrycheck.cluster.credentials import SECRET_VARIABLE, load_credentials
 from retrycheck.service.logs import configure_logging

@@ -1,21 +1,30 @@
-"""`retrycheck submit`: check a model on the shared service."""
+"""`retrycheck submit`: check a model on the shared service.
+
+Nothing imports msgspec before the run is saved. The modules that this one imports at its start
+do so only within functions.
+"""
 
 import argparse
-import functools
 
 from retrycheck.cli.bases import read_base
-from retrycheck.cli.connection import add_connection_arguments, announce_run, open_client
-from retrycheck.cli.destinations import protect_sources
+from retrycheck.cli.connection import (
+    add_connection_arguments,
+    announce_run,
+    create_client,
+    open_transport,
+)
+from retrycheck.cli.destinations import add_output_arguments, protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import (
     add_deadline_argument,
     add_run_arguments,
-    get_run_options,
+    get_option_members,
     read_source,
 )
-from retrycheck.cli.output import ReportWriter, add_output_arguments
-from retrycheck.cli.projects import add_project_arguments, get_labels, note_pending_components
-from retrycheck.client.protocol import DEFAULT_DEADLINE_SECONDS
+from retrycheck.cli.projects import add_project_arguments, get_labels
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
+from retrycheck.client.names import is_run_id
+from retrycheck.client.uploads import RUNS_PATH, FileSender, read_run_id
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -34,30 +43,39 @@ def run_command(arguments: argparse.Namespace) -> int:
     source, labels = read_source(arguments.models), get_labels(arguments)
     protect_sources(arguments, [source])
     base = read_base(arguments, accepts_run=True)
-    with open_client(arguments) as client:
-        submit_files = functools.partial(
-            client.submit_run,
-            options=get_run_options(arguments),
-            deadline_seconds=arguments.deadline,
-            project=arguments.project,
-            component=arguments.component,
-        )
-        base_id = submit_files(base.source.files).id if base.source else base.run_id
-        own_base_id = None if arguments.project else base_id
-        run = submit_files(source.files, labels=labels, base=own_base_id)
+    members = {
+        "options": get_option_members(arguments),
+        "deadline_seconds": arguments.deadline,
+        "project": arguments.project,
+        "component": arguments.component,
+    }
+    with open_transport(arguments) as transport:
+        sender, base_id = FileSender(transport), base.run_id
+        if base.source is not None:
+            base_id = read_run_id(sender.send_files(RUNS_PATH, members, base.source.files))
+        members |= {"labels": labels, "base": None if arguments.project else base_id}
+        response = sender.send_files(RUNS_PATH, members, source.files)
         if arguments.no_wait:
-            print(run.id)
+            print(read_run_id(response))
             return 0
+
+        # These imports take place while the service works.
+        from retrycheck.cli.output import ReportWriter
+        from retrycheck.client.service import decode_status
+
+        client, run = create_client(transport), decode_status(response)
         writer = ReportWriter(arguments, arguments.component)
         base_id = base_id if arguments.base else run.base
         with announce_run(client, "submitted", run.id, base_id):
-            note_pending_components(writer, run)
+            writer.note_pending_components(run)
             return writer.write_run_report(client, run.id, base_id, base.report_json)
 
 
 def _check_arguments(arguments: argparse.Namespace) -> None:
-    if arguments.no_wait and (arguments.base or arguments.output is not None):
-        message = "--no-wait writes no report; give --base and --output to `retrycheck report`"
+    if arguments.no_wait and (
+        arguments.output is not None or not all(map(is_run_id, arguments.base))
+    ):
+        message = "--no-wait writes no report; it takes no --output, and only a run as --base"
         raise CommandError(message, ExitCode.INVALID)
     if (arguments.project is None) != (arguments.component is None):
         raise CommandError("--project and --component need each other", ExitCode.INVALID)

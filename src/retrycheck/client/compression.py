@@ -2,7 +2,7 @@
 
 import io
 import sys
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from retrycheck.client.errors import ServiceError
 
@@ -13,7 +13,7 @@ else:
     from backports import zstd
 
 # A block of this size stays in the processor's cache, and the allocator reuses its pages.
-_BLOCK_BYTES = 2**16
+_BLOCK_BYTES = 2**18
 
 
 def iter_decompressed_blocks(frames: bytes) -> Iterator[bytes]:
@@ -26,4 +26,11 @@ def iter_decompressed_blocks(frames: bytes) -> Iterator[bytes]:
 
 
 def decompress_frames(frames: bytes) -> bytes:
-    return b"".join(iter_decompressed_blocks(frames))
+    return join_blocks(iter_decompressed_blocks(frames))
+
+
+def join_blocks(blocks: Iterable[bytes]) -> bytes:
+    """Like `bytes.join`, but without holding all blocks beside their concatenation."""
+    buffer = io.BytesIO()
+    buffer.writelines(blocks)
+    return buffer.getvalue()

@@ -1,6 +1,9 @@
 """The errors of the client."""
 
-from retrycheck.client.protocol import ErrorReply
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from retrycheck.client.protocol import ErrorReply
 
 
 class ServiceError(Exception):
@@ -14,6 +17,6 @@ class ConfigurationError(ServiceError):
 class RefusalError(ServiceError):
     """The service answered with an error that a retry would not change."""
 
-    def __init__(self, reply: ErrorReply) -> None:
+    def __init__(self, reply: "ErrorReply") -> None:
         super().__init__(reply.message)
         self.reply = reply

@@ -4,19 +4,18 @@ A page is a JSON array of `[name, digest]` pairs. Page boundaries depend on the 
 edit changes one page, and the service stores only that page and the edited file.
 """
 
+import json
 import zlib
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-import msgspec
-
-from retrycheck.client.protocol import HexDigest, compute_hex_digest
+from retrycheck.client.names import compute_hex_digest
 
 _MEAN_PAGE_ENTRY_COUNT = 32
 # With the longest names, fully escaped, a page still fits `MAX_MANIFEST_PAGE_BYTES`.
 _MAX_PAGE_ENTRY_COUNT = 160
 
-ManifestPage = list[tuple[str, HexDigest]]
+_Page = list[tuple[str, str]]
 
 
 class Manifest(NamedTuple):
@@ -35,12 +34,16 @@ def build_manifest(files: Mapping[str, bytes]) -> Manifest:
         return digest
 
     for page in iter_pages({name: add_blob(content) for name, content in files.items()}):
-        manifest.page_digests.append(add_blob(msgspec.json.encode(page)))
+        manifest.page_digests.append(add_blob(encode_page(page)))
     return manifest
 
 
-def iter_pages(file_digests: Mapping[str, str]) -> Iterator[ManifestPage]:
-    page: ManifestPage = []
+def encode_page(page: _Page) -> bytes:
+    return json.dumps(page, ensure_ascii=False, separators=(",", ":")).encode()
+
+
+def iter_pages(file_digests: Mapping[str, str]) -> Iterator[_Page]:
+    page: _Page = []
     for position, name in enumerate(sorted(file_digests), start=1):
         page.append((name, file_digests[name]))
         is_boundary = zlib.crc32(name.encode()) % _MEAN_PAGE_ENTRY_COUNT == 0

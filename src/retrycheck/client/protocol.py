@@ -1,36 +1,24 @@
-"""The messages and limits of the HTTP API, version 1, shared by the client and the server.
+"""The messages of the HTTP API, version 1, shared by the client and the server.
 
 A reply may gain members in a later release, so only requests forbid unknown members.
 """
 
-import hashlib
-import os
-import re
 from typing import Annotated, Literal
 
 import msgspec
 from msgspec import Meta
 
+from retrycheck.client.limits import (
+    DEFAULT_DEADLINE_SECONDS,
+    MAX_DEADLINE_SECONDS,
+    MAX_LABEL_COUNT,
+    MAX_LISTED_RUN_COUNT,
+    MAX_MANIFEST_PAGE_COUNT,
+    MAX_WAIT_SECONDS,
+)
+from retrycheck.client.names import check_label, check_name
 from retrycheck.files import MAX_FILE_COUNT
 from retrycheck.schema.options import RunOptions
-
-DEFAULT_PORT = 8470
-DEFAULT_DEADLINE_SECONDS = 100.0
-
-MAX_DEADLINE_SECONDS = 86_400.0
-MAX_WAIT_SECONDS = 60.0
-MAX_REQUEST_BYTES = 96 * 2**20
-MAX_EXCERPT_REQUEST_BYTES = 4 * 2**20
-MAX_FILE_NAME_LENGTH = 1024
-MAX_MANIFEST_PAGE_BYTES = 2**20
-MAX_MANIFEST_PAGE_COUNT = 20_000
-MAX_OPTIONS_BYTES = 2**16
-MAX_IDEMPOTENCY_KEY_LENGTH = 200
-MAX_NAME_LENGTH = 100
-MAX_LABEL_COUNT = 32
-MAX_LABEL_VALUE_LENGTH = 256
-DEFAULT_LISTED_RUN_COUNT = 50
-MAX_LISTED_RUN_COUNT = 1000
 
 # The SHA-256 digest of some content, in lowercase hexadecimal. `$` alone accepts a final newline.
 HexDigest = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
@@ -38,42 +26,9 @@ Blobs = Annotated[dict[HexDigest, bytes], Meta(max_length=MAX_FILE_COUNT)]
 Labels = Annotated[dict[str, str], Meta(max_length=MAX_LABEL_COUNT)]
 ListedRunCount = Annotated[int, Meta(ge=1, le=MAX_LISTED_RUN_COUNT)]
 WaitSeconds = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
+ManifestPage = list[tuple[str, HexDigest]]
 
 RunState = Literal["queued", "running", "finished", "invalid", "failed"]
-
-
-def compute_hex_digest(content: bytes) -> str:
-    return hashlib.sha256(content).hexdigest()
-
-
-def generate_run_id() -> str:
-    return f"run-{os.urandom(12).hex()}"
-
-
-def is_run_id(text: str) -> bool:
-    return re.fullmatch("run-[0-9a-f]{24}", text) is not None
-
-
-def check_name(subject: str, name: str) -> None:
-    """Raise `ValueError` unless `name` is valid for a project, a component or a label's key."""
-    if len(name) > MAX_NAME_LENGTH or not re.fullmatch("[A-Za-z0-9][A-Za-z0-9._-]*", name):
-        raise ValueError(
-            f"the {subject} {name[: MAX_NAME_LENGTH + 1]!r} must have 1 to {MAX_NAME_LENGTH} "
-            "ASCII letters, digits, '.', '_' or '-', and start with a letter or a digit"
-        )
-
-
-def check_label(key: str, value: str) -> None:
-    check_name("label key", key)
-    if len(value) > MAX_LABEL_VALUE_LENGTH or not value.isprintable():
-        raise ValueError(
-            f"the label {key!r} must have at most {MAX_LABEL_VALUE_LENGTH} printable characters"
-        )
-
-
-def get_component_prefix(component: str) -> str:
-    """Return what precedes the names of the files of `component` in the model of its project."""
-    return f"{component}/"
 
 
 class RunRequest(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -147,11 +102,15 @@ class ExcerptRequest(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=T
 
 
 class EncodedExcerpt(msgspec.Struct):
-    """`report` and `base` are reports without the services that are not in `services`."""
+    """`report` and `base` are reports without the services that are not in `services`.
+
+    `base_id` is the run of `base`: the requested one, or its stand-in.
+    """
 
     services: list[str]
     report: msgspec.Raw
     base: msgspec.Raw = msgspec.Raw(b"null")
+    base_id: str | None = None
 
 
 class RunProgress(msgspec.Struct, frozen=True):

@@ -92,7 +92,9 @@ def open_reports(
     if base_id is None:
         return report, None
     with attribute_errors_to_base():
-        return report, RemoteReport(client, base_id, excerpt.base, excerpt.services)
+        return report, RemoteReport(
+            client, excerpt.base_id or base_id, excerpt.base, excerpt.services
+        )
 
 
 def _wait_for_base(client: ServiceClient, base_id: str) -> None:

@@ -1,20 +1,17 @@
 """The operations of the API: submit or publish a model, wait for a report, and find runs."""
 
-import io
-import os
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping
 from http import HTTPStatus
 from typing import Any, TypeVar
 from urllib.parse import quote, urlencode
 
 import msgspec
 
-from retrycheck.batching import iter_sized_batches
+from retrycheck.client.compression import iter_decompressed_blocks, join_blocks
+from retrycheck.client.connection import Response
 from retrycheck.client.errors import RefusalError, ServiceError
-from retrycheck.client.manifest import Manifest, build_manifest
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS, MAX_LISTED_RUN_COUNT
 from retrycheck.client.protocol import (
-    DEFAULT_DEADLINE_SECONDS,
-    MAX_LISTED_RUN_COUNT,
     EncodedExcerpt,
     ErrorReply,
     ExcerptRequest,
@@ -23,20 +20,14 @@ from retrycheck.client.protocol import (
     PublicationStatus,
     RunFiles,
     RunList,
-    RunRequest,
     RunStatus,
     Submission,
-    Upload,
 )
-from retrycheck.client.transport import DEFAULT_RETRY_SECONDS, Request, Response, Transport
+from retrycheck.client.transport import Request, Transport
+from retrycheck.client.uploads import RUNS_PATH, FileSender
 from retrycheck.report.header import END_OF_REPORT
 from retrycheck.schema.options import RunOptions
 
-# A model up to this size is sent whole, which saves two round trips.
-_SMALL_MODEL_BYTES = 2**16
-_UPLOAD_BATCH_BYTES = 2**21
-# Pages, then files, then the submission. A failover of the store can undo an upload.
-_MAX_SUBMISSION_ROUNDS = 10
 _POLL_SECONDS = 2.0
 
 _Reply = TypeVar("_Reply")
@@ -51,15 +42,12 @@ class ServiceClient:
 
     def __init__(
         self,
-        urls: Sequence[str],
-        token: str,
-        retry_seconds: float = DEFAULT_RETRY_SECONDS,
-        report_retry: Callable[[str], None] = lambda _: None,
+        transport: Transport,
         report_progress: Callable[[RunStatus], None] = lambda _: None,
     ) -> None:
-        self._transport = Transport(urls, token, retry_seconds, report_retry)
+        self._transport = transport
+        self._sender = FileSender(transport)
         self._report_progress = report_progress
-        self._sent_digests = frozenset[str]()
 
     def __enter__(self) -> "ServiceClient":
         return self
@@ -81,8 +69,8 @@ class ServiceClient:
         """
         options = _SentOptions(**msgspec.structs.asdict(options))
         submission = Submission(options=options, deadline_seconds=deadline_seconds, **members)
-        response = self._send_files("/v1/runs", submission, files, idempotency_key)
-        return _decode_status(response)
+        body = msgspec.to_builtins(submission)
+        return decode_status(self._sender.send_files(RUNS_PATH, body, files, idempotency_key))
 
     def publish_component(
         self,
@@ -98,7 +86,8 @@ class ServiceClient:
         """
         path = f"{_get_project_path(project)}/components/{_quote_name(component)}"
         publication = Publication(is_removal=files is None, **members)
-        response = self._send_files(path, publication, files, idempotency_key)
+        body = msgspec.to_builtins(publication)
+        response = self._sender.send_files(path, body, files, idempotency_key)
         return _decode_reply(response, PublicationStatus, "the status of a publication")
 
     def get_project(self, project: str) -> ProjectStatus:
@@ -134,20 +123,20 @@ class ServiceClient:
             limit, query["before"] = limit - len(page.runs), page.runs[-1].id
 
     def get_status(self, run_id: str) -> RunStatus:
-        return _decode_status(self._transport.send_request(Request("GET", _get_path(run_id))))
+        return decode_status(self._transport.send_request(Request("GET", _get_path(run_id))))
 
     def wait_for_run(self, run_id: str) -> None:
         """Return when the run has a report, or raise the refusal of `wait_for_report`."""
         path = f"{_get_path(run_id)}?wait={_POLL_SECONDS}"
         request = Request("GET", path, wait_seconds=_POLL_SECONDS)
-        while not (status := _decode_status(self._transport.send_request(request))).has_ended:
+        while not (status := decode_status(self._transport.send_request(request))).has_ended:
             self._report_progress(status)
         if status.error is not None:
             raise RefusalError(ErrorReply(status.error_code, status.error))
 
     def wait_for_report(self, run_id: str) -> bytes:
         """Return the JSON report. An invalid model raises the refusal `invalid_model`."""
-        return _join_blocks(self.stream_report(run_id))
+        return join_blocks(self.stream_report(run_id))
 
     def stream_report(self, run_id: str) -> Iterator[bytes]:
         """Wait for the report and download it, and return an iterator that decompresses it."""
@@ -157,7 +146,7 @@ class ServiceClient:
         path = f"{_get_path(run_id)}/excerpt"
         blocks = self._wait_for_content("POST", path, msgspec.json.encode(request))
         try:
-            excerpt = msgspec.json.decode(_join_blocks(blocks), type=EncodedExcerpt)
+            excerpt = msgspec.json.decode(join_blocks(blocks), type=EncodedExcerpt)
         except (ValueError, RecursionError) as error:
             raise ServiceError(f"the reply to {path} is not an excerpt: {error}") from error
         if missing_names := set(request.services).difference(excerpt.services):
@@ -171,66 +160,16 @@ class ServiceClient:
 
     def cancel_run(self, run_id: str) -> RunStatus:
         request = Request("POST", f"{_get_path(run_id)}/cancel")
-        return _decode_status(self._transport.send_request(request))
+        return decode_status(self._transport.send_request(request))
 
-    def _send_files(
-        self,
-        path: str,
-        message: RunRequest,
-        files: Mapping[str, bytes] | None,
-        idempotency_key: str | None,
-    ) -> Response:
-        """Add the manifest of `files` to `message`, and post it until no content is missing."""
-        manifest = build_manifest(files or {})
-        if files is not None:
-            blobs = {d: blob for d, blob in manifest.blobs.items() if d not in self._sent_digests}
-            # What a model adds to its base, which this client sent before, is likely to be new.
-            is_edit = len(blobs) < len(manifest.blobs)
-            max_bytes = _UPLOAD_BATCH_BYTES if is_edit else _SMALL_MODEL_BYTES
-            message.manifest = manifest.page_digests
-            message.blobs = blobs if sum(map(len, blobs.values())) <= max_bytes else {}
-        headers = {"Idempotency-Key": idempotency_key or os.urandom(16).hex()}
-        for _ in range(_MAX_SUBMISSION_ROUNDS):
-            try:
-                request = Request("POST", path, headers, msgspec.json.encode(message))
-                response = self._transport.send_request(request)
-            except RefusalError as error:
-                if not error.reply.missing or not manifest.blobs.keys() >= {*error.reply.missing}:
-                    raise
-                message.blobs = self._supply_blobs(manifest, message, error.reply.missing)
-            else:
-                self._sent_digests = frozenset(manifest.blobs)
-                return response
-        raise ServiceError("the service keeps losing the uploaded files")
-
-    def _wait_for_content(
-        self, method: str, path: str, body: bytes | None = None
-    ) -> Iterator[bytes]:
-        # Imported here, the decompressor loads while the service works on the run.
-        from retrycheck.client.compression import iter_decompressed_blocks
-
+    def _wait_for_content(self, method: str, path: str, body: bytes = b"") -> Iterator[bytes]:
         headers = {"Accept-Encoding": "zstd"}
         request = Request(method, f"{path}?wait={_POLL_SECONDS}", headers, body, _POLL_SECONDS)
         while (response := self._transport.send_request(request)).status == HTTPStatus.ACCEPTED:
-            self._report_progress(_decode_status(response))
-        if response.headers.get("Content-Encoding") != "zstd":
+            self._report_progress(decode_status(response))
+        if response.headers.get("content-encoding") != "zstd":
             return iter([response.body])
         return iter_decompressed_blocks(response.body)
-
-    def _supply_blobs(
-        self, manifest: Manifest, submission: RunRequest, missing_digests: list[str]
-    ) -> dict[str, bytes]:
-        """Return the blobs for the next attempt, or upload them first if they are large.
-
-        A refused submission stores nothing, so its own blobs are needed again.
-        """
-        blobs = submission.blobs | {digest: manifest.blobs[digest] for digest in missing_digests}
-        if sum(map(len, blobs.values())) <= _UPLOAD_BATCH_BYTES:
-            return blobs
-        for digests in iter_sized_batches(blobs, lambda d: len(blobs[d]), _UPLOAD_BATCH_BYTES):
-            body = msgspec.json.encode(Upload({digest: blobs[digest] for digest in digests}))
-            self._transport.send_request(Request("POST", "/v1/blobs", body=body))
-        return {}
 
 
 def _check_report_end(blocks: Iterator[bytes]) -> Iterator[bytes]:
@@ -241,13 +180,6 @@ def _check_report_end(blocks: Iterator[bytes]) -> Iterator[bytes]:
         yield block
     if tail != END_OF_REPORT:
         raise ServiceError("the downloaded report is truncated")
-
-
-def _join_blocks(blocks: Iterator[bytes]) -> bytes:
-    """Like `bytes.join`, but without holding all blocks beside their concatenation."""
-    buffer = io.BytesIO()
-    buffer.writelines(blocks)
-    return buffer.getvalue()
 
 
 def _quote_name(name: str) -> str:
@@ -262,7 +194,7 @@ def _get_project_path(project: str) -> str:
     return f"/v1/projects/{_quote_name(project)}"
 
 
-def _decode_status(response: Response) -> RunStatus:
+def decode_status(response: Response) -> RunStatus:
     return _decode_reply(response, RunStatus, "the status of a run")
 
 

@@ -1,26 +1,22 @@
 """Sends idempotent HTTP requests to a set of servers, with failover, retries and Retry-After."""
 
-import http.client
 import math
 import random
-import socket
-import ssl
 import time
 from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
-from typing import NamedTuple
-from urllib.parse import urlsplit
+from typing import TYPE_CHECKING, NamedTuple
 
-import msgspec
-
+from retrycheck.client.connection import Connection, Response
 from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceError
-from retrycheck.client.protocol import ErrorReply
+
+if TYPE_CHECKING:
+    from retrycheck.client.protocol import ErrorReply
 
 DEFAULT_RETRY_SECONDS = 300.0
 
 # If no host name has ever resolved, the URL is more likely wrong than the service restarting.
 _UNKNOWN_HOST_SECONDS = 10.0
-_CONNECT_TIMEOUT_SECONDS = 3.0
 _REPLY_TIMEOUT_SECONDS = 6.0
 _MIN_UPLOAD_BYTES_PER_SECOND = 100_000
 _FIRST_BACKOFF_SECONDS = 0.05
@@ -29,67 +25,43 @@ _RETRIED_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 
 
 class Request(NamedTuple):
-    """`wait_seconds` is how long the server may hold the request before it starts to reply."""
+    """`wait_seconds` is how long the server may hold the request before it starts to reply.
+
+    The caller handles a reply with `expected_status`, although that is an error.
+    """
 
     method: str
     path: str
     headers: Mapping[str, str] = {}
-    body: bytes | None = None
+    body: bytes = b""
     wait_seconds: float = 0.0
-
-
-class Response(NamedTuple):
-    status: int
-    headers: http.client.HTTPMessage
-    body: bytes
+    expected_status: int | None = None
 
 
 class _Server:
-    """One persistent connection. `retry_time` is the earliest time of the next attempt."""
+    """`retry_time` is the earliest time of the next attempt."""
 
     def __init__(self, url: str) -> None:
         self.url = url
+        self.connection = Connection(url)
         self.retry_time = -math.inf
         self.failure_count = 0
-        self.has_resolved = False
         self._timeout_count = 0
-        try:
-            parts = urlsplit(url)
-            if parts.scheme not in ("http", "https") or not parts.hostname or not url.isascii():
-                raise ValueError("expected http://HOST:PORT or https://HOST:PORT")
-            is_secure = parts.scheme == "https"
-            open_connection = (
-                http.client.HTTPSConnection if is_secure else http.client.HTTPConnection
-            )
-            default_port = open_connection.default_port
-            self._connection = open_connection(
-                parts.hostname, parts.port or default_port, timeout=_CONNECT_TIMEOUT_SECONDS
-            )
-        except (ValueError, http.client.InvalidURL) as error:
-            raise ConfigurationError(f"invalid server URL {url!r}: {error}") from error
-        self._path_prefix = parts.path.rstrip("/")
 
     def send_request(self, request: Request, headers: Mapping[str, str]) -> Response:
-        connection = self._connection
+        # The timeout grows, so that a slow server is not given up on again and again.
+        timeout_seconds = (
+            request.wait_seconds
+            + _REPLY_TIMEOUT_SECONDS * (1 + self._timeout_count)
+            + len(request.body) / _MIN_UPLOAD_BYTES_PER_SECOND
+        )
+        headers = {**headers, **request.headers}
         try:
-            if connection.sock is None:
-                connection.connect()
-            self.has_resolved = True
-            # The timeout grows, so that a slow server is not given up on again and again.
-            connection.sock.settimeout(
-                request.wait_seconds
-                + _REPLY_TIMEOUT_SECONDS * (1 + self._timeout_count)
-                + len(request.body or b"") / _MIN_UPLOAD_BYTES_PER_SECOND
+            return self.connection.send_request(
+                request.method, request.path, headers, request.body, timeout_seconds
             )
-            path = self._path_prefix + request.path
-            connection.request(request.method, path, request.body, {**headers, **request.headers})
-            response = connection.getresponse()
-            return Response(response.status, response.headers, response.read())
-        except BaseException as error:
-            is_unknown = isinstance(error, socket.gaierror) and error.errno == socket.EAI_NONAME
-            self.has_resolved |= not is_unknown
-            self._timeout_count += isinstance(error, TimeoutError)
-            connection.close()
+        except TimeoutError:
+            self._timeout_count += 1
             raise
 
     def postpone(self, retry_after_seconds: float) -> None:
@@ -98,9 +70,6 @@ class _Server:
         delay = max(retry_after_seconds, min(backoff_seconds, _MAX_BACKOFF_SECONDS))
         self.retry_time = time.monotonic() + delay * random.uniform(1.0, 1.5)
         self.failure_count += 1
-
-    def close(self) -> None:
-        self._connection.close()
 
 
 class Transport:
@@ -113,8 +82,8 @@ class Transport:
         self,
         urls: Sequence[str],
         token: str,
-        retry_seconds: float,
-        report_retry: Callable[[str], None],
+        retry_seconds: float = DEFAULT_RETRY_SECONDS,
+        report_retry: Callable[[str], None] = lambda _: None,
     ) -> None:
         if not urls:
             raise ConfigurationError("no server URL was given")
@@ -135,7 +104,7 @@ class Transport:
             if isinstance(outcome, Response):
                 return outcome
             self._servers.sort(key=lambda server: server.retry_time)
-            has_resolved = any(server.has_resolved for server in self._servers)
+            has_resolved = any(server.connection.has_resolved for server in self._servers)
             limit = min(self._retry_seconds, math.inf if has_resolved else _UNKNOWN_HOST_SECONDS)
             has_tried_all = self._servers[0].retry_time >= start_time
             if has_tried_all and self._servers[0].retry_time > start_time + limit:
@@ -148,28 +117,26 @@ class Transport:
 
     def close(self) -> None:
         for server in self._servers:
-            server.close()
+            server.connection.close()
 
     def _attempt_request(self, server: _Server, request: Request) -> Response | str:
         """Return the response, or postpone the server and describe its transient failure."""
         try:
             response = server.send_request(request, self._headers)
-        except ssl.SSLCertVerificationError as error:
-            raise ServiceError(
-                f"cannot verify the certificate of {server.url}: {error.verify_message}; "
-                "for a private certificate authority, set SSL_CERT_FILE"
-            ) from error
-        except (OSError, http.client.HTTPException) as error:
+        except OSError as error:
             server.postpone(0.0)
             return f"cannot reach {server.url}: {error}"
-        if response.status < HTTPStatus.MULTIPLE_CHOICES:
+        if (
+            response.status < HTTPStatus.MULTIPLE_CHOICES
+            or response.status == request.expected_status
+        ):
             server.failure_count = 0
             return response
         reply = _decode_error(server, response)
         is_server_error = response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
         if not is_server_error and response.status not in _RETRIED_STATUSES:
             raise RefusalError(reply)
-        retry_after = response.headers.get("Retry-After", "")
+        retry_after = response.headers.get("retry-after", "")
         retry_after_seconds = int(retry_after) if retry_after.isdecimal() else 0
         # Status 429 is about the submitter, so another server would answer the same.
         is_global = response.status == HTTPStatus.TOO_MANY_REQUESTS
@@ -178,7 +145,12 @@ class Transport:
         return f"{server.url} refused: {reply.message}; retry after {retry_after_seconds} s"
 
 
-def _decode_error(server: _Server, response: Response) -> ErrorReply:
+def _decode_error(server: _Server, response: Response) -> "ErrorReply":
+    # A submission that succeeds is sent before these slow imports.
+    import msgspec
+
+    from retrycheck.client.protocol import ErrorReply
+
     try:
         return msgspec.json.decode(response.body, type=ErrorReply)
     except (ValueError, RecursionError):

@@ -8,18 +8,21 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import AsyncIterator
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING
 
 from retrycheck.checker.local import check_by_rule
 from retrycheck.cluster.addresses import UNIX_PREFIX
 from retrycheck.cluster.limits import count_usable_cores
+from retrycheck.cluster.messages import describe_error, encode_fault, encode_raw
 from retrycheck.cluster.statistics import SearchProgress
+from retrycheck.model.steps import iter_steps
 from retrycheck.plan.results import CheckTask, LocalResult
 
 if TYPE_CHECKING:
-    from retrycheck.cluster.pool import WorkerPool
+    from retrycheck.cluster.pool import CheckStream, ResultCallback, WorkerPool
 
 # No other user waits for these workers, so a task is partitioned only to gain time or memory.
 _UNLIMITED_SECONDS = 365 * 86400.0
@@ -28,10 +31,12 @@ _POLL_SECONDS = 0.2
 _MAX_TEMPORARY_ROOT_BYTES = 40
 # Starting the workers costs about as much as this.
 _SERIAL_RULE_SECONDS = 0.5
+# The rules can take seconds for an operation with more steps, and nothing interrupts them.
+_MAX_SERIAL_STEP_COUNT = 30
 
 
 class LocalExecutor:
-    """A `CheckExecutor`. Its workers start when a check needs search, or rules take long."""
+    """A `StreamExecutor`. Its workers start when a check needs search, or rules take long."""
 
     def __init__(self, job_count: int, resources: contextlib.AsyncExitStack) -> None:
         self._job_count = job_count
@@ -40,14 +45,29 @@ class LocalExecutor:
         self._lock = asyncio.Lock()
         self._rule_seconds = 0.0
 
-    async def run_check(self, task_key: bytes, task: CheckTask) -> LocalResult:
+    def open_stream(self, deliver_results: "ResultCallback") -> "_LocalStream":
+        stream = _LocalStream(self, deliver_results)
+        self._resources.callback(stream.close)
+        return stream
+
+    async def prove_by_rule(self, task: CheckTask) -> LocalResult | None:
+        """Return the proof of a rule, unless no rule applies or workers should try them."""
+        operations = (task.slice.operation, *task.slice.peers)
+        if any(len(list(iter_steps(each.steps))) > _MAX_SERIAL_STEP_COUNT for each in operations):
+            return None
         async with self._lock:
-            has_workers = self._pool is not None and self._pool.count_workers() > 0
-            result = None if has_workers else await self._apply_rules(task)
-            is_large_run = self._job_count > 1 and self._rule_seconds > _SERIAL_RULE_SECONDS
-            if self._pool is None and (result is None or is_large_run):
-                self._pool = await self._start_workers()
-        return result or await self._executor.run_check(task_key, task)
+            if self._pool is not None and self._pool.count_workers():
+                return None
+            result = await self._apply_rules(task)
+        if self._job_count > 1 and self._rule_seconds > _SERIAL_RULE_SECONDS:
+            await self.get_pool()
+        return result
+
+    async def get_pool(self) -> "WorkerPool":
+        """Start the workers at the first call."""
+        async with self._lock:
+            self._pool = self._pool or await self._start_workers()
+        return self._pool
 
     def get_progress(self, task_key: bytes) -> SearchProgress | None:
         return self._pool.get_progress(task_key) if self._pool else None
@@ -88,11 +108,54 @@ class LocalExecutor:
 
         settings = SchedulerSettings(reserved_fraction=0, long_task_seconds=_UNLIMITED_SECONDS)
         pool = WorkerPool(create_partitioned_search(LocalStore()), settings)
-        self._executor = pool.create_executor("local")
         self._resources.push_async_callback(pool.close)
         await pool.listen(address, credentials=None)
         self._resources.callback(asyncio.create_task(_close_on_exit(pool, supervisor)).cancel)
         return pool
+
+
+class _LocalStream:
+    """`_tasks` holds the checks that have neither a result nor gone to the workers."""
+
+    def __init__(self, executor: LocalExecutor, deliver_results: "ResultCallback") -> None:
+        self._executor = executor
+        self._deliver_results = deliver_results
+        self._tasks = OrderedDict[bytes, CheckTask]()
+        self._pool_stream: CheckStream | None = None
+        self._dispatcher: asyncio.Task[None] | None = None
+
+    def submit_checks(self, tasks: dict[bytes, CheckTask]) -> None:
+        self._tasks.update(tasks)
+        if self._dispatcher is None or self._dispatcher.done():
+            self._dispatcher = asyncio.create_task(self._dispatch_checks())
+
+    def cancel_checks(self, task_keys: Sequence[bytes]) -> None:
+        for task_key in task_keys:
+            self._tasks.pop(task_key, None)
+        if self._pool_stream is not None:
+            self._pool_stream.cancel_checks(task_keys)
+
+    def close(self) -> None:
+        if self._dispatcher is not None:
+            self._dispatcher.cancel()
+
+    async def _dispatch_checks(self) -> None:
+        while self._tasks:
+            task_key, task = next(iter(self._tasks.items()))
+            try:
+                proof = await self._executor.prove_by_rule(task)
+                result = None if proof is None else encode_raw(proof)
+                if result is None and self._pool_stream is None:
+                    pool = await self._executor.get_pool()
+                    self._pool_stream = pool.open_stream("local", self._deliver_results)
+            except Exception as error:
+                result = encode_fault(describe_error(error))
+            if self._tasks.pop(task_key, None) is None:
+                continue  # It was cancelled meanwhile.
+            if result is not None:
+                self._deliver_results([(task_key, result)])
+            elif self._pool_stream is not None:
+                self._pool_stream.submit_checks([(task_key, encode_raw(task))])
 
 
 @contextlib.asynccontextmanager

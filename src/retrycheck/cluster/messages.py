@@ -1,6 +1,6 @@
 """The messages between a scheduler and a worker.
 
-A worker has one *short slot* for each server and one *long slot* in all. The scheduler assigns a
+A worker has two *short slots* for each server and one *long slot* in all. The scheduler assigns a
 batch of checks or of search tasks to a free slot. After a time slice the worker reports the
 finished checks, keeps the running one, and hands the rest back, so no check waits behind a slow
 one. Servers compete for the long slot: the worker offers it, an assignment consumes the offer, and
@@ -28,6 +28,8 @@ _Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 _Seconds = Annotated[float, msgspec.Meta(ge=0, le=1e9)]
 _SEARCH_RESULT_DECODER = msgspec.msgpack.Decoder(SearchResult)
 
+# The second short slot lets a small run overtake the work of a large one.
+SHORT_SLOT_COUNT = 2
 # The number of lowered searches that a slot keeps.
 LOWERED_SEARCH_COUNT = 8
 

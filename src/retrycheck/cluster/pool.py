@@ -23,7 +23,6 @@ from retrycheck.cluster.messages import (
     WORKER_REPORT_DECODER,
     describe_error,
     encode_fault,
-    encode_raw,
 )
 from retrycheck.cluster.scheduling.fairness import Flow
 from retrycheck.cluster.scheduling.instructions import (
@@ -43,9 +42,7 @@ from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.statistics import PoolStatistics, SearchProgress
 from retrycheck.cluster.transport import Connection, Listener, TransportError
 from retrycheck.plan.engines import TaskResult
-from retrycheck.plan.results import CheckTask, LocalResult
 
-_RESULT_DECODER = msgspec.msgpack.Decoder(LocalResult)
 _LOGGER = logging.getLogger(__name__)
 
 ResultCallback = Callable[[list[KeyedResult]], None]
@@ -91,9 +88,6 @@ class WorkerPool:
     def open_stream(self, submitter: str, deliver_results: ResultCallback) -> "CheckStream":
         """Slots are shared evenly among submitters, and then among the streams of each."""
         return CheckStream(self, Flow(submitter), deliver_results)
-
-    def create_executor(self, submitter: str) -> "PoolExecutor":
-        return PoolExecutor(self, submitter)
 
     def get_progress(self, task_key: bytes) -> SearchProgress | None:
         """Return the progress of a check whose search is spread over workers, or else `None`."""
@@ -261,34 +255,6 @@ class CheckStream:
             self._pool._streams[self._flow] = self
         else:
             self._pool._streams.pop(self._flow, None)
-
-
-class PoolExecutor:
-    """A `CheckExecutor` on one `CheckStream`."""
-
-    def __init__(self, pool: WorkerPool, submitter: str) -> None:
-        self._stream = pool.open_stream(submitter, self._resolve_waiters)
-        self._waiters: dict[bytes, list[asyncio.Future[msgspec.Raw]]] = {}
-
-    async def run_check(self, task_key: bytes, task: CheckTask) -> LocalResult:
-        waiter: asyncio.Future[msgspec.Raw] = asyncio.get_running_loop().create_future()
-        waiters = self._waiters.setdefault(task_key, [])
-        waiters.append(waiter)
-        self._stream.submit_checks([(task_key, encode_raw(task))])
-        try:
-            return _RESULT_DECODER.decode(await waiter)
-        except asyncio.CancelledError:
-            waiters.remove(waiter)
-            if not waiters and self._waiters.get(task_key) is waiters:
-                del self._waiters[task_key]
-                self._stream.cancel_checks([task_key])
-            raise
-
-    def _resolve_waiters(self, results: list[KeyedResult]) -> None:
-        for task_key, result in results:
-            for waiter in self._waiters.pop(task_key):
-                if not waiter.done():
-                    waiter.set_result(result)
 
 
 class _PoolLease:

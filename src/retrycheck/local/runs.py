@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import gc
+import os
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -9,19 +11,21 @@ from pathlib import Path
 
 from retrycheck.client.protocol import RunProgress
 from retrycheck.cluster.local import LocalExecutor, open_local_executor
-from retrycheck.local.cache import create_cache_directory
+from retrycheck.local.cache import create_cache_directory, read_cached_file, write_cached_file
 from retrycheck.local.models import is_worth_caching, load_models
 from retrycheck.local.reports import get_report_path, read_report, write_report
 from retrycheck.local.signals import run_until_signal
+from retrycheck.local.snapshots import decode_pipeline, encode_pipeline, is_worth_encoding
+from retrycheck.model.linking.memo import pause_garbage_collection
 from retrycheck.model.loader import LoadedModel
 from retrycheck.paths import ModelSource
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.interfaces import ResultCache
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.report.build import RenderedReport
 from retrycheck.schema.options import RunOptions
+from retrycheck.schema.values import compute_digest
 from retrycheck.service.storage.results import open_local_cache
 
 _PROGRESS_INTERVAL_SECONDS = 1.0
@@ -44,14 +48,33 @@ def check_models(
     Raises `InvalidModelError` for a model, and `OSError` or `StoreError` if the cache is unusable.
     """
     cache_directory = create_cache_directory() if options.use_cache else None
-    report_paths = []
+    report_paths, snapshot_path = [], None
     if cache_directory is not None and is_worth_caching(sources[0].files):
         report_paths = [get_report_path(cache_directory, s.files, options) for s in sources]
         cached_reports = list(filter(None, map(read_report, report_paths)))
         if len(cached_reports) == len(sources):
             return cached_reports
-    models = load_models(sources[0].root, [source.files for source in sources], cache_directory)
-    reports = run_until_signal(_run_models(models, options, cache_directory, settings))
+        name = compute_digest((os.fsencode(sources[0].root.resolve()), options)).hex()
+        snapshot_path = cache_directory / "pipelines" / name
+    with pause_garbage_collection():
+        models = load_models(sources[0].root, [source.files for source in sources], cache_directory)
+        pipeline = Pipeline()
+        if snapshot_path is not None:
+            pipeline = decode_pipeline(read_cached_file(snapshot_path), models[0])
+            # This moves all objects to the oldest generation, which saves 0.3 s of traversing them.
+            gc.freeze()
+            gc.unfreeze()
+    # The base runs first, so that the snapshot is of the model that the next edit starts from.
+    runs = _run_models(pipeline, models[::-1], options, cache_directory, settings)
+    try:
+        reports = run_until_signal(runs)[::-1]
+    except LookupError:
+        # The snapshot names a premise or a check that the results no longer lead to.
+        if snapshot_path is not None:
+            snapshot_path.unlink(missing_ok=True)
+        raise
+    if snapshot_path is not None and reports[0].is_complete and is_worth_encoding(pipeline):
+        write_cached_file(snapshot_path, encode_pipeline(pipeline))
     contents = [report.join_chunks() for report in reports]
     for path, report, content in zip(report_paths, reports, contents, strict=False):
         if report.is_complete:
@@ -60,6 +83,7 @@ def check_models(
 
 
 async def _run_models(
+    pipeline: Pipeline,
     models: Sequence[LoadedModel],
     options: RunOptions,
     cache_directory: Path | None,
@@ -71,12 +95,13 @@ async def _run_models(
             local_cache = open_local_cache(cache_directory / "results.db")
             cache = await resources.enter_async_context(local_cache)
         executor = await resources.enter_async_context(open_local_executor(settings.job_count))
-        pipeline, stream_executor, reports = Pipeline(), TaskExecutor(executor), []
+        reports = []
         for model in models:
+            pipeline.invalidate_sections(model)
             control = RunControl(settings.deadline_seconds)
             watcher = asyncio.create_task(_watch_progress(control, executor, settings))
             try:
-                reports.append(await pipeline.run(model, options, cache, stream_executor, control))
+                reports.append(await pipeline.run(model, options, cache, executor, control))
             finally:
                 watcher.cancel()
         return reports

@@ -44,8 +44,9 @@ ERROR_CATALOG: dict[ErrorCode, ErrorEntry] = {
     ),
     "conflicting-keys": ErrorEntry(
         "Two options exclude each other, such as `subscribe` and `request`, `required` and "
-        "`bookkeeping`, or two kinds of step in one list item.",
-        "Remove one of them. Start each step with `- `.",
+        "`bookkeeping`, an `initial` value and the `invariant` that it breaks, or two kinds of "
+        "step in one list item.",
+        "Remove or correct one of them. Start each step with `- `.",
     ),
     "invalid-value": ErrorEntry(
         "A value has the wrong form, or is not one of the choices for its key.",

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 from retrycheck.schema.values import Scalar, Value
@@ -91,12 +91,19 @@ Expression = (
 
 def iter_subexpressions(expression: Expression) -> Iterator[Expression]:
     """Yield `expression` and every expression nested in it, in preorder."""
-    yield expression
-    if isinstance(expression, Unary):
-        yield from iter_subexpressions(expression.operand)
-    elif isinstance(expression, Binary):
-        yield from iter_subexpressions(expression.left)
-        yield from iter_subexpressions(expression.right)
+    return iter_nodes((expression,))
+
+
+def iter_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
+    """Yield the subexpressions of each of `expressions`."""
+    for expression in expressions:
+        pending = [expression]
+        while pending:
+            yield (node := pending.pop())
+            if type(node) is Binary:
+                pending += (node.right, node.left)
+            elif type(node) is Unary:
+                pending.append(node.operand)
 
 
 def iter_conjuncts(condition: Expression | None) -> Iterator[Expression]:

@@ -10,14 +10,21 @@ and calls whose work the step undoes.
 
 from __future__ import annotations
 
-from collections.abc import Iterator
-from typing import Literal, assert_never
+import operator
+from collections.abc import Callable, Iterator
+from typing import Any, Literal, TypeVar
+
+from msgspec.structs import replace
 
 from retrycheck.model.expressions import Expression
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import Value
+
+_T = TypeVar("_T")
 
 Isolation = Literal["read_committed", "mysql_repeatable_read", "snapshot", "serializable"]
 LockLifetime = Literal["session", "ttl", "unlimited"]
+BLOCK_MEMBERS = ("steps", "then_steps", "else_steps", "on_busy", "on_timeout", "on_error")
 
 
 class Read(Value, frozen=True, tag="read"):
@@ -217,33 +224,68 @@ Step = (
     | Return
     | Fail
 )
+_Blocks = tuple[tuple[Step, ...], ...]
 
 
-def get_blocks(step: Step) -> tuple[tuple[Step, ...], ...]:
+class _Getters(dict[Any, Callable[[Any], _T]]):
+    """A function for each type of step. It is faster than `match`, and fails for a missing type."""
+
+    def __missing__(self, step_type: type) -> Callable[[Any], _T]:
+        if step_type is Value:
+            raise TypeError("a type of step has no entry in a table of model/steps.py")
+        return self[step_type.__base__]
+
+
+def _get_handler(step: TableStatement | PrefixRead | Publish) -> _Blocks:
+    return () if step.on_error is None else (step.on_error,)
+
+
+_BLOCK_GETTERS = _Getters[_Blocks](
+    {
+        **dict.fromkeys((Read, PrefixRead, Insert, Update, Delete, Publish), _get_handler),
+        Transaction: lambda step: (step.steps, *_get_handler(step)),
+        If: operator.attrgetter("then_steps", "else_steps"),
+        Lock: lambda step: (step.steps, step.on_busy or ()),
+        **dict.fromkeys((Call, Lookup), lambda step: (step.on_timeout or (),)),
+        **dict.fromkeys((Let, Return, Fail), lambda step: ()),
+    }
+)
+
+
+def get_blocks(step: Step) -> _Blocks:
     """Return the lists of steps that are nested directly in `step`."""
-    match step:
-        case Transaction():
-            return (step.steps,) if step.on_error is None else (step.steps, step.on_error)
-        case Read() | PrefixRead() | Insert() | Update() | Delete() | Publish():
-            return () if step.on_error is None else (step.on_error,)
-        case If():
-            return (step.then_steps, step.else_steps)
-        case Lock():
-            return (step.steps, step.on_busy or ())
-        case Call() | Lookup():
-            return (step.on_timeout or (),)
-        case Let() | Return() | Fail():
-            return ()
-        case _:
-            assert_never(step)
+    return _BLOCK_GETTERS[type(step)](step)
 
 
 def iter_steps(steps: tuple[Step, ...]) -> Iterator[Step]:
     """Yield `steps` and every step nested in them, in preorder."""
+    return iter(_flatten_steps(steps) if len(steps) > 1 else _add_steps(steps, []))
+
+
+@memoize_by_identity(1024)
+def _flatten_steps(steps: tuple[Step, ...]) -> tuple[Step, ...]:
+    return tuple(_add_steps(steps, []))
+
+
+def _add_steps(steps: tuple[Step, ...], flattened: list[Step]) -> list[Step]:
     for step in steps:
-        yield step
+        flattened.append(step)
         for block in get_blocks(step):
-            yield from iter_steps(block)
+            _add_steps(block, flattened)
+    return flattened
+
+
+def map_steps(steps: tuple[Step, ...], convert: Callable[[Step], Step]) -> tuple[Step, ...]:
+    """Return `steps` with `convert` applied to each step, after the steps nested in it."""
+    converted = []
+    for step in steps:
+        blocks = {
+            name: map_steps(block, convert)
+            for name in BLOCK_MEMBERS
+            if (block := getattr(step, name, None))
+        }
+        converted.append(convert(replace(step, **blocks) if blocks else step))
+    return tuple(converted)
 
 
 def map_iterations(
@@ -262,33 +304,31 @@ def map_iterations(
     return iterations
 
 
+def _get_where(step: Write | PrefixRead) -> tuple[Expression, ...]:
+    return () if step.where is None else (step.where,)
+
+
+_EXPRESSION_GETTERS = _Getters[tuple[Expression, ...]](
+    {
+        **dict.fromkeys((Read, Lock, Lookup), operator.attrgetter("key")),
+        PrefixRead: lambda step: (*step.prefix, *_get_where(step), *filter(None, [step.summand])),
+        Insert: lambda step: (
+            *step.key,
+            *step.values.values(),
+            *_get_where(step),
+            *(step.assignments or {}).values(),
+        ),
+        Update: lambda step: (*step.key, *_get_where(step), *step.assignments.values()),
+        Delete: lambda step: (*step.key, *_get_where(step)),
+        Call: lambda step: (*step.key, *step.values.values()),
+        **dict.fromkeys((Publish, Return), lambda step: tuple(step.values.values())),
+        Let: lambda step: tuple(expression for _, expression in step.bindings),
+        If: lambda step: (step.condition,),
+        **dict.fromkeys((Transaction, Fail), lambda step: ()),
+    }
+)
+
+
 def get_expressions(step: Step) -> tuple[Expression, ...]:
     """Return the expressions of `step` itself, without those of nested steps."""
-    where = (step.where,) if isinstance(step, Write) and step.where is not None else ()
-    match step:
-        case Read() | Lock() | Lookup():
-            return step.key
-        case PrefixRead():
-            return (
-                *step.prefix,
-                *(item for item in (step.where, step.summand) if item is not None),
-            )
-        case Insert():
-            assignments = step.assignments or {}
-            return (*step.key, *step.values.values(), *where, *assignments.values())
-        case Update():
-            return (*step.key, *where, *step.assignments.values())
-        case Delete():
-            return (*step.key, *where)
-        case Call():
-            return (*step.key, *step.values.values())
-        case Publish() | Return():
-            return tuple(step.values.values())
-        case Let():
-            return tuple(expression for _, expression in step.bindings)
-        case If():
-            return (step.condition,)
-        case Transaction() | Fail():
-            return ()
-        case _:
-            assert_never(step)
+    return _EXPRESSION_GETTERS[type(step)](step)

@@ -1,15 +1,17 @@
 """Recomputes the proofs of a report."""
 
+import asyncio
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
-from retrycheck.checker.coverage import issue_result
 from retrycheck.checker.version import get_checker_version
-from retrycheck.pipeline.interfaces import CheckExecutor
+from retrycheck.pipeline.entries import read_result
+from retrycheck.pipeline.interfaces import EncodedResult, StreamExecutor
 from retrycheck.plan.facts import is_replay_path, keep_facts
 from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.results import CheckTask
+from retrycheck.plan.reduction import reduce_slice
+from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.plan.slicing import build_requirement_slice
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.values import compute_digest
@@ -23,7 +25,7 @@ class AuditFinding:
 
 
 async def audit_proof(
-    index: ModelIndex, report: Report, obligation: ObligationReport, executor: CheckExecutor
+    index: ModelIndex, report: Report, obligation: ObligationReport, executor: StreamExecutor
 ) -> AuditFinding:
     """Check `obligation` again with only the facts that it consumed, and compare its coverage."""
     try:
@@ -36,8 +38,9 @@ async def audit_proof(
     paths = [f.path for f in obligation.consumed_facts] if is_rule else obligation.coverage_facts
     paths = [*paths, *(fact.path for fact in slice_.facts if is_replay_path(fact.path))]
     options = report.options
-    task = CheckTask(keep_facts(slice_, paths), is_rule, options.use_reductions, options.use_solver)
-    result = issue_result(await executor.run_check(compute_digest(task), task))
+    slice_ = keep_facts(reduce_slice(slice_), paths)
+    task = CheckTask(slice_, is_rule, options.use_reductions, options.use_solver)
+    result = await run_single_check(executor, task)
     if result.verdict != "proven":
         return AuditFinding(False, f"it is {result.verdict}: {result.reason}")
     is_same_checker = report.checker_version == get_checker_version()
@@ -51,6 +54,18 @@ async def audit_proof(
         # Without the facts that it does not need, a slice can be too large for the explicit trial.
         return AuditFinding(True, f"only the verdict is compared, as the {result.method} proved it")
     return _compare_coverage(report, obligation.coverage, result.coverage)
+
+
+async def run_single_check(executor: StreamExecutor, task: CheckTask) -> LocalResult:
+    results: asyncio.Future[list[EncodedResult]] = asyncio.get_running_loop().create_future()
+    stream, task_key = executor.open_stream(results.set_result), compute_digest(task)
+    stream.submit_checks({task_key: task})
+    try:
+        ((_, encoded_result),) = await results
+    except asyncio.CancelledError:
+        stream.cancel_checks([task_key])
+        raise
+    return read_result(bytes(encoded_result))
 
 
 def _compare_coverage(

@@ -2,17 +2,21 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 
 
 class RunControl:
     """`deadline_seconds` counts from `start_time`, on the monotonic clock; `None` is no deadline.
 
-    The checks of `skipped_task_keys` passed the deadline in the base of the run. Unless the cache
-    has their results by now, they are unknown at once.
+    The checks of `skipped_task_keys` are slow, and the base of the run has them too. Unless the
+    cache has their results by now, they are unknown at once. With `has_peer_servers`, others may
+    be computing the same checks into the same cache.
 
     The pipeline keeps `check_count`, the number of checks that the cache lacked so far,
-    `running_task_keys`, those of them that have no result yet, and `overdue_task_keys`, those that
-    were skipped or passed the deadline.
+    `running_task_keys`, those of them that have no result yet, `overdue_task_keys`, those that
+    were skipped or passed the deadline, and `unstarted_task_keys`, those met after a cancellation.
+    It calls `report_planned` after the first evaluation, the last step that may take seconds before
+    the run waits.
     """
 
     def __init__(
@@ -20,17 +24,25 @@ class RunControl:
         deadline_seconds: float | None = None,
         start_time: float | None = None,
         skipped_task_keys: frozenset[bytes] = frozenset(),
+        has_peer_servers: bool = False,
     ) -> None:
         self.start_time = time.monotonic() if start_time is None else start_time
         self.deadline_seconds = deadline_seconds
         self.skipped_task_keys = skipped_task_keys
+        self.has_peer_servers = has_peer_servers
         self.overdue_task_keys: set[bytes] = set()
+        self.unstarted_task_keys: set[bytes] = set()
         self.is_cancelled = False
         self.check_count = 0
         self.running_task_keys: set[bytes] = set()
         self.wakeup = asyncio.Event()
+        self.report_planned: Callable[[], None] = lambda: None
 
     def cancel(self) -> None:
         """End the run now, with its unfinished obligations unknown."""
         self.is_cancelled = True
+        self.wakeup.set()
+
+    def skip_checks(self, task_keys: set[bytes]) -> None:
+        self.skipped_task_keys |= task_keys
         self.wakeup.set()

@@ -19,12 +19,16 @@ def create_entry(key: bytes, facts_digest: bytes, encoded_result: bytes) -> Cach
     return CacheEntry(key, facts_digest, checksum + encoded_result)
 
 
+def verify_entry(entry: CacheEntry) -> bytes | None:
+    """Return what `create_entry` was given, or `None` if `entry` is corrupt."""
+    payload = entry.result[CHECKSUM_BYTES:]
+    return payload if entry == create_entry(entry.key, entry.facts_digest, payload) else None
+
+
 def read_entry(entry: CacheEntry) -> LocalResult:
     """Return the result of `entry`, or an unknown that is not cacheable if it is corrupt."""
-    encoded_result = entry.result[CHECKSUM_BYTES:]
-    if entry != create_entry(entry.key, entry.facts_digest, encoded_result):
-        return _CORRUPT_RESULT
-    return read_result(encoded_result)
+    encoded_result = verify_entry(entry)
+    return _CORRUPT_RESULT if encoded_result is None else read_result(encoded_result)
 
 
 def read_result(encoded_result: bytes) -> LocalResult:

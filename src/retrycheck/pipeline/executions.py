@@ -4,12 +4,13 @@ from __future__ import annotations
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
+from retrycheck.pipeline.covered_lists import store_lists
 from retrycheck.pipeline.entries import create_entry, read_entry, read_result
 from retrycheck.pipeline.interfaces import EncodedResult, ResultCache, StreamExecutor
 from retrycheck.plan.checks import Check
-from retrycheck.plan.results import LocalResult
+from retrycheck.plan.results import CheckTask, LocalResult
 
 _MAX_BATCH_SIZE = 2000
 # The store commits one batch while this process decodes another.
@@ -47,16 +48,18 @@ class ExecutionStream:
         self._results = deque[tuple[Execution, bytes]]()
         self._committers: set[asyncio.Task[None]] = set()
 
-    def attach_waiter(self, checks: Iterable[Check], waiter: Waiter) -> dict[Check, Execution]:
+    def attach_waiter(
+        self, checks: Mapping[Check, CheckTask], waiter: Waiter
+    ) -> dict[Check, Execution]:
         """Return the execution of each check, and start those that are not in progress."""
         attached, tasks = {}, {}
-        for check in checks:
+        for check, task in checks.items():
             task_key = check.task_key
             execution = self._executions.get(task_key)
             if execution is None:
                 execution = Execution(check, self)
                 self._executions[task_key] = self._pending[task_key] = execution
-                tasks[task_key] = check.task
+                tasks[task_key] = task
             execution.waiters.append((waiter, check))
             attached[check] = execution
         self._stream.submit_checks(tasks)
@@ -112,6 +115,8 @@ class ExecutionStream:
                     is_own = stored_entry == entry
                     results[index] = fresh_results[index] if is_own else read_entry(stored_entry)
                 entries = {i: entry for i, entry in entries.items() if not results[i].is_cacheable}
+        lists = {e.check: r.covered_lists for (e, _), r in zip(batch, fresh_results, strict=True)}
+        await store_lists(self._cache, lists)
         return results
 
 

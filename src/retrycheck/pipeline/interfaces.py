@@ -5,7 +5,7 @@ from typing import Protocol
 
 import msgspec
 
-from retrycheck.plan.results import CheckTask, LocalResult
+from retrycheck.plan.results import CheckTask
 from retrycheck.schema.values import Value
 
 
@@ -55,8 +55,3 @@ class StreamExecutor(Protocol):
 
         A fault that retries cannot overcome gives an unknown result, not an exception.
         """
-
-
-class CheckExecutor(Protocol):
-    async def run_check(self, task_key: bytes, task: CheckTask) -> LocalResult:
-        """Run `task`, which `task_key` identifies. Cancellation detaches the caller."""

@@ -1,28 +1,35 @@
 """Obtains the outcomes that one run lacks, from the cache or by execution."""
 
 import math
+import random
 import time
 from collections import defaultdict
 
 from retrycheck.batching import iter_batches
 from retrycheck.pipeline.control import RunControl
+from retrycheck.pipeline.covered_lists import load_tasks
 from retrycheck.pipeline.entries import read_entry
 from retrycheck.pipeline.events import wait_for_event
 from retrycheck.pipeline.executions import Execution, ExecutionStream, detach_waiter
 from retrycheck.pipeline.interfaces import CacheEntry, ResultCache, StreamExecutor
 from retrycheck.plan.checks import Check, Outcome
-from retrycheck.plan.results import LocalResult, create_unknown
+from retrycheck.plan.results import CheckTask, LocalResult, create_unknown
 
 _CANCELLED = create_unknown("cancelled", "The run was cancelled before this check finished.")
 _SKIPPED = create_unknown(
     "deadline",
-    "The same check passed its deadline in the base, so this run did not wait for it. "
+    "The base has the same check and did not finish it, so this run did not wait for it. "
     "A run with a longer --deadline can finish it, and later runs then use its result.",
 )
 # The first checks of a large run start while the cache is read for the others.
 _LOOKUP_BATCH_SIZE = 5000
 # The slowest checks of a round must not delay the checks that the other results lead to.
 _STRAGGLER_FRACTION = 1 / 16
+# Servers take this many checks or more in different orders, and read each other's results.
+_SHARED_CHECK_COUNT = 256
+_SHUFFLED_BLOCK_SIZE = 16
+_REREAD_INTERVAL_SECONDS = 1.0
+_REREAD_PAUSE_FACTOR = 10
 
 
 class Resolver:
@@ -43,6 +50,16 @@ class Resolver:
         self._error: Exception | None = None
         self._may_need_checks = False
         self._straggler_count = 0
+        self._reread_time = time.monotonic() + _REREAD_INTERVAL_SECONDS
+
+    async def request_checks(self, checks: list[Check]) -> None:
+        """Take the outcomes of `checks` from the cache, and start those that it lacks."""
+        open_checks = (c for c in checks if c.outcome is None and c not in self.transient)
+        new_checks = [check for check in open_checks if check not in self._running]
+        if self._control.has_peer_servers and len(new_checks) >= _SHARED_CHECK_COUNT:
+            new_checks = _shuffle_blocks(new_checks)
+        for batch in iter_batches(new_checks, _LOOKUP_BATCH_SIZE):
+            self._start_checks(await load_tasks(self._cache, await self._read_cache(batch)))
 
     async def resolve_checks(self, checks: list[Check], min_wait_seconds: float) -> None:
         """Request `checks`, and return when all have an outcome.
@@ -50,18 +67,18 @@ class Resolver:
         Once an outcome may lead to further checks, returns instead after `min_wait_seconds` or
         when few checks are left.
         """
-        self._may_need_checks = False
         self._straggler_count = int(len(checks) * _STRAGGLER_FRACTION)
-        new_checks = [check for check in checks if check not in self._running]
-        for batch in iter_batches(new_checks, _LOOKUP_BATCH_SIZE):
-            self._start_checks(await self._read_cache(batch))
+        await self.request_checks(checks)
         self._abandon_expired_checks()
+        end_time = time.monotonic() + min_wait_seconds
         while not self._is_round_over():
             self._control.wakeup.clear()
             await wait_for_event(self._control.wakeup, self._get_wait_seconds(min_wait_seconds))
+            await self._adopt_results_of_peers()
             self._abandon_expired_checks()
-            if self._may_need_checks:
+            if self._may_need_checks and time.monotonic() >= end_time:
                 break
+        self._may_need_checks = False
         if self._error is not None:
             raise self._error
 
@@ -83,18 +100,30 @@ class Resolver:
                 misses.append(check)
         return misses
 
-    def _start_checks(self, checks: list[Check]) -> None:
+    async def _adopt_results_of_peers(self) -> None:
+        """Stop the running checks whose results another server has committed meanwhile."""
+        start_time = time.monotonic()
+        if not self._control.has_peer_servers or start_time < self._reread_time:
+            return
+        for batch in iter_batches(list(self._running), _LOOKUP_BATCH_SIZE):
+            await self._read_cache(batch)
+        self._detach_checks([check for check in self._running if check.outcome is not None])
+        pause_seconds = _REREAD_PAUSE_FACTOR * (time.monotonic() - start_time)
+        self._reread_time = time.monotonic() + max(pause_seconds, _REREAD_INTERVAL_SECONDS)
+
+    def _start_checks(self, tasks: dict[Check, CheckTask]) -> None:
         control = self._control
-        control.check_count += len(checks)
-        started_checks = []
-        for check in checks:
+        control.check_count += len(tasks)
+        started_checks = {}
+        for check, task in tasks.items():
             if control.is_cancelled:
+                control.unstarted_task_keys.add(check.task_key)
                 self._record_result(check, _CANCELLED)
             elif control.skipped_task_keys and check.task_key in control.skipped_task_keys:
                 control.overdue_task_keys.add(check.task_key)
                 self._record_result(check, _SKIPPED)
             else:
-                started_checks.append(check)
+                started_checks[check] = task
         if started_checks:
             self._running |= self._stream.attach_waiter(started_checks, self._finish_check)
             control.running_task_keys.update(check.task_key for check in started_checks)
@@ -118,6 +147,8 @@ class Resolver:
         return self._error is not None or len(self._running) <= maximum_count
 
     def _get_wait_seconds(self, maximum_seconds: float) -> float:
+        if self._control.has_peer_servers:
+            maximum_seconds = min(maximum_seconds, _REREAD_INTERVAL_SECONDS)
         return min(maximum_seconds, self._get_remaining_seconds())
 
     def _get_remaining_seconds(self) -> float:
@@ -136,7 +167,10 @@ class Resolver:
     def _abandon_expired_checks(self) -> None:
         if self._control.is_cancelled:
             self._abandon_checks(list(self._running), _CANCELLED)
-        elif self._running and self._get_remaining_seconds() <= 0:
+        elif skipped_keys := self._control.skipped_task_keys & self._control.running_task_keys:
+            self._control.overdue_task_keys |= skipped_keys
+            self._abandon_checks([c for c in self._running if c.task_key in skipped_keys], _SKIPPED)
+        if self._running and self._get_remaining_seconds() <= 0:
             self._control.overdue_task_keys.update(check.task_key for check in self._running)
             reason = (
                 f"The check did not finish within the deadline of "
@@ -153,6 +187,12 @@ class Resolver:
     def _detach_checks(self, checks: list[Check]) -> None:
         self._control.running_task_keys.difference_update(check.task_key for check in checks)
         detach_waiter({check: self._running.pop(check) for check in checks}, self._finish_check)
+
+
+def _shuffle_blocks(checks: list[Check]) -> list[Check]:
+    """Neighbors stay together, as their slices share most of their content."""
+    blocks = list(iter_batches(checks, _SHUFFLED_BLOCK_SIZE))
+    return [check for block in random.sample(blocks, len(blocks)) for check in block]
 
 
 def _select_result(check: Check, entries: list[CacheEntry]) -> LocalResult | None:

@@ -1,5 +1,6 @@
 """One run: plan, cache, rules, search, dependency fixpoint, report."""
 
+import asyncio
 import contextlib
 import itertools
 import secrets
@@ -13,8 +14,9 @@ from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.executions import Execution
 from retrycheck.pipeline.interfaces import ResultCache, StreamExecutor
 from retrycheck.pipeline.resolver import Resolver
+from retrycheck.plan.checks import Check
 from retrycheck.plan.evaluation import Evaluator
-from retrycheck.plan.planner import Planner
+from retrycheck.plan.planner import Planner, RunPlan, ServicePlan
 from retrycheck.report.build import RenderedReport, ReportBuilder
 from retrycheck.schema.options import RunOptions
 
@@ -24,6 +26,9 @@ from retrycheck.schema.options import RunOptions
 _MIN_EVALUATION_INTERVAL_SECONDS = 0.2
 _EVALUATION_INTERVAL_FACTOR = 4
 _AGE_FRACTION = 0.25
+# This many checks start before the first evaluation. For fewer, that takes no longer than the
+# further read of the cache.
+_EARLY_CHECK_COUNT = 100
 
 
 class Pipeline:
@@ -39,6 +44,19 @@ class Pipeline:
         """Make later runs independent of the checks in progress, whose executors are gone."""
         self._executions = {}
 
+    @property
+    def latest_plan(self) -> RunPlan | None:
+        return self._planner.latest_plan
+
+    def forget_earlier_runs(self) -> None:
+        """Keep only what the last run used, for a snapshot."""
+        self._planner.forget_earlier_runs()
+        self._evaluator.forget_earlier_runs()
+
+    def invalidate_sections(self, loaded: LoadedModel) -> None:
+        """A snapshot has the encoded sections of its verdicts, and cannot encode them again."""
+        self._evaluator.invalidate_verdicts(lambda v: self._report_builder.has_section(v, loaded))
+
     async def run(
         self,
         loaded: LoadedModel,
@@ -52,12 +70,18 @@ class Pipeline:
         resolver = Resolver(cache, executor, control, self._executions)
         # Keys that no other run uses bypass the cache, while proofs are still committed first.
         planner = self._planner if options.use_cache else Planner(secrets.token_hex())
+        previous_plan = self._planner.latest_plan
         plan = planner.plan_run(loaded.model, options)
+        new_services = _list_new_services(plan, previous_plan)
         evaluator = self._evaluator if options.use_cache else Evaluator()
         with contextlib.closing(resolver):
+            if len(new_checks := _list_new_checks(new_services)) >= _EARLY_CHECK_COUNT:
+                await resolver.request_checks(new_checks)
             for round_index in itertools.count():
                 start_time = time.monotonic()
                 evaluation = evaluator.evaluate_run(plan, resolver.transient, round_index == 0)
+                if round_index == 0:
+                    control.report_planned()
                 if not evaluation.missing_checks:
                     break
                 interval = max(
@@ -65,7 +89,27 @@ class Pipeline:
                     _EVALUATION_INTERVAL_FACTOR * (time.monotonic() - start_time),
                     _AGE_FRACTION * (start_time - control.start_time),
                 )
+                if round_index == 0 and len(new_checks) >= _EARLY_CHECK_COUNT:
+                    await resolver.request_checks(evaluation.missing_checks)
+                    await self._prepare_summaries(loaded, new_services)
                 await resolver.resolve_checks(evaluation.missing_checks, interval)
         report = self._report_builder.render_report(loaded, options, plan, evaluation.services)
         # A check that ended early can hide a counterexample although no obligation cites it.
         return replace(report, is_complete=False) if resolver.transient else report
+
+    async def _prepare_summaries(self, loaded: LoadedModel, services: list[ServicePlan]) -> None:
+        """Encode them while the workers are busy, and let results arrive between two."""
+        for service in services:
+            self._report_builder.prepare_summary(service, loaded)
+            await asyncio.sleep(0)
+
+
+def _list_new_services(plan: RunPlan, previous_plan: RunPlan | None) -> list[ServicePlan]:
+    previous = previous_plan.services if previous_plan else {}
+    return [item for name, item in plan.services.items() if item is not previous.get(name)]
+
+
+def _list_new_checks(services: list[ServicePlan]) -> list[Check]:
+    """Return the checks of obligations that have no outcome."""
+    checks = (member.check for service in services for member in service.obligations.members)
+    return [check for check in checks if check.outcome is None]

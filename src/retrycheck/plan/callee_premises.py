@@ -4,12 +4,14 @@
 must be `atomic`. Where the steps do not show which it is, checks of a marked slice decide.
 """
 
+import dataclasses
+
 from msgspec.structs import replace
 
 from retrycheck.plan.callees import get_start_name, group_callees, mark_callee_starts
 from retrycheck.plan.checks import Check, Outcome, Outcomes, SharedSlice
 from retrycheck.plan.facts import is_replay_path
-from retrycheck.plan.footprints import Channel
+from retrycheck.plan.footprints import Channel, compute_footprint
 from retrycheck.plan.premises import get_premise
 from retrycheck.plan.results import LocalResult
 from retrycheck.schema.goals import Goal
@@ -19,7 +21,7 @@ class CalleePremises:
     """The callees of one check of recoverability."""
 
     def __init__(self, check: Check) -> None:
-        slice_, shared = check.task.slice, check.shared
+        slice_, shared = check.source, check.shared
         groups = group_callees(slice_.operation, shared.footprints[slice_.goal.operation])
         self._callees = groups.repeated | groups.abandoned | groups.undecided
         is_atomic = slice_.goal.level == "atomic"
@@ -27,7 +29,9 @@ class CalleePremises:
         self._checks: list[tuple[Check, frozenset[str]]] = []
         if groups.undecided and not is_atomic:
             marked_slice = mark_callee_starts(slice_, groups.undecided)
-            marked = SharedSlice(marked_slice, shared.footprints, shared.key_salt)
+            footprint = compute_footprint(marked_slice.operation)
+            footprints = shared.footprints | {slice_.goal.operation: footprint}
+            marked = SharedSlice(marked_slice, footprints, shared.key_salt)
             self._checks.append((Check(marked, slice_.goal, check.layers), groups.undecided))
             if groups.varying:
                 goal = Goal(slice_.goal.operation, "idempotency", slice_.operation.input.identity)
@@ -71,7 +75,7 @@ def _merge_outcome(outcome: Outcome, marked: Outcome, is_used: bool) -> Outcome:
         if result.verdict == "proven":
             result = LocalResult("unknown", result.method, marked.result.reason, cause=cause)
         result = replace(result, incomplete_cause=cause)
-        return Outcome(outcome.check, result, outcome.premises, outcome.required_premises)
+        return dataclasses.replace(outcome, result=result)
     if not is_used or result.verdict != "proven":
         return outcome
     declared = outcome.check.task.slice.facts

@@ -8,14 +8,13 @@ from msgspec.structs import replace
 
 from retrycheck.model.declarations import External, Operation
 from retrycheck.model.steps import (
+    BLOCK_MEMBERS,
     Call,
     If,
     Lock,
-    Read,
     Return,
     Step,
     Transaction,
-    Write,
     get_blocks,
     iter_steps,
 )
@@ -28,8 +27,6 @@ from retrycheck.plan.footprints import (
 )
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.facts import Fact
-
-_BLOCK_MEMBERS = ("steps", "then_steps", "else_steps", "on_busy", "on_timeout", "on_error")
 
 
 class CalleeGroups(NamedTuple):
@@ -115,7 +112,7 @@ def mark_callee_starts(slice_: Slice, callees: frozenset[str]) -> Slice:
             if isinstance(step, Call) and step.index in marked:
                 key = tuple(step.values.values())
                 yield Call(changes["index"] - 1, get_start_name(step.target), key)
-            for name in _BLOCK_MEMBERS:
+            for name in BLOCK_MEMBERS:
                 if block := getattr(step, name, None):
                     changes[name] = tuple(iter_marked_steps(block))
             if compensated := getattr(step, "compensates", ()):
@@ -132,31 +129,3 @@ def mark_callee_starts(slice_: Slice, callees: frozenset[str]) -> Slice:
     )
     # No step observes the external, so a late start adds nothing to a start before a crash.
     return add_facts(slice_, (Fact(("externals", n, "late_calls"), "excluded") for n in names))
-
-
-def describe_lock(step: Step) -> str | None:
-    """Name the lock for which `step` can wait, and which its attempt then holds."""
-    if isinstance(step, Lock):
-        return f"the lock {step.name}"
-    if isinstance(step, Write) or (isinstance(step, Read) and step.for_update):
-        return f"a row of {step.table}"
-    return None
-
-
-def iter_locked_calls(
-    steps: tuple[Step, ...], locks: tuple[str, ...] = (), row_locks: set[str] | None = None
-) -> Iterator[tuple[str, str]]:
-    """Yield each callee with each lock that the caller can hold, unless the lock expires."""
-    for step in steps:
-        if isinstance(step, Call) and step.calls_operation:
-            yield from ((step.target, lock) for lock in (*locks, *(row_locks or ())))
-        lock = describe_lock(step)
-        if lock is not None and row_locks is not None and not isinstance(step, Lock):
-            row_locks.add(lock)
-        for position, block in enumerate(get_blocks(step)):
-            if position == 0 and isinstance(step, Transaction):
-                yield from iter_locked_calls(block, locks, set())
-            elif position == 0 and lock and isinstance(step, Lock) and step.lifetime != "ttl":
-                yield from iter_locked_calls(block, (*locks, lock), row_locks)
-            else:
-                yield from iter_locked_calls(block, locks, row_locks)

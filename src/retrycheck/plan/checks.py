@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from retrycheck.plan.assumptions import ASSUMPTIONS
 from retrycheck.plan.blockers import Blocker
-from retrycheck.plan.facts import is_replay_path
+from retrycheck.plan.facts import is_replay_path, overrides_assumption
 from retrycheck.plan.features import CORE_FEATURES, get_fact_feature, parse_features
 from retrycheck.plan.footprints import Footprint
 from retrycheck.plan.premises import (
@@ -21,7 +21,9 @@ from retrycheck.plan.premises import (
     collect_routing_premises,
     collect_static_premises,
     get_repeat_premise,
+    iter_timing_premises,
 )
+from retrycheck.plan.reduction import compute_slice_digest, reduce_and_digest, restrict_constraints
 from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.facts import Fact
@@ -29,6 +31,7 @@ from retrycheck.schema.goals import Goal, StepReference
 from retrycheck.schema.values import Scalar, compute_digest
 
 # Declaring one of these only removes may executions, so it keeps every proof.
+# `overrides_assumption` is the exception.
 RESTRICTING_FACTS = CORE_FEATURES | parse_features(
     """
     connection_loss=possible connection_loss=excluded late_calls=possible late_calls=excluded
@@ -44,12 +47,14 @@ RESTRICTING_FACTS = CORE_FEATURES | parse_features(
 class Outcome:
     """A local result and the premises that it needs.
 
-    `required_premises` omits the premises that a search might show to be unnecessary.
+    `required_premises` omits the premises that a search might show to be unnecessary. `result` is
+    `cached_result` as a report shows it.
     `auxiliary_facts` were consumed by the checks that selected the premises on callees.
     """
 
     check: Check
     result: LocalResult
+    cached_result: LocalResult
     premises: frozenset[Premise]
     required_premises: frozenset[Premise]
     auxiliary_facts: frozenset[Fact] = frozenset()
@@ -58,6 +63,7 @@ class Outcome:
         return Outcome(
             self.check,
             self.result,
+            self.cached_result,
             self.premises | premises,
             self.required_premises | premises,
             self.auxiliary_facts.union(facts),
@@ -95,20 +101,39 @@ class SharedSlice:
     `footprints` has every operation of the service. `key_salt` identifies the checker version.
     """
 
-    __slots__ = ("application_digest", "facts_digest", "footprints", "key_salt", "slice")
+    __slots__ = ("_reduced", "digest", "facts_digest", "footprints", "key_salt", "slice")
 
     def __init__(self, slice_: Slice, footprints: dict[str, Footprint], key_salt: str) -> None:
         self.slice = slice_
         self.footprints = footprints
         self.key_salt = key_salt
-        self.application_digest = compute_digest((key_salt, replace(slice_, goal=None, facts=())))
+        operations = (slice_.operation, *slice_.peers)
+        self.digest = compute_slice_digest(slice_, (footprints[o.name].digest for o in operations))
         self.facts_digest = compute_digest(slice_.facts)
+        self._reduced: dict[Hashable, tuple[Slice, bytes]] = {}
+
+    def get_reduced_slice(self, goal: Goal) -> tuple[Slice, bytes]:
+        """Return the reduced slice of `goal`, and its digest without the goal and the facts."""
+        operation = self.slice.operation
+        keys = (each.key for each in operation.requirements.values())
+        is_key_known = goal.key == operation.input.identity or goal.key in keys
+        key = (
+            () if is_key_known else goal.key,
+            (goal.target, goal.targets_callee, goal.field),
+            repr(goal.input_constraints),
+        )
+        if key not in self._reduced:
+            self._reduced[key] = reduce_and_digest(replace(self.slice, goal=goal), self.footprints)
+        reduced, digest = self._reduced[key]
+        return replace(reduced, goal=restrict_constraints(goal, reduced.operation)), digest
 
 
 class Check:
     """One task. `outcome` is set only to a durable, cacheable result, and then never changes.
 
-    `context_premises` follow from the context of the service rather than from the slice.
+    `task` has the reduced slice, and the premises follow from the whole one, which is `source`.
+    `context_premises` follow from the
+    context of the service rather than from the slice.
     """
 
     __slots__ = (
@@ -118,6 +143,7 @@ class Check:
         "outcome",
         "possible_premises",
         "shared",
+        "source",
         "static_premises",
         "task",
     )
@@ -129,9 +155,10 @@ class Check:
         layers: Layers,
         context_premises: frozenset[Premise] = frozenset(),
     ) -> None:
-        slice_ = replace(shared.slice, goal=goal)
-        self.task = CheckTask(slice_, *layers)
-        self.key = compute_digest((shared.application_digest, goal, layers))
+        self.source = slice_ = replace(shared.slice, goal=goal)
+        reduced, digest = shared.get_reduced_slice(goal)
+        self.task = CheckTask(reduced, *layers)
+        self.key = compute_digest((shared.key_salt, digest, reduced.goal, layers))
         self.facts_digest = shared.facts_digest
         self.outcome: Outcome | None = None
         self.static_premises = context_premises | collect_static_premises(slice_, shared.footprints)
@@ -160,7 +187,7 @@ class Check:
         A proof carries over to other facts if those that it consumed are unchanged and all are
         known to only remove executions. A proof with repeats does not, because further facts might
         remove a repeat and with it a dependency; nor does one that needs a callee's result replay
-        or a table's invariant.
+        or a table's invariant, or that consumed a fact on which senders have a premise.
         """
         if facts_digest == self.facts_digest:
             return True
@@ -170,13 +197,16 @@ class Check:
             and not result.repeats
             and not result.uses_invariants
             and all(f in facts and not is_replay_path(f.path) for f in result.consumed_facts)
+            and not any(iter_timing_premises(self.source, result.consumed_facts))
             and all(get_fact_feature(fact) in RESTRICTING_FACTS for fact in facts)
+            and not any(overrides_assumption(self.source, fact) for fact in facts)
         )
 
     def create_outcome(self, result: LocalResult) -> Outcome:
-        slice_, facts = self.task.slice, result.consumed_facts
+        slice_, facts, local_result = self.source, result.consumed_facts, result
         premises = self.static_premises.union(
             collect_routing_premises(slice_, facts),
+            iter_timing_premises(slice_, facts),
             collect_replay_premises(facts),
             collect_invariant_premises(slice_, self.shared.footprints)
             if result.uses_invariants
@@ -185,13 +215,13 @@ class Check:
         )
         required = self.static_premises if result.method == "rule" else premises
         declared_facts = tuple(fact for fact in facts if not is_replay_path(fact.path))
-        result = replace(result, consumed_facts=declared_facts, scenario_search=None)
+        result = replace(result, consumed_facts=declared_facts)
         # The marker is no consumed fact, so a proof can carry over from a slice without it.
         deliveries = {fact.path[1] for fact in facts if fact.path[2] in ("delivery", "drop")}
         if any(f.path[2] == "message_expiry" and f.path[1] in deliveries for f in slice_.facts):
             assumptions = sorted({*result.assumptions, ASSUMPTIONS["no-message-expiry"]})
             result = replace(result, assumptions=tuple(assumptions))
-        return Outcome(self, result, premises, required)
+        return Outcome(self, result, local_result, premises, required)
 
     def get_search_check(self) -> Check:
         """Return the check of the same slice without rules."""
@@ -210,8 +240,7 @@ class Check:
     ) -> Check:
         name = repr((constraints, repeat_step))
         if name not in self._derived_checks:
-            goal = self.task.slice.goal
-            goal = replace(goal, input_constraints=constraints, repeat_step=repeat_step)
+            goal = replace(self.source.goal, input_constraints=constraints, repeat_step=repeat_step)
             layers = self.layers._replace(use_rules=False)
             self._derived_checks[name] = Check(self.shared, goal, layers, self.static_premises)
         return self._derived_checks[name]

@@ -4,17 +4,19 @@ from collections import defaultdict
 from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
-from retrycheck.model.declarations import External, Message, Operation
-from retrycheck.model.expressions import Constant, Expression, InputField
-from retrycheck.plan.footprints import get_input_channel, is_input_function
+from retrycheck.model.declarations import External, Message
+from retrycheck.model.expressions import Constant, Expression, Fresh, InputField
+from retrycheck.plan.footprints import Channel, is_input_function
 from retrycheck.plan.key_patterns import KeyPattern, Origins, iter_overlapping_pairs
 from retrycheck.schema.requirements import get_service_name
 
 
 class SentMessage(NamedTuple):
-    """One publish, or one call of an operation. `origins` describes each of `values`."""
+    """One publish or call of `operation`. `origins` describes each of `values`."""
 
-    operation: Operation
+    operation: str
+    input_channel: Channel
+    input_identity: tuple[str, ...]
     values: dict[str, Expression]
     origins: dict[str, Origins]
 
@@ -58,11 +60,13 @@ def find_identity_collisions(
         fields = [
             f for f in (message.identity if unique_field else message.fields) if f not in identity
         ]
-        patterns = [tuple(send.origins[name] for name in identity) for send in sends]
+        # No other step has the value of this `fresh()`.
+        comparable = [s for s in sends if not any(type(s.values[n]) is Fresh for n in identity)]
+        patterns = [tuple(send.origins[name] for name in identity) for send in comparable]
         for indexes in iter_overlapping_pairs(patterns if fields else ()):
-            first, second = (sends[index] for index in indexes)
-            names = first.operation.name, second.operation.name
-            for field in fields if first.operation is not second.operation else ():
+            first, second = (comparable[index] for index in indexes)
+            names = first.operation, second.operation
+            for field in fields if first.operation != second.operation else ():
                 keys = [IdentityCollision(name, field, unique_field) for name in names]
                 if not all(map(collisions.__contains__, keys)) and set(
                     _iter_derivations(first, identity, field)
@@ -81,10 +85,10 @@ def _iter_derivations(
         yield repr(value)
     if is_input_function(value):
         yield from (position for position, part in enumerate(parts) if part == value)
-        input_identity = [InputField(name) for name in send.operation.input.identity]
+        input_identity = [InputField(name) for name in send.input_identity]
         if all(part in parts for part in input_identity):
             positions = tuple(map(parts.index, input_identity))
-            yield get_input_channel(send.operation), positions, repr(value)
+            yield send.input_channel, positions, repr(value)
 
 
 def is_key_stored(external: External) -> bool:

@@ -4,19 +4,25 @@ A context is built from `Relations` alone, and every read is recorded. So whatev
 to hold, a change of it invalidates the plan of the service.
 """
 
+import hashlib
 from collections.abc import Hashable, Iterator, Mapping
 from typing import Any, TypeVar
 
 import msgspec
 
-from retrycheck.model.declarations import External, Message
+from retrycheck.model.declarations import External, Message, Operation
+from retrycheck.plan.callee_values import iter_shared_values
 from retrycheck.plan.collisions import IdentityCollision
-from retrycheck.plan.facts import create_replay_fact, iter_fact_paths
-from retrycheck.plan.footprints import Channel
+from retrycheck.plan.facts import create_replay_fact, is_replay_path, iter_declarable_paths
+from retrycheck.plan.footprints import Channel, Footprint, get_output_channel
+from retrycheck.plan.hazards.collection import iter_hazards
+from retrycheck.plan.hazards.values import Hazard, merge_hazards
 from retrycheck.plan.index import Relations, list_replaced_keys
+from retrycheck.plan.merged_sends import iter_omitted_fields, needs_own_effect
+from retrycheck.plan.premises import Premise, get_premise
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.slices import Callee, TopicSources
-from retrycheck.schema.facts import FactPath, FactValue
+from retrycheck.schema.facts import Fact, FactPath, FactValue
 from retrycheck.schema.requirements import Bounds, get_service_name
 from retrycheck.schema.values import Value
 
@@ -28,33 +34,33 @@ Subject = tuple[str, Hashable]
 
 
 class ServiceContext(Value, frozen=True):
-    """The collisions are those of the service's operations, each with the other operation.
+    """`identity_collisions` are those of the service's operations, with the other operation.
 
-    `compensations` holds its operations that a step with `compensates` calls.
+    `compensations` holds its operations that a step with `compensates` calls. `operation_facts`
+    holds those of `facts` that can affect each operation, and the replay facts of its callees.
     """
 
     externals: dict[str, External]
     callees: dict[str, Callee]
+    shared_values: tuple[tuple[str, str], ...]
     topics: dict[str, Message]
     topic_sources: dict[str, TopicSources]
     facts: dict[FactPath, FactValue]
+    operation_facts: dict[str, tuple[Fact, ...]]
     identity_collisions: dict[tuple[Channel, IdentityCollision], str]
-    key_collisions: dict[tuple[str, str], str]
+    hazards: tuple[Hazard, ...]
+    merged_sends: tuple[Premise, ...]
     compensations: tuple[str, ...]
     model_bounds: Bounds
     bounds_override: dict[str, int]
 
     def compute_key(self) -> bytes:
-        """Return an encoding that differs between any two different contexts."""
-        return msgspec.msgpack.encode(self)
+        """Return a digest that differs between any two different contexts."""
+        return hashlib.sha256(msgspec.msgpack.encode(self)).digest()
 
     def get_message(self, channel: Channel) -> Message:
         """`channel` is one on which the service sends."""
         return self.topics[channel.name] if channel.is_topic else self.callees[channel.name].input
-
-    def list_slice_facts(self) -> dict[FactPath, FactValue]:
-        """Return the declared facts, and that each callee replays its result."""
-        return self.facts | {f.path: f.value for f in map(create_replay_fact, self.callees)}
 
 
 def build_service_context(
@@ -62,34 +68,84 @@ def build_service_context(
 ) -> ServiceContext:
     topic_sources = {topic: relations.topic_sources[topic] for topic in profile.subscribers}
     operations = profile.service.operations
-    paths = dict.fromkeys(iter_fact_paths(operations.values(), topic_sources, relations.facts))
+    operation_facts = {
+        name: tuple(_iter_facts(relations, operation, profile.footprints[name], topic_sources))
+        for name, operation in operations.items()
+    }
     return ServiceContext(
         externals={name: relations.externals[name] for name in profile.externals},
         callees={
             name: relations.profiles[get_service_name(name)].callees[name]
             for name in profile.called_operations
         },
+        shared_values=tuple(sorted(set(_iter_shared_values(relations, profile)))),
         topics={topic: relations.topics[topic] for topic in profile.published_topics},
         topic_sources=topic_sources,
-        facts={path: value for path in paths if (value := relations.facts.get(path)) is not None},
+        facts={
+            fact.path: fact.value
+            for facts in operation_facts.values()
+            for fact in facts
+            if not is_replay_path(fact.path)
+        },
+        operation_facts=operation_facts,
         identity_collisions={
             (channel, collision): other
             for channel in profile.senders
             for collision, other in relations.identity_collisions.get(channel, {}).items()
             if collision.operation in operations
         },
-        key_collisions={
-            (name, external): other
-            for topic in profile.subscribers
-            for (name, external), other in relations.key_collisions.get(topic, {}).items()
-            if name in operations
-        },
+        merged_sends=tuple(sorted(set(_iter_merged_sends(relations, profile)))),
+        hazards=merge_hazards(iter_hazards(relations, profile)),
         compensations=tuple(
             name for name in profile.callees if relations.compensating_services.get(name)
         ),
         model_bounds=relations.bounds[None],
         bounds_override=dict(bounds_override),
     )
+
+
+def _iter_shared_values(relations: Relations, profile: ServiceProfile) -> Iterator[tuple[str, str]]:
+    """Yield those of the used values of callees that two requests can share."""
+    for callee, name in (v for each in profile.footprints.values() for v in each.callee_values):
+        owner = relations.profiles[get_service_name(callee)]
+        operation, flow = owner.service.operations[callee], owner.get_data_flow(callee)
+        if name in iter_shared_values(operation, flow, owner.keys):
+            yield callee, name
+
+
+def _iter_facts(
+    relations: Relations,
+    operation: Operation,
+    footprint: Footprint,
+    topic_sources: Mapping[str, TopicSources],
+) -> Iterator[Fact]:
+    externals = sorted(footprint.externals)
+    for path in iter_declarable_paths(operation, externals, topic_sources, relations.facts):
+        if (value := relations.facts.get(path)) is not None:
+            yield Fact(path, value)
+    yield from map(create_replay_fact, footprint.callees)
+
+
+def _iter_receivers(relations: Relations, channel: Channel) -> Iterator[Operation]:
+    if not channel.is_topic:
+        yield relations.profiles[get_service_name(channel.name)].service.operations[channel.name]
+        return
+    for service in relations.subscribing_services.get(channel.name, ()):
+        profile = relations.profiles[service]
+        yield from map(profile.service.operations.__getitem__, profile.subscribers[channel.name])
+
+
+def _iter_merged_sends(relations: Relations, profile: ServiceProfile) -> Iterator[Premise]:
+    def get_message(channel: Channel) -> Message:
+        if channel.is_topic:
+            return relations.topics[channel.name]
+        return next(_iter_receivers(relations, channel)).input
+
+    for name in {name for names in profile.senders.values() for name in names}:
+        for send, field in iter_omitted_fields(profile.service.operations[name], get_message):
+            channel = get_output_channel(send)
+            if needs_own_effect(send, get_message(channel), _iter_receivers(relations, channel)):
+                yield get_premise("separates_inputs", channel, field, name)
 
 
 def record_reads(relations: Relations, subjects: set[Subject]) -> Relations:

@@ -41,21 +41,23 @@ def _is_continued_by(source: Operation, consumer: Operation) -> bool:
         for step in iter_steps(consumer.steps)
         if isinstance(step, TableStatement | PrefixRead)
     }
-    steps = list(iter_steps(source.steps))
-    commit_indexes = {step.index: float(step.index) for step in steps}
-    for transaction in (step for step in steps if isinstance(step, Transaction)):
-        indexes = [step.index for step in iter_steps(transaction.steps)]
-        commit_indexes.update(dict.fromkeys(indexes, max(indexes, default=0) + 0.5))
-    first_send_index = min(
-        commit_indexes[step.index] if isinstance(step, Publish) and step.outbox else step.index
-        for step in feeding_steps
-    )
+    times = map_effect_times(source)
+    first_send_time = min(times[step.index] for step in feeding_steps)
     return any(
-        isinstance(step, Write)
-        and step.table in tables
-        and commit_indexes[step.index] > first_send_index
-        for step in steps
+        isinstance(step, Write) and step.table in tables and times[step.index] > first_send_time
+        for step in iter_steps(source.steps)
     )
+
+
+def map_effect_times(operation: Operation) -> dict[int, float]:
+    """Order the steps by when others can see them, which for a buffered one is at its commit."""
+    times = {step.index: float(step.index) for step in iter_steps(operation.steps)}
+    for transaction in (s for s in iter_steps(operation.steps) if isinstance(s, Transaction)):
+        steps = list(iter_steps(transaction.steps))
+        for step in steps:
+            if isinstance(step, Write) or (isinstance(step, Publish) and step.outbox):
+                times[step.index] = steps[-1].index + 0.5
+    return times
 
 
 def list_feeding_steps(source: Operation, consumer: Operation) -> list[Step]:

@@ -1,6 +1,6 @@
 """The runtime facts of a slice."""
 
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
@@ -38,27 +38,50 @@ def iter_fact_paths(
     for operation in operations:
         calls = [step for step in iter_steps(operation.steps) if isinstance(step, Call | Lookup)]
         callees = [step.target for step in calls if isinstance(step, Call) and step.calls_operation]
-        pool, topic = facts.get(("operations", operation.name, "pool")), operation.topic
-        names = {
-            "operations": [operation.name],
-            "services": [get_service_name(operation.name)],
-            "pools": [pool] if isinstance(pool, str) else [],
-            "topics": [] if topic is None else [topic],
-            "outboxes": [] if topic is None else list(topic_sources[topic].outboxes),
-            "externals": [step.target for step in calls if step.target not in callees],
-        }
-        kind = operation.kind
-        for (section, attribute), definition in FACTS.items():
-            if kind in definition.operation_kinds:
-                for name in names[section]:
-                    yield (section, name, attribute)
+        externals = [step.target for step in calls if step.target not in callees]
+        yield from iter_declarable_paths(operation, externals, topic_sources, facts)
         yield from (create_replay_fact(callee).path for callee in callees)
+
+
+def iter_declarable_paths(
+    operation: Operation,
+    externals: Sequence[str],
+    topic_sources: Mapping[str, TopicSources],
+    facts: Mapping[FactPath, FactValue],
+) -> Iterator[FactPath]:
+    """Yield those that a model can declare, for an operation whose steps name `externals`."""
+    pool, topic = facts.get(("operations", operation.name, "pool")), operation.topic
+    names = {
+        "operations": [operation.name],
+        "services": [get_service_name(operation.name)],
+        "pools": [pool] if isinstance(pool, str) else [],
+        "topics": [] if topic is None else [topic],
+        "outboxes": [] if topic is None else topic_sources[topic].outboxes,
+        "externals": externals,
+    }
+    kind = operation.kind
+    for (section, attribute), definition in FACTS.items():
+        if kind in definition.operation_kinds:
+            for name in names[section]:
+                yield (section, name, attribute)
 
 
 def list_absent_facts(slice_: Slice) -> tuple[FactPath, ...]:
     facts = {fact.path: fact.value for fact in slice_.facts}
     paths = iter_fact_paths((slice_.operation, *slice_.peers), slice_.topic_sources, facts)
     return tuple(sorted(set(paths) - facts.keys()))
+
+
+def overrides_assumption(slice_: Slice, fact: Fact) -> bool:
+    """Return whether `fact` is the `publish_order: none` of a topic without a source.
+
+    The order of such a topic is assumed if the fact is absent, so declaring it adds may executions.
+    """
+    _, topic, attribute = fact.path
+    if (attribute, fact.value) != ("publish_order", "none"):
+        return False
+    sources = slice_.topic_sources.get(topic, TopicSources())
+    return not sources.outboxes and not sources.has_direct_publisher
 
 
 def keep_facts(slice_: Slice, paths: Container[FactPath]) -> Slice:

@@ -65,6 +65,12 @@ class Fixpoint:
         self._searched_summaries: dict[Premise, Summary] = {}
         self._volatile_premises: set[Premise] = set()
 
+    def copy(self, graph: PremiseGraph) -> "Fixpoint":
+        """`graph` is a copy of this one's. Every other member is a set or a flat `dict`."""
+        fixpoint = Fixpoint(graph)
+        vars(fixpoint).update((n, v.copy()) for n, v in vars(self).items() if v is not self._graph)
+        return fixpoint
+
     def update_statuses(self, replaced_parts: ReplacedParts, outcomes: Outcomes) -> list[Premise]:
         """Return the premises whose status or whose chains of repeats may have changed."""
         premises = self._graph.find_upstream_premises(self._update_summaries(replaced_parts))

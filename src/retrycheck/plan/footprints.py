@@ -1,27 +1,33 @@
 """What the steps of an operation name: tables, locks, fields, receivers and statuses."""
 
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass
-from typing import NamedTuple
+import functools
+from collections.abc import Hashable, Iterable, Iterator
+from typing import NamedTuple, TypeGuard
+from weakref import WeakValueDictionary
 
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
     Binary,
+    BindingMember,
     Constant,
     Expression,
     InputField,
+    RowColumn,
     Unary,
     iter_subexpressions,
 )
 from retrycheck.model.steps import (
     Call,
+    Delete,
     Fail,
     If,
     Insert,
+    Let,
     Lock,
     Lookup,
     PrefixRead,
     Publish,
+    Read,
     Return,
     Step,
     TableStatement,
@@ -31,7 +37,10 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.schema.values import Scalar, Value
+from retrycheck.plan.columns import Column as Column
+from retrycheck.plan.locks import list_locked_calls, map_waits
+from retrycheck.plan.nullability import collect_null_tested_columns, collect_null_tested_fields
+from retrycheck.schema.values import Scalar, Value, compute_digest
 
 
 class Channel(Value, frozen=True, order=True, cache_hash=True):
@@ -39,11 +48,6 @@ class Channel(Value, frozen=True, order=True, cache_hash=True):
 
     name: str
     is_topic: bool
-
-
-class Column(NamedTuple):
-    table: str
-    name: str
 
 
 class RowPattern(NamedTuple):
@@ -62,58 +66,180 @@ class RowPattern(NamedTuple):
         )
 
 
-@dataclass(frozen=True, slots=True)
-class Footprint:
-    """`steps` is in index order. `sends` holds the publishes and the calls of operations."""
+class FieldUses(NamedTuple):
+    """How the steps use fields and columns, apart from a field that is a whole sent value.
 
-    steps: tuple[Step, ...]
-    is_request: bool
-    input_channel: Channel
-    accessed_tables: frozenset[str]
-    written_tables: frozenset[str]
-    accessed_rows: frozenset[RowPattern]
-    written_rows: frozenset[RowPattern]
-    locks: frozenset[str]
-    externals: frozenset[str]
-    read_fields: frozenset[str]
-    sends: dict[Channel, tuple[Publish | Call, ...]]
+    `tested` has the literals with which `==` or `!=` compares a field, and `computed` the fields
+    that have any other use. `columns` has names of any table. The steps can observe each column of
+    `whole_tables`.
+    """
+
+    computed: frozenset[str]
+    tested: dict[str, set[Scalar]]
+    columns: frozenset[str]
+    whole_tables: frozenset[str]
+
+
+class Footprint:
+    """`steps` is in index order. `sends` holds the publishes and the calls of operations.
+
+    `key_fields` holds the fields that can become part of a key. `reduced_steps` is the memo of
+    `reduction.py`. Nothing here depends on the types of the input.
+    """
+
+    def __init__(self, operation: Operation, digest: bytes) -> None:
+        self._operation = operation
+        self.digest = digest
+        self.steps = steps = tuple(iter_steps(operation.steps))
+        self.is_request = operation.kind == "request"
+        self.input_channel = get_input_channel(operation)
+        self.sends: dict[Channel, tuple[Publish | Call, ...]] = {}
+        self.reduced_steps: dict[Hashable, tuple[tuple[Step, ...], bytes]] = {}
+        self.accessed_rows = {RowPattern(operation.poll.table, ())} if operation.poll else set()
+        self.written_rows: set[RowPattern] = set()
+        self.deleted_tables = {step.table for step in steps if type(step) is Delete}
+        self.locks: set[str] = set()
+        self.externals: set[str] = set()
+        for step in steps:
+            if isinstance(step, _STATEMENTS):
+                self.accessed_rows.add(pattern := _create_row_pattern(step))
+                if not isinstance(step, Read | PrefixRead):
+                    self.written_rows.add(pattern)
+            elif is_send(step):
+                channel = get_output_channel(step)
+                self.sends[channel] = (*self.sends.get(channel, ()), step)
+            elif isinstance(step, Call | Lookup):
+                self.externals.add(step.target)
+            elif isinstance(step, Lock):
+                self.locks.add(step.name)
+        self.accessed_tables = frozenset(pattern.table for pattern in self.accessed_rows)
+        self.written_tables = frozenset(pattern.table for pattern in self.written_rows)
+        self.callees = sorted(channel.name for channel in self.sends if not channel.is_topic)
+
+    @functools.cached_property
+    def read_fields(self) -> frozenset[str]:
+        values = (
+            v for steps in self.sends.values() for step in steps for v in step.values.values()
+        )
+        sent = (value.name for value in values if isinstance(value, InputField))
+        return self.field_uses.computed.union(self.field_uses.tested, sent)
+
+    @functools.cached_property
+    def key_fields(self) -> frozenset[str]:
+        return collect_input_fields(
+            part
+            for step in self.steps
+            for part in (get_expressions(step) if isinstance(step, Let) else get_key(step))
+        )
+
+    @functools.cached_property
+    def locked_calls(self) -> list[tuple[Call, str]]:
+        return list_locked_calls(self._operation.steps) if self.callees else []
+
+    @functools.cached_property
+    def valued_tables(self) -> set[str]:
+        """The tables whose cells an expression can use: an insert uses none, unless it upserts.
+
+        It may also start a counter, with an integer literal.
+        """
+        polled = {self._operation.poll.table} if self._operation.poll else set()
+        return polled | {
+            step.table
+            for step in self.steps
+            if isinstance(step, _STATEMENTS)
+            and (
+                not isinstance(step, Insert)
+                or step.on_conflict == "update"
+                or any(isinstance(getattr(v, "value", None), int) for v in get_expressions(step))
+            )
+        }
+
+    @functools.cached_property
+    def waits(self) -> dict[str | None, set[tuple[str, bool]]]:
+        return map_waits(self._operation.steps)
+
+    @functools.cached_property
+    def callee_values(self) -> set[tuple[str, str]]:
+        """The callees and names of the returned values that a step other than a `return` uses."""
+        calls = [
+            s for steps in self.sends.values() for s in steps if isinstance(s, Call) and s.binding
+        ]
+        return {
+            (call.target, node.member)
+            for step in (self.steps if calls else ())
+            if not isinstance(step, Return)
+            for expression in get_expressions(step)
+            for node in iter_subexpressions(expression)
+            if isinstance(node, BindingMember) and node.member != "outcome"
+            for call in calls
+            if call.binding == node.binding
+        }
+
+    @functools.cached_property
+    def null_tested_fields(self) -> set[str]:
+        return collect_null_tested_fields(self._operation)
+
+    @functools.cached_property
+    def null_tested_columns(self) -> set[Column]:
+        return collect_null_tested_columns([self._operation])
+
+    @functools.cached_property
+    def field_uses(self) -> FieldUses:
+        computed, columns = set[str](), set[str]()
+        tested: dict[str, set[Scalar]] = {}
+        whole_tables = {self._operation.poll.table} if self._operation.poll else set()
+        pending: list[Expression] = []
+        for step in self.steps:
+            expressions = get_expressions(step)
+            if is_send(step):
+                expressions = tuple(e for e in expressions if not isinstance(e, InputField))
+            elif isinstance(step, Insert | Update):
+                columns.update(getattr(step, "values", ()), step.assignments or ())
+            elif isinstance(step, Read | PrefixRead) and step.lagging:
+                whole_tables.add(step.table)
+            pending += expressions
+        for node in pending:
+            if isinstance(node, InputField):
+                computed.add(node.name)
+            elif isinstance(node, Binary):
+                left, right = node.left, node.right
+                field, other = (left, right) if isinstance(left, InputField) else (right, left)
+                if (
+                    node.operator in ("==", "!=")
+                    and type(field) is InputField
+                    and type(other) is Constant
+                ):
+                    tested.setdefault(field.name, set()).add(other.value)
+                else:
+                    pending += (left, right)
+            elif isinstance(node, Unary):
+                pending.append(node.operand)
+            elif isinstance(node, RowColumn | BindingMember):
+                columns.add(node.name if isinstance(node, RowColumn) else node.member)
+        return FieldUses(frozenset(computed), tested, frozenset(columns), frozenset(whole_tables))
+
+
+_STATEMENTS = (Read, PrefixRead, Insert, Update, Delete)
+_FOOTPRINTS = WeakValueDictionary[bytes, Footprint]()
 
 
 def compute_footprint(operation: Operation) -> Footprint:
-    steps = tuple(iter_steps(operation.steps))
-    sends: dict[Channel, tuple[Publish | Call, ...]] = {}
-    for step in steps:
-        if isinstance(step, Publish) or (isinstance(step, Call) and step.calls_operation):
-            channel = get_output_channel(step)
-            sends[channel] = (*sends.get(channel, ()), step)
-    accessed = frozenset(
-        _create_row_pattern(s) for s in steps if isinstance(s, TableStatement | PrefixRead)
-    )
-    if operation.poll is not None:
-        accessed |= {RowPattern(operation.poll.table, ())}
-    written = frozenset(_create_row_pattern(s) for s in steps if isinstance(s, Write))
-    return Footprint(
-        steps=steps,
-        is_request=operation.kind == "request",
-        input_channel=get_input_channel(operation),
-        accessed_tables=frozenset(pattern.table for pattern in accessed),
-        written_tables=frozenset(pattern.table for pattern in written),
-        accessed_rows=accessed,
-        written_rows=written,
-        locks=frozenset(s.name for s in steps if isinstance(s, Lock)),
-        externals=frozenset(
-            s.target
-            for s in steps
-            if isinstance(s, Lookup) or (isinstance(s, Call) and not s.calls_operation)
-        ),
-        read_fields=collect_input_fields(e for step in steps for e in get_expressions(step)),
-        sends=sends,
-    )
+    """Operations that differ only in their types or requirements share one, while it is in use."""
+    key = compute_digest((operation.name, operation.topic, operation.poll, operation.steps))
+    return _FOOTPRINTS.get(key) or _FOOTPRINTS.setdefault(key, Footprint(operation, key))
+
+
+def is_send(step: Step) -> TypeGuard[Publish | Call]:
+    return isinstance(step, Publish) or (isinstance(step, Call) and step.calls_operation)
+
+
+def get_key(step: Step) -> tuple[Expression, ...]:
+    """Return the key or the prefix of `step`, which is empty if it has neither."""
+    return step.prefix if isinstance(step, PrefixRead) else getattr(step, "key", ())
 
 
 def _create_row_pattern(statement: TableStatement | PrefixRead) -> RowPattern:
-    parts = statement.prefix if isinstance(statement, PrefixRead) else statement.key
-    key = tuple(part.value if isinstance(part, Constant) else None for part in parts)
+    key = tuple(part.value if isinstance(part, Constant) else None for part in get_key(statement))
     return RowPattern(statement.table, key)
 
 

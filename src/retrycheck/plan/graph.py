@@ -36,6 +36,13 @@ class PremiseGraph:
         self._replaced_parts: ReplacedParts = defaultdict(dict)
         self._unlinked_premises: set[Premise] = set()
 
+    def copy(self) -> "PremiseGraph":
+        graph = PremiseGraph()
+        graph.services, graph._unlinked_premises = self.services, self._unlinked_premises.copy()
+        for name in ("parts", "dependents", "_channel_premises", "_stale_parts", "_replaced_parts"):
+            getattr(graph, name).update((k, v.copy()) for k, v in getattr(self, name).items())
+        return graph
+
     def update_parts(self, plan: RunPlan, outcomes: Outcomes) -> None:
         """Summarize the parts that are new in `plan`, and those that lacked a durable outcome.
 

@@ -33,7 +33,7 @@ class RepeatEdge:
 
     @property
     def send(self) -> Publish | Call:
-        return get_sending_step(self.check.task.slice, self.step)
+        return get_sending_step(self.check.source, self.step)
 
 
 class Summary(Struct, frozen=True, eq=False):
@@ -93,20 +93,22 @@ class Member:
 class Group:
     """Memoizes its summaries, so that a run pays only for the groups that its edit changed.
 
-    `blockers` and `premises` are those that need no check.
+    `blockers`, `premises` and `basis` are those that need no check.
     """
 
-    __slots__ = ("_blockers", "_premises", "_summaries", "members")
+    __slots__ = ("_basis", "_blockers", "_premises", "_summaries", "members")
 
     def __init__(
         self,
         members: Iterable[Member],
         blockers: Iterable[Blocker] = (),
         premises: Iterable[Premise] = (),
+        basis: Iterable[Fact | Assumption] = (),
     ) -> None:
         self.members = tuple(members)
         self._blockers = tuple(blockers)
         self._premises = frozenset(premises)
+        self._basis = frozenset(basis)
         self._summaries: dict[frozenset[Premise], Summary] = {}
 
     def get_summary(
@@ -130,7 +132,7 @@ class Group:
             has_members=True,
             blockers=(*filter(None, (o.create_blocker() for o in outcomes)), *self._blockers),
             disproven_checks=tuple(o.check for o in outcomes if o.result.verdict == "disproven"),
-            basis=frozenset(
+            basis=self._basis.union(
                 item
                 for o in outcomes
                 for items in (o.result.consumed_facts, o.auxiliary_facts, o.result.assumptions)

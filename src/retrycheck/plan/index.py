@@ -1,20 +1,21 @@
 """The relations between the services of a model: who sends on a channel, and who receives."""
 
-from collections import defaultdict
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple, TypeVar
 
 from retrycheck.model.declarations import External, Message, Model, Service
+from retrycheck.model.linking.indexes import update_entries
 from retrycheck.plan.collisions import (
     IdentityCollision,
     find_identity_collisions,
     find_key_collisions,
 )
+from retrycheck.plan.contributions import NO_CONTRIBUTIONS, Contributions, update_contributions
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.profiles import ServiceProfile as ServiceProfile
 from retrycheck.plan.slices import UNNAMED_OUTBOXES, TopicSources
 from retrycheck.schema.facts import FactPath, FactValue
-from retrycheck.schema.requirements import Bounds, get_service_name
+from retrycheck.schema.requirements import Bounds
 
 _K = TypeVar("_K")
 _V = TypeVar("_V")
@@ -24,7 +25,9 @@ class Relations(NamedTuple):
     """All that the context of a service may read. An unchanged value is mostly the same object.
 
     `identity_collisions` is by channel and `key_collisions` by topic, and neither has empty values.
-    `compensating_services` is by callee.
+    `compensating_services` is by callee. `callees` has each operation that calls another.
+    `forwarded_topics` has, by topic, those to which a subscriber publishes unconditionally.
+    `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
     """
 
     bounds: Mapping[None, Bounds]
@@ -35,7 +38,12 @@ class Relations(NamedTuple):
     topic_sources: Mapping[str, TopicSources]
     identity_collisions: Mapping[Channel, dict[IdentityCollision, str]]
     key_collisions: Mapping[str, dict[tuple[str, str], str]]
-    compensating_services: Mapping[str, frozenset[str]]
+    compensating_services: Mapping[str, Collection[str]]
+    sending_services: Mapping[Channel, Collection[str]]
+    subscribing_services: Mapping[str, Collection[str]]
+    forwarded_topics: Mapping[str, frozenset[str]]
+    null_tests: Mapping[str, dict[str, str]]
+    callees: Mapping[str, tuple[str, ...]]
 
 
 _NO_RELATIONS = Relations._make({} for _ in Relations._fields)
@@ -60,31 +68,22 @@ class ModelIndex:
             name: old_profiles[name] if old_services.get(name) is service else get_profile(service)
             for name, service in model.services.items()
         }
-        changed = old_profiles.items() ^ self.profiles.items()
-        self.subscribing_services: dict[str, frozenset[str]] = _toggle_members(
-            previous.subscribing_services if previous else {},
-            ((topic, name) for name, profile in changed for topic in profile.subscribers),
+        names = sorted({name for name, _ in old_profiles.items() ^ self.profiles.items()})
+        parts, changed = update_contributions(
+            previous._parts if previous else NO_CONTRIBUTIONS,
+            {name: (old_profiles.get(name), self.profiles.get(name)) for name in names},
         )
-        self.sending_services: dict[Channel, frozenset[str]] = _toggle_members(
-            previous.sending_services if previous else {},
-            ((channel, name) for name, profile in changed for channel in profile.senders),
-        )
-        self._publishers: dict[str, frozenset[tuple[str, str | None]]] = _toggle_members(
-            previous._publishers if previous else {},
-            ((topic, (name, outbox)) for name, p in changed for topic, outbox in p.publishes),
-        )
+        self._parts: Contributions = parts
         old = previous.relations if previous else _NO_RELATIONS
+        self.sending_services, self.subscribing_services = parts.senders, parts.subscribers
         topics = set(list_replaced_keys(old.topics, model.topics))
-        channels = {Channel(topic, is_topic=True) for topic in topics}
-        channels.update(channel for _, profile in changed for channel in profile.channels)
-        topics.update(channel.name for channel in channels if channel.is_topic)
-        has_other_outboxes = any(
-            path[0] == "outboxes" for path in list_replaced_keys(old.facts, model.facts)
-        )
+        source_topics = topics | changed["outboxes"] | changed["subscribers"]
+        if model.facts is not old.facts:
+            source_topics.update(self._iter_reordered_topics(old.facts))
         has_other_externals = bool(list_replaced_keys(old.externals, model.externals))
         self.topic_sources = _update_values(
             old.topic_sources,
-            topics.union(model.topics if has_other_outboxes else ()),
+            source_topics,
             lambda topic: self._summarize_sources(topic) if topic in model.topics else None,
         )
         self.relations: Relations = Relations(
@@ -95,91 +94,96 @@ class ModelIndex:
             profiles=self.profiles,
             topic_sources=self.topic_sources,
             identity_collisions=_update_values(
-                old.identity_collisions, channels, self._find_identity_collisions
-            ),
-            compensating_services=_toggle_members(
-                old.compensating_services,
-                ((callee, name) for name, profile in changed for callee in profile.compensations),
+                old.identity_collisions,
+                {*changed["sends"], *changed["requests"], *(Channel(t, True) for t in topics)},
+                self._find_identity_collisions,
             ),
             key_collisions=_update_values(
                 old.key_collisions,
-                topics.union(model.topics if has_other_externals else ()),
+                changed["provider_keys"].union(parts.provider_keys if has_other_externals else ()),
                 self._find_key_collisions,
+            ),
+            compensating_services=parts.compensators,
+            sending_services=parts.senders,
+            subscribing_services=parts.subscribers,
+            forwarded_topics=_update_values(
+                old.forwarded_topics,
+                changed["forwards"],
+                lambda topic: frozenset(_join_values(parts.forwards, topic)) or None,
+            ),
+            null_tests=_update_values(
+                old.null_tests, changed["null_tests"] | changed["outboxes"], self._find_null_tests
+            ),
+            callees=_update_values(
+                old.callees,
+                changed["callees"],
+                lambda name: tuple(_join_values(parts.callees, name)) or None,
             ),
         )
 
+    def _iter_reordered_topics(self, old_facts: Mapping[FactPath, FactValue]) -> Iterator[str]:
+        for topic, services in self._parts.outboxes.items():
+            paths = [("outboxes", o, "ordering") for names in services.values() for o in names if o]
+            paths.append(("topics", topic, "publish_order"))
+            if any(old_facts.get(path) != self.model.facts.get(path) for path in paths):
+                yield topic
+
+    def _find_null_tests(self, topic: str) -> dict[str, str] | None:
+        has_sources = topic in self._parts.outboxes
+        return None if has_sources else dict(_join_values(self._parts.null_tests, topic)) or None
+
     def _find_identity_collisions(self, channel: Channel) -> dict[IdentityCollision, str] | None:
-        names = sorted(self.sending_services.get(channel, ()))
-        sends = [send for name in names for send in self.profiles[name].sent_messages[channel]]
+        sends = _join_values(self._parts.sends, channel)
         if len(sends) < 2:
             return None
         if channel.is_topic:
             message = self.model.topics[channel.name]
         else:
-            message = self.profiles[get_service_name(channel.name)].callees[channel.name].input
+            (message,) = self._parts.requests[channel].values()
         return find_identity_collisions(message, sends) or None
 
     def _find_key_collisions(self, topic: str) -> dict[tuple[str, str], str] | None:
-        profiles = [
-            self.profiles[name] for name in sorted(self.subscribing_services.get(topic, ()))
-        ]
-        keys = (
-            key for p in profiles for name in p.subscribers[topic] for key in p.provider_keys[name]
-        )
+        keys = _join_values(self._parts.provider_keys, topic)
         return find_key_collisions(keys, self.model.externals) or None
 
     def _summarize_sources(self, topic: str) -> TopicSources:
         """Return the sources of `topic`, without the names of outboxes that do not matter.
 
         Of several sources, the semantics observes only that they are several, and whether an outbox
-        has `ordering: none`. So a further publisher changes no slice of the topic's subscribers.
+        has `ordering: none`, unless `publish_order` decides. So a new publisher changes no slice.
         """
-        sources = {outbox for _, outbox in self._publishers.get(topic, ())}
+        services = self._parts.outboxes.get(topic, {}).keys()
+        sources = set(_join_values(self._parts.outboxes, topic))
         outboxes = sorted(outbox for outbox in sources if outbox is not None)
         if len(sources) > 1:
             facts = self.model.facts
             unordered = [n for n in outboxes if facts.get(("outboxes", n, "ordering")) == "none"]
-            outboxes = sorted([*unordered[:1], *UNNAMED_OUTBOXES][:2])
-        return TopicSources(tuple(outboxes), has_direct_publisher=None in sources)
+            named = [] if ("topics", topic, "publish_order") in facts else unordered[:1]
+            outboxes = sorted([*named, *UNNAMED_OUTBOXES][:2])
+        is_consumed = not services.isdisjoint(self.subscribing_services.get(topic, ()))
+        return TopicSources(tuple(outboxes), sources == {None}, is_consumed and len(services) > 1)
 
 
 def list_replaced_keys(old: Mapping[_K, object], new: Mapping[_K, object]) -> list[_K]:
-    """Compare by identity, as equality would confuse the literals `1` and `true`."""
+    """Compare by identity and then by `repr`, as equality would confuse `1` and `true`."""
     if old is new:
         return []
     get_old_value = old.get
     replaced = [key for key, value in new.items() if get_old_value(key) is not value]
-    return [*replaced, *(old.keys() - new.keys())]
+    differing = [key for key in replaced if key not in old or repr(old[key]) != repr(new[key])]
+    has_removed_keys = len(old) + sum(key not in old for key in differing) > len(new)
+    return [*differing, *(old.keys() - new.keys() if has_removed_keys else ())]
+
+
+def _join_values(member: Mapping[_K, Mapping[str, Iterable[_V]]], key: _K) -> list[_V]:
+    """Return the items that the services contribute to `key`, in the order of their names."""
+    values = member.get(key, {})
+    return [item for service in sorted(values) for item in values[service]]
 
 
 def _update_values(
     old: Mapping[_K, _V], keys: Iterable[_K], compute_value: Callable[[_K], _V | None]
-) -> dict[_K, _V]:
+) -> Mapping[_K, _V]:
     """Compute the values of `keys` again, keep the objects of equal ones, and remove `None`."""
-    updated = dict(old)
-    for key in keys:
-        value = compute_value(key)
-        if value is None:
-            updated.pop(key, None)
-        elif value != old.get(key):
-            updated[key] = value
-    return updated
-
-
-def _toggle_members(
-    relation: Mapping[_K, frozenset[_V]], pairs: Iterable[tuple[_K, _V]]
-) -> dict[_K, frozenset[_V]]:
-    """Return `relation` with each of `pairs` removed if it is present, and added if it is absent.
-
-    A pair of both the old and the new version of a service occurs twice, and so stays as it is.
-    """
-    toggled: dict[_K, set[_V]] = defaultdict(set)
-    for key, member in pairs:
-        toggled[key] ^= {member}
-    updated = dict(relation)
-    for key, members in toggled.items():
-        if members:
-            updated[key] = relation.get(key, frozenset()) ^ members
-            if not updated[key]:
-                del updated[key]
-    return updated
+    changes = {key: value for key in keys if (value := compute_value(key)) != old.get(key)}
+    return update_entries(dict(old), changes) if changes else old

@@ -6,7 +6,7 @@ equal, and unrelated if they are only assumed to differ: see docs/dependencies.m
 
 import functools
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal, NamedTuple, assert_never
 
@@ -170,23 +170,26 @@ def _relate_origins(first: Origin, second: Origin) -> KeyRelation:
 def iter_overlapping_pairs(patterns: Sequence[KeyPattern]) -> Iterator[tuple[int, int]]:
     """Yield the indexes, in increasing order, of each two of `patterns` that overlap.
 
-    A channel can have thousands of senders, so only those are compared that share a source at the
-    position where most patterns hold nothing but sources.
+    A channel can have thousands of senders. Two parts that hold only sources, or only literals,
+    overlap only if they share one, so the position and kind that leave fewest pairs are indexed.
     """
 
-    def is_indexable(pattern: KeyPattern, position: int) -> bool:
-        return position < len(pattern) and all(
-            origin.kind in ("source", "fresh") for origin in pattern[position]
-        )
+    def is_indexable(pattern: KeyPattern, position: int, kinds: tuple[str, ...]) -> bool:
+        return position < len(pattern) and all(origin.kind in kinds for origin in pattern[position])
 
-    position = max(
-        range(max(map(len, patterns), default=1) or 1),
-        key=lambda position: sum(is_indexable(pattern, position) for pattern in patterns),
+    def count_pairs(choice: tuple[int, tuple[str, ...]]) -> int:
+        parts = Counter(each[choice[0]] for each in patterns if is_indexable(each, *choice))
+        unindexed_count = len(patterns) - parts.total()
+        return sum(count**2 for count in parts.values()) + 2 * unindexed_count * len(patterns)
+
+    positions = range(max(map(len, patterns), default=1) or 1)
+    position, kinds = min(
+        itertools.product(positions, (("source", "fresh"), ("literal",))), key=count_pairs
     )
     by_origin: dict[Origin, list[int]] = defaultdict(list)
     unindexed: list[int] = []
     for index, pattern in enumerate(patterns):
-        if is_indexable(pattern, position):
+        if is_indexable(pattern, position, kinds):
             candidates = {
                 *unindexed,
                 *(i for origin in pattern[position] for i in by_origin[origin]),

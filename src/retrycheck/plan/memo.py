@@ -1,6 +1,6 @@
 """A bounded memo table for values that successive runs share."""
 
-from collections.abc import Callable, Hashable
+from collections.abc import Callable, Hashable, Iterable
 from typing import Generic, TypeVar
 
 K = TypeVar("K", bound=Hashable)
@@ -25,3 +25,9 @@ class Memo(Generic[K, V]):
         """Start a new generation if the current one exceeds `capacity`, and drop the oldest."""
         if len(self._current) > capacity:
             self._previous, self._current = self._current, {}
+
+    def retain(self, values: Iterable[V]) -> None:
+        """Drop every entry whose value is none of `values`."""
+        ids = set(map(id, values))
+        entries = (self._previous | self._current).items()
+        self._previous, self._current = {}, {k: v for k, v in entries if id(v) in ids}

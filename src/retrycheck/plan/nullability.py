@@ -14,7 +14,7 @@ from retrycheck.model.expressions import (
     Expression,
     InputField,
     RowColumn,
-    iter_subexpressions,
+    iter_nodes,
 )
 from retrycheck.model.steps import (
     Let,
@@ -25,7 +25,7 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.plan.footprints import Column
+from retrycheck.plan.columns import Column
 
 _NULL = Constant(None)
 _ENCODED_NULL = msgspec.msgpack.encode(_NULL)
@@ -46,10 +46,10 @@ def iter_null_tests(operation: Operation) -> Iterator[tuple[Step, Expression]]:
 def _iter_tested_operands(
     expressions: Iterable[Expression], sources: dict[Expression, set[Expression]]
 ) -> Iterator[Expression]:
-    for node in (node for each in expressions for node in iter_subexpressions(each)):
-        if isinstance(node, Binary) and node.operator in ("==", "!="):
+    for node in iter_nodes(expressions):
+        if type(node) is Binary and node.operator in ("==", "!="):
             for side, other in ((node.left, node.right), (node.right, node.left)):
-                if _NULL in sources.get(other, (other,)):
+                if other == _NULL or (type(other) is Binding and _NULL in sources.get(other, ())):
                     yield from sources.get(side, (side,))
 
 
@@ -58,14 +58,22 @@ def _mentions_null(operation: Operation) -> bool:
     return _ENCODED_NULL in msgspec.msgpack.encode(operation.steps)
 
 
-def collect_nullable_fields(operation: Operation) -> set[str]:
-    """Return the fields that can be `null`: the type says so, or a step compares them with it."""
+def collect_nullable_fields(
+    operation: Operation, tested_fields: Iterable[str] | None = None
+) -> set[str]:
+    """Return the fields that can be `null`: the type says so, or a step compares them with it.
+
+    `tested_fields` saves a call of `collect_null_tested_fields`.
+    """
     fields = operation.input.fields
+    tested = collect_null_tested_fields(operation) if tested_fields is None else tested_fields
     return {name for name, type_ in fields.items() if type_.optional or None in type_.literals} | {
-        operand.name
-        for _, operand in iter_null_tests(operation)
-        if isinstance(operand, InputField) and fields[operand.name].kind != "sequence"
+        name for name in tested if fields[name].kind != "sequence"
     }
+
+
+def collect_null_tested_fields(operation: Operation) -> set[str]:
+    return {each.name for _, each in iter_null_tests(operation) if isinstance(each, InputField)}
 
 
 def make_columns_optional(table: Table, names: Container[str]) -> Table:
@@ -87,6 +95,8 @@ def collect_null_tested_columns(operations: Iterable[Operation]) -> set[Column]:
     """Return the columns that a step or a `poll` compares with `null`."""
     columns: set[Column] = set()
     for operation in operations:
+        if operation.poll is None and not _mentions_null(operation):
+            continue
         reads = [step for step in iter_steps(operation.steps) if isinstance(step, Read)]
         if (poll := operation.poll) is not None:
             operands = _iter_tested_operands(filter(None, (poll.where, poll.abandoned)), {})

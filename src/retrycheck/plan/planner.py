@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from weakref import WeakValueDictionary
 
 import msgspec
+from msgspec.structs import replace
 
 from retrycheck.model.declarations import Model, Service
 from retrycheck.plan.checks import Check, Layers, SharedSlice
@@ -19,15 +20,15 @@ from retrycheck.plan.contexts import (
     find_changes,
     record_reads,
 )
-from retrycheck.plan.footprints import get_input_channel
+from retrycheck.plan.footprints import compute_footprint
 from retrycheck.plan.groups import Group, Member
-from retrycheck.plan.index import ModelIndex
+from retrycheck.plan.index import ModelIndex, Relations
 from retrycheck.plan.memo import Memo
 from retrycheck.plan.premises import (
     Premise,
     collect_invariant_premises,
     create_premise_goal,
-    get_premise,
+    iter_lock_premises,
 )
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.slicing import (
@@ -49,22 +50,21 @@ _VERSIONS_PER_SERVICE = 2
 class ServicePlan:
     """The checks of one service in one context. `obligations` is sorted by identifier.
 
-    `subjects` holds the reads from which `context` was built. `known_members` holds those of other
-    plans: an edit leaves most checks of its service as they are, and these keep their outcomes.
+    `known_members` holds those of other plans: an edit leaves most checks of its service as they
+    are, and these keep their outcomes.
     """
 
     def __init__(
         self,
         profile: ServiceProfile,
         context: ServiceContext,
-        subjects: set[Subject],
         options: RunOptions,
         key_salt: str,
         known_members: "WeakValueDictionary[Hashable, Member]",
     ) -> None:
         self.profile = profile
         self.context = context
-        self.subjects = frozenset(subjects)
+        self.options = options
         self._layers = Layers(options.use_rules, options.use_reductions, options.use_solver)
         self._key_salt = key_salt
         self._known_members = known_members
@@ -73,7 +73,7 @@ class ServicePlan:
         self._members: dict[Hashable, Member] = {}
         self._groups: dict[Premise, Group] = {}
         obligations = [
-            self._get_member(create_requirement_goal(profile, context, operation, name))
+            self.get_member(create_requirement_goal(profile, context, operation, name))
             for operation in profile.service.operations.values()
             for name in operation.requirements
             if is_selected(f"{operation.name}/{name}", options.select)
@@ -87,12 +87,19 @@ class ServicePlan:
         group = self._groups.get(premise)
         if group is None and (names := self._list_member_operations(premise)):
             operations = self.profile.service.operations
-            goals = filter(None, (create_premise_goal(premise, operations[name]) for name in names))
+            checked = (
+                operations[name] for name in names if self._static.needs_check(premise, name)
+            )
+            goals = filter(None, (create_premise_goal(premise, each) for each in checked))
             adaptation = premise if is_slice_adapted(premise) else None
             self._groups[premise] = group = Group(
-                (self._get_member(goal, adaptation) for goal in goals),
+                (self.get_member(goal, adaptation) for goal in goals),
                 filter(None, (self._static.find_blocker(premise, name) for name in names)),
                 (needed for name in names for needed in self._static.iter_premises(premise, name)),
+                [
+                    *(fact for name in names for fact in self._static.list_facts(premise, name)),
+                    *self._static.list_assumptions(premise),
+                ],
             )
         return group
 
@@ -100,58 +107,69 @@ class ServicePlan:
         channel = premise.channel
         if premise.concerns_senders:
             return self.profile.senders.get(channel, ())
-        if premise.kind == "separates_keys":
-            has_collision = (premise.subject, premise.field) in self.context.key_collisions
-            return [premise.subject] if has_collision else ()
-        if premise.kind == "invariants":
+        if premise.concerns_subject:
             return [premise.subject] if premise.subject in self.profile.footprints else ()
         if channel.is_topic:
             return self.profile.subscribers.get(channel.name, ())
         return [channel.name] if channel.name in self.profile.callees else ()
 
-    def _get_member(self, goal: Goal, adaptation: Premise | None = None) -> Member:
+    def get_member(self, goal: Goal, adaptation: Premise | None = None) -> Member:
         name = (msgspec.msgpack.encode(goal), adaptation)
         if name not in self._members:
             slice_key = (goal.operation, goal.joined, adaptation)
             if slice_key not in self._slices:
                 slice_ = build_slice(self.profile, self.context, goal)
-                slice_ = slice_ if adaptation is None else adapt_slice(slice_, adaptation)
-                self._slices[slice_key] = SharedSlice(
-                    slice_, self.profile.footprints, self._key_salt
-                )
-            check = Check(
-                self._slices[slice_key], goal, self._layers, self._collect_key_premises(goal)
-            )
+                footprints = self.profile.footprints
+                if adaptation is not None:
+                    slice_ = adapt_slice(slice_, adaptation)
+                    members = (slice_.operation, *slice_.peers)
+                    footprints = footprints | {o.name: compute_footprint(o) for o in members}
+                self._slices[slice_key] = SharedSlice(slice_, footprints, self._key_salt)
+            shared, premises = self._slices[slice_key], self._static.collect_goal_premises(goal)
+            # The last two are all that a check reads of the service's other operations.
             key = (
-                check.task_key,
-                check.static_premises,
-                collect_invariant_premises(check.task.slice, self.profile.footprints),
+                name[0],
+                shared.digest,
+                shared.facts_digest,
+                self._layers,
+                premises,
+                collect_invariant_premises(replace(shared.slice, goal=goal), shared.footprints),
+                frozenset(iter_lock_premises(shared.slice.operation, shared.footprints)),
             )
-            self._members[name] = self._known_members.get(key) or Member(check)
+            self._members[name] = self._known_members.get(key) or self._create_member(
+                Check(shared, goal, self._layers, premises)
+            )
             self._known_members[key] = self._members[name]
         return self._members[name]
 
-    def _collect_key_premises(self, goal: Goal) -> frozenset[Premise]:
-        channel = get_input_channel(self.profile.service.operations[goal.operation])
-        return frozenset(
-            get_premise("separates_keys", channel, external, operation)
-            for operation, external in self.context.key_collisions
-            if operation == goal.operation and goal.property == "recoverability"
-        )
+    def _create_member(self, check: Check) -> Member:
+        member = Member(check)
+        known = self._known_members.setdefault(check.task_key, member)
+        if known.check.outcome is None:
+            self._known_members[check.task_key] = member
+        else:
+            check.outcome = check.create_outcome(known.check.outcome.cached_result)
+        return member
 
 
 @dataclass(frozen=True, eq=False)
 class RunPlan:
-    """The service plans of one run, in the order of their obligations' identifiers."""
+    """The service plans of one run, in the order of their obligations' identifiers.
+
+    `subjects` holds the reads from which the context of each was built.
+    """
 
     index: ModelIndex
     options: RunOptions
     services: dict[str, ServicePlan]
+    subjects: dict[str, set[Subject]]
 
     def list_member_services(self, premise: Premise) -> Collection[str]:
         channel = premise.channel
         if premise.concerns_senders:
             return self.index.sending_services.get(channel, ())
+        if premise.concerns_subject:
+            return [get_service_name(premise.subject)]
         if channel.is_topic:
             return self.index.subscribing_services.get(channel.name, ())
         return [get_service_name(channel.name)]
@@ -162,35 +180,41 @@ class Planner:
 
     def __init__(self, key_salt: str) -> None:
         self._key_salt = key_salt
-        self._latest_plan: RunPlan | None = None
-        self._profiles = Memo[tuple[str, bytes], ServiceProfile]()
+        self.latest_plan: RunPlan | None = None
+        self._profiles: Memo[tuple[str, bytes], ServiceProfile] = Memo()
         self._members = WeakValueDictionary[Hashable, Member]()
-        self._service_plans = Memo[Hashable, ServicePlan]()
+        self._service_plans: Memo[Hashable, ServicePlan] = Memo()
 
     def plan_run(self, model: Model, options: RunOptions) -> RunPlan:
         capacity = max(len(model.services), _MIN_SERVICE_CAPACITY) * _VERSIONS_PER_SERVICE
         self._profiles.trim(capacity)
         self._service_plans.trim(capacity)
-        previous = self._latest_plan
+        previous = self.latest_plan
         index = ModelIndex(model, self._get_profile, previous.index if previous else None)
         unchanged = _find_unchanged_plans(previous, index, options) if previous else {}
-        services = {
-            name: unchanged.get(name)
-            or self._get_service_plan(index, index.profiles[name], options)
-            for name in sorted(model.services, key=lambda name: f"{name}.")
-        }
-        self._latest_plan = RunPlan(index, options, services)
-        return self._latest_plan
+        services, subjects = {}, {}
+        for name in sorted(model.services, key=lambda name: f"{name}."):
+            if previous and name in unchanged:
+                services[name], subjects[name] = unchanged[name], previous.subjects[name]
+            else:
+                subjects[name] = {("profiles", name)}
+                relations = record_reads(index.relations, subjects[name])
+                services[name] = self._get_service_plan(relations, index.profiles[name], options)
+        self.latest_plan = RunPlan(index, options, services, subjects)
+        return self.latest_plan
+
+    def forget_earlier_runs(self) -> None:
+        if self.latest_plan is not None:
+            self._profiles.retain(self.latest_plan.index.profiles.values())
+            self._service_plans.retain(self.latest_plan.services.values())
 
     def _get_profile(self, service: Service) -> ServiceProfile:
         key = (service.name, service.digest)
         return self._profiles.get_or_create(key, lambda: ServiceProfile(service))
 
     def _get_service_plan(
-        self, index: ModelIndex, profile: ServiceProfile, options: RunOptions
+        self, relations: Relations, profile: ServiceProfile, options: RunOptions
     ) -> ServicePlan:
-        subjects: set[Subject] = {("profiles", profile.service.name)}
-        relations = record_reads(index.relations, subjects)
         context = build_service_context(relations, profile, options.bounds)
         return self._service_plans.get_or_create(
             (
@@ -199,7 +223,7 @@ class Planner:
                 compute_digest(options),
                 context.compute_key(),
             ),
-            lambda: ServicePlan(profile, context, subjects, options, self._key_salt, self._members),
+            lambda: ServicePlan(profile, context, options, self._key_salt, self._members),
         )
 
 
@@ -211,5 +235,7 @@ def _find_unchanged_plans(
         return {}
     changes = find_changes(previous.index.relations, index.relations)
     return {
-        name: plan for name, plan in previous.services.items() if plan.subjects.isdisjoint(changes)
+        name: plan
+        for name, plan in previous.services.items()
+        if previous.subjects[name].isdisjoint(changes)
     }

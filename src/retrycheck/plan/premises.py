@@ -6,15 +6,25 @@ names a channel and not its operations, so a local result stays valid when subsc
 
 import functools
 from collections.abc import Iterable, Iterator
-from typing import Literal, assert_never
+from typing import Literal, assert_never, get_args
 
 from retrycheck.model.declarations import FieldType, Operation
-from retrycheck.model.steps import Call, Publish, iter_steps
-from retrycheck.plan.callees import describe_lock, iter_locked_calls
+from retrycheck.model.expressions import InputField
+from retrycheck.model.steps import Call, If, Publish, iter_steps
 from retrycheck.plan.collisions import list_unique_fields
+from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.facts import is_replay_path
-from retrycheck.plan.footprints import Channel, Footprint, get_input_channel, get_output_channel
+from retrycheck.plan.footprints import (
+    Channel,
+    Footprint,
+    get_input_channel,
+    get_output_channel,
+    is_send,
+)
 from retrycheck.plan.forwarding import collect_forwarded_fields
+from retrycheck.plan.hazards.values import HazardKind
+from retrycheck.plan.locks import describe_lock
+from retrycheck.plan.merged_sends import get_origin_name
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.facts import Fact, KeyFields
@@ -22,18 +32,23 @@ from retrycheck.schema.goals import Goal, StepReference
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Value
 
-SenderKind = Literal["keeps_identity", "keeps_unique", "keeps_type", "sends_value"]
+SenderKind = Literal[
+    "keeps_identity", "keeps_unique", "keeps_type", "sends_value", "keeps_order", "retries_within"
+]
 ReceiverKind = Literal[
     "absorbs_duplicates",
     "result_replay",
     "resumable",
     "atomic",
     "avoids_lock",
-    "separates_keys",
-    "invariants",
+    "returns_value",
 ]
-PremiseKind = SenderKind | ReceiverKind
+# The only member of such a premise is its `subject`.
+SubjectKind = Literal["invariants", "separates_inputs", HazardKind]
+PremiseKind = SenderKind | ReceiverKind | SubjectKind
 
+_SENDER_KINDS = frozenset(get_args(SenderKind))
+_SUBJECT_KINDS = frozenset(get_args(SubjectKind))
 _NEEDS_ABSORBED_REPEATS = ("idempotency", "absorbs_duplicates", "ordering")
 _NEEDS_IDENTITY = ("idempotency", "absorbs_duplicates", "recoverability")
 
@@ -47,6 +62,14 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `keeps_unique` | a `unique` field | an identity field that agrees if `subject` does |
     | `keeps_type` | | has values within its range, or those of a `sequence` |
     | `sends_value` | | is not `null` |
+    | `keeps_order` | the topic's ordering key, joined by spaces | a `sequence`, sent in order |
+    | `retries_within` | | the seconds within which all repeats of one input are sent |
+    | `returns_value` | a status | a value of the result, which is not `null` |
+    | `excludes_null` | a subscriber | a field in a key, which no subscriber tests for `null` |
+    | `separates_inputs` | a sender | a field of its input, which the sent identity determines |
+    | `ends_calls`, `orders_locks` | a sender | a receiver, which leads to no cycle |
+    | `publishes_late` | a publisher | a topic, whose subscribers find its rows |
+    | `repeats_test` | a reader | the target of work that depends on the read |
     | `avoids_lock` | the service of a caller | a lock that the caller holds |
     | `separates_keys` | a subscriber | an external, whose keys no other service sends |
     | `invariants` | a writer of a table with an `invariant` | |
@@ -59,7 +82,11 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
 
     @property
     def concerns_senders(self) -> bool:
-        return self.kind in ("keeps_identity", "keeps_unique", "keeps_type", "sends_value")
+        return self.kind in _SENDER_KINDS
+
+    @property
+    def concerns_subject(self) -> bool:
+        return self.kind in _SUBJECT_KINDS
 
 
 @functools.lru_cache(maxsize=2**18)
@@ -72,23 +99,45 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
     """Return the goal that `premise` sets for one of its operations, if it needs a check."""
     name, identity = operation.name, operation.input.identity
     match premise.kind:
-        case "keeps_identity" | "keeps_unique":
+        case "keeps_identity" | "keeps_unique" | "separates_inputs":
+            is_origin = premise.kind == "separates_inputs"
             return Goal(
                 name,
                 "keeps_identity",
                 identity,
                 target=premise.channel.name,
-                field=premise.field,
+                field=get_origin_name(premise.field) if is_origin else premise.field,
                 targets_callee=not premise.channel.is_topic,
             )
         case "resumable" | "atomic":
             return Goal(name, "recoverability", identity, level=premise.kind)
         case "absorbs_duplicates" | "result_replay" | "invariants":
             return Goal(name, premise.kind, identity)
-        case "keeps_type" | "sends_value" | "avoids_lock" | "separates_keys":
+        case "keeps_order":
+            return _create_order_goal(premise, operation)
+        case "keeps_type" | "sends_value" | "retries_within" | "returns_value":
+            return None
+        case "excludes_null" | "publishes_late":
+            return None
+        case "avoids_lock" | "separates_keys" | "ends_calls" | "orders_locks" | "repeats_test":
             return None
         case _:
             assert_never(premise.kind)
+
+
+def _create_order_goal(premise: Premise, operation: Operation) -> Goal | None:
+    """A sender that forwards a `sequence` must handle its inputs in order, by the topic's key."""
+    flow = DataFlow(operation)
+    sends = [s for s in flow.steps if is_send(s) and get_output_channel(s) == premise.channel]
+    fields = flow.collect_fields(step.values[premise.field] for step in sends)
+    if not any(operation.input.fields[name].kind == "sequence" for name in fields):
+        return None
+    key = []
+    for name in premise.subject.split():
+        first, *others = {flow.resolve_value(step.values[name]) for step in sends}
+        if isinstance(first, InputField) and not others:
+            key.append(first.name)
+    return Goal(operation.name, "ordering", tuple(dict.fromkeys(key)))
 
 
 def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
@@ -105,6 +154,27 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"{senders} keeps the type of {names}"
         case "sends_value":
             return f"{senders} sends no null in {names}"
+        case "keeps_order":
+            return f"{senders} forwards {names} in order"
+        case "retries_within":
+            return f"{senders} repeats an input for at most {names} s"
+        case "returns_value":
+            return f"{name} returns no null in {names} with the status {premise.subject}"
+        case "excludes_null":
+            return f"no message of {name} has null in {names}"
+        case "separates_inputs":
+            return (
+                f"the identity that it sends to {name} differs whenever its {names} does (put that "
+                "into the identity, or give `idempotency` the `key` of the inputs that are one)"
+            )
+        case "ends_calls":
+            return f"what it sends to {names} starts no endless cycle"
+        case "publishes_late":
+            return f"no subscriber of {names} overtakes its commit"
+        case "orders_locks":
+            return f"its calls of {names} close no cycle of waits for locks"
+        case "repeats_test":
+            return f"its work on {names} rests on no outdated value"
         case "absorbs_duplicates":
             return f"{f'every subscriber of {name}' if is_topic else name} absorbs duplicates"
         case "result_replay":
@@ -118,7 +188,7 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
         case "invariants":
             return f"{premise.subject} keeps the invariants of its tables"
         case "separates_keys":
-            return f"no subscriber of {name} in another service sends the same key to {names}"
+            return f"no other service sends {names} the same key for one input of {name}"
         case _:
             assert_never(premise.kind)
 
@@ -141,13 +211,13 @@ def collect_static_premises(slice_: Slice, footprints: dict[str, Footprint]) -> 
         premises |= _create_identity_premises(slice_.operation, fields)
     for operation in list_monitored_operations(slice_):
         read_fields = footprints[operation.name].read_fields
-        premises.update(_iter_type_premises(operation, read_fields, goal.key))
+        premises.update(_iter_type_premises(operation, footprints[operation.name], goal.key))
         if goal.property in _NEEDS_IDENTITY:
             premises |= _create_identity_premises(operation, read_fields)
     if goal.property == "invariants":
         premises |= collect_invariant_premises(slice_, footprints)
     if goal.property == "recoverability":
-        premises.update(_iter_lock_premises(slice_.operation, footprints))
+        premises.update(iter_lock_premises(slice_.operation, footprints))
         premises.update(_iter_continuation_premises(slice_))
     return premises
 
@@ -158,14 +228,13 @@ def is_type_constrained(type_: FieldType) -> bool:
 
 
 def _iter_type_premises(
-    operation: Operation, read_fields: frozenset[str], key: tuple[str, ...]
+    operation: Operation, footprint: Footprint, key: tuple[str, ...]
 ) -> Iterator[Premise]:
     if operation.kind == "poller":
         return
-    channel, message = get_input_channel(operation), operation.input
-    for field in read_fields - collect_nullable_fields(operation):
-        if not message.fields[field].optional:
-            yield get_premise("sends_value", channel, field)
+    channel, message, read_fields = footprint.input_channel, operation.input, footprint.read_fields
+    for field in read_fields - collect_nullable_fields(operation, footprint.null_tested_fields):
+        yield get_premise("sends_value", channel, field)
     for field in read_fields:
         if is_type_constrained(message.fields[field]):
             yield get_premise("keeps_type", channel, field)
@@ -184,13 +253,11 @@ def _iter_continuation_premises(slice_: Slice) -> Iterator[Premise]:
                     yield get_premise("resumable", get_output_channel(step))
 
 
-def _iter_lock_premises(
-    operation: Operation, footprints: dict[str, Footprint]
-) -> Iterator[Premise]:
-    for callee, lock in set(iter_locked_calls(operation.steps)):
-        steps = (step for each in footprints.values() if each.is_request for step in each.steps)
-        if lock in map(describe_lock, steps):
-            channel = Channel(callee, is_topic=False)
+def iter_lock_premises(operation: Operation, footprints: dict[str, Footprint]) -> Iterator[Premise]:
+    for call, lock in footprints[operation.name].locked_calls:
+        requests = (each for each in footprints.values() if each.is_request)
+        if any(lock in map(describe_lock, each.steps) for each in requests):
+            channel = get_output_channel(call)
             yield get_premise("avoids_lock", channel, lock, get_service_name(operation.name))
 
 
@@ -212,11 +279,42 @@ def collect_routing_premises(slice_: Slice, consumed_facts: Iterable[Fact]) -> s
     }
 
 
+def iter_timing_premises(slice_: Slice, consumed_facts: Iterable[Fact]) -> Iterator[Premise]:
+    """Yield the premises under which no sender contradicts a `retry_window` or an `ordering`."""
+    for fact in consumed_facts:
+        section, name, attribute = fact.path
+        if attribute == "retry_window" and isinstance(fact.value, int):
+            operation = next(o for o in (slice_.operation, *slice_.peers) if o.name == name)
+            if operation.kind != "poller":
+                yield get_premise("retries_within", get_input_channel(operation), str(fact.value))
+        elif (section, attribute) == ("topics", "ordering") and fact.value != "none":
+            key = " ".join(fact.value.key) if isinstance(fact.value, KeyFields) else ""
+            for operation in list_monitored_operations(slice_):
+                for field in _list_ordered_fields(slice_.goal, operation, name):
+                    yield get_premise("keeps_order", get_input_channel(operation), field, key)
+
+
+def _list_ordered_fields(goal: Goal, operation: Operation, topic: str) -> list[str]:
+    """Return the `sequence` fields that a proof can take to arrive in order."""
+    fields = [name for name, type_ in operation.input.fields.items() if type_.kind == "sequence"]
+    if operation.topic != topic or not fields:
+        return []
+    if (goal.property, goal.order) == ("ordering", "produced"):
+        return fields
+    flow = DataFlow(operation)
+    conditions = (
+        s.condition if isinstance(s, If) else getattr(s, "where", None) for s in flow.steps
+    )
+    return sorted(flow.collect_fields(filter(None, conditions)).intersection(fields))
+
+
 def collect_invariant_premises(
     slice_: Slice, footprints: dict[str, Footprint]
 ) -> frozenset[Premise]:
     """Return the premises under which the initial rows of `slice_` meet their `invariant`."""
     tables = {name for name, table in slice_.tables.items() if table.invariant}
+    if not tables:
+        return frozenset()
     return frozenset(
         get_premise("invariants", footprint.input_channel, subject=name)
         for name, footprint in footprints.items()

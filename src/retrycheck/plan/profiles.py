@@ -1,21 +1,31 @@
 """All that can be derived from one service without the rest of the model."""
 
+import functools
+import itertools
 from collections import defaultdict
 from collections.abc import Mapping
+from weakref import WeakKeyDictionary
 
 from retrycheck.model.declarations import External, Operation, Service
-from retrycheck.model.steps import Call, Lookup, Publish
-from retrycheck.plan.collisions import ProviderKey, SentMessage, is_key_stored
+from retrycheck.model.steps import Call, Let, Lookup, PrefixRead, Publish, Read, Step
+from retrycheck.plan.collisions import ProviderKey, is_key_stored
 from retrycheck.plan.continuations import find_continuations
+from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import (
     Channel,
+    Column,
+    Footprint,
     RowPattern,
     compute_footprint,
     get_input_channel,
     list_return_statuses,
 )
+from retrycheck.plan.hazards.cell_accesses import AccessAnalysis
 from retrycheck.plan.key_patterns import KeyAnalysis, relate_keys
+from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Callee
+
+_DATA_FLOWS = WeakKeyDictionary[Footprint, DataFlow]()
 
 
 class ServiceProfile:
@@ -34,33 +44,70 @@ class ServiceProfile:
         self.keys = KeyAnalysis(operations.values(), service.tables)
         self.subscribers: dict[str, list[str]] = defaultdict(list)
         self.senders: dict[Channel, list[str]] = defaultdict(list)
-        self.sent_messages: dict[Channel, list[SentMessage]] = defaultdict(list)
         self.provider_keys = {name: self._list_provider_keys(op) for name, op in operations.items()}
-        self.publishes: set[tuple[str, str | None]] = set()
         self.table_writers: dict[str, list[tuple[str, RowPattern]]] = defaultdict(list)
         for name, operation in operations.items():
             for pattern in self.footprints[name].written_rows:
                 self.table_writers[pattern.table].append((name, pattern))
             if operation.topic is not None:
                 self.subscribers[operation.topic].append(name)
-            for channel, steps in self.footprints[name].sends.items():
+            for channel in self.footprints[name].sends:
                 self.senders[channel].append(name)
-                self.sent_messages[channel] += (self._describe_send(operation, s) for s in steps)
-                self.publishes.update((s.topic, s.outbox) for s in steps if isinstance(s, Publish))
         self.channels = {*self.senders, *map(get_input_channel, operations.values())}
-        self.compensations = {
-            step.target
-            for footprint in self.footprints.values()
-            for step in footprint.steps
-            if isinstance(step, Call) and step.calls_operation and step.compensates
-        }
         self.externals = sorted({n for f in self.footprints.values() for n in f.externals})
         self.published_topics = [channel.name for channel in self.senders if channel.is_topic]
         self.called_operations = [channel.name for channel in self.senders if not channel.is_topic]
+        self.forwarded_topics = {
+            name: topics
+            for name, operation in operations.items()
+            if operation.topic and (topics := _list_unguarded_topics(operation.steps))
+        }
+        self._nullable_fields: dict[str, set[str]] = {}
+        self._continuations: dict[str, tuple[str, ...]] = {}
+        self._can_report: dict[str, bool] = {}
+
+    @functools.cached_property
+    def null_tested_columns(self) -> set[Column]:
+        return set[Column]().union(*(each.null_tested_columns for each in self.footprints.values()))
+
+    def collect_nullable_fields(self, name: str) -> set[str]:
+        if name not in self._nullable_fields:
+            operation, tested = (
+                self.service.operations[name],
+                self.footprints[name].null_tested_fields,
+            )
+            self._nullable_fields[name] = collect_nullable_fields(operation, tested)
+        return self._nullable_fields[name]
+
+    def get_data_flow(self, name: str) -> DataFlow:
+        footprint = self.footprints[name]
+        if footprint not in _DATA_FLOWS:
+            _DATA_FLOWS[footprint] = DataFlow(self.service.operations[name])
+        return _DATA_FLOWS[footprint]
+
+    def can_report_cells(self, name: str) -> bool:
+        """Tell whether a result of the operation `name` can report a cell that it read itself."""
+        if name not in self._can_report:
+            has_read = any(isinstance(s, Read | PrefixRead) for s in self.footprints[name].steps)
+            operation, tables = self.service.operations[name], self.service.tables
+            self._can_report[name] = has_read and bool(
+                AccessAnalysis(operation, self.get_data_flow(name), tables, {}).map_reported_cells()
+            )
+        return self._can_report[name]
 
     def list_continuations(self, operation: Operation) -> tuple[str, ...]:
         """Return the pollers and subscribers that `operation` feeds."""
-        return tuple(find_continuations(operation, self._consumers))
+        if operation.name not in self._continuations:
+            footprint = self.footprints[operation.name]
+            can_feed = any(
+                Channel(other.topic, True) in footprint.sends
+                if other.topic
+                else other.poll and other.poll.table in footprint.written_tables
+                for other in self._consumers
+            )
+            names = find_continuations(operation, self._consumers) if can_feed else ()
+            self._continuations[operation.name] = tuple(names)
+        return self._continuations[operation.name]
 
     def list_peers(
         self, operation: Operation, externals: Mapping[str, External], joined: tuple[str, ...] = ()
@@ -103,6 +150,8 @@ class ServiceProfile:
             if isinstance(step, Call | Lookup) and step.key
         ]
 
-    def _describe_send(self, operation: Operation, step: Publish | Call) -> SentMessage:
-        origins = self.keys.describe_key(operation, step.values.values())
-        return SentMessage(operation, step.values, dict(zip(step.values, origins, strict=True)))
+
+def _list_unguarded_topics(steps: tuple[Step, ...]) -> list[str]:
+    """Return the topics of the publishes that no condition and no table statement precedes."""
+    leading = itertools.takewhile(lambda step: isinstance(step, Publish | Call | Let), steps)
+    return [step.topic for step in leading if isinstance(step, Publish)]

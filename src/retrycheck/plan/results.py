@@ -1,6 +1,6 @@
 """The task that checks one slice, and its local result, which ignores dependencies."""
 
-from retrycheck.plan.searches import SearchResult
+from retrycheck.plan.searches import CoveredList, SearchResult
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.goals import FindingKey, StepReference
@@ -17,12 +17,16 @@ from retrycheck.schema.verdicts import (
 
 
 class CheckTask(Value, frozen=True):
-    """Check `slice`: by rules if `use_rules`, and by search if no rule applies."""
+    """Check `slice`: by rules if `use_rules`, and by search if no rule applies.
+
+    `covered_lists` come from earlier checks. They save work, and are no part of the cache key.
+    """
 
     slice: Slice
     use_rules: bool
     use_reductions: bool
     use_solver: bool = True
+    covered_lists: tuple[CoveredList, ...] = ()
 
 
 class RuleProof(Value, frozen=True):
@@ -61,7 +65,7 @@ class LocalResult(Value, frozen=True, omit_defaults=True):
     A proof by search carries `scenario_search`: the records of the may search with `consumed_facts`
     alone. `findings` is sorted by key. `incomplete_cause` is set if the check ended before it could
     exclude further findings, whatever its verdict. With `uses_invariants`, only initial rows that
-    meet their `invariant` were considered.
+    meet their `invariant` were considered. `covered_lists` are for later checks.
     """
 
     verdict: Verdict
@@ -78,6 +82,7 @@ class LocalResult(Value, frozen=True, omit_defaults=True):
     incomplete_cause: UnknownCause | None = None
     assumptions: tuple[Assumption, ...] = ()
     uses_invariants: bool = False
+    covered_lists: tuple[CoveredList, ...] = ()
 
     def get_counterexample(self) -> Segment:
         """Return the first must execution of a disproof."""

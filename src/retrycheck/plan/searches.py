@@ -3,8 +3,10 @@
 from collections.abc import Iterable
 from typing import Literal
 
+from msgspec.structs import replace
+
 from retrycheck.plan.slices import Slice
-from retrycheck.schema.goals import StepReference
+from retrycheck.schema.goals import FindingKey, StepReference
 from retrycheck.schema.traces import Semantics, Trace
 from retrycheck.schema.values import Value
 
@@ -79,7 +81,9 @@ class ExplorationSummary(Value, frozen=True, array_like=True, gc=False):
     the publishes and operation calls, bookkeeping aside, that were a repeat for a monitored input.
     `is_skipped` says that recoverability skips every scenario. `fault` names a cause that ended the
     exploration and may not recur, such as a lack of memory. Each of `further_violations` is a
-    violation once the findings of `violation` and of those before it are closed.
+    violation once the findings of `violation` and of those before it are closed. If
+    `exhausting_findings` is not empty, the whole list has no violation once those are closed too,
+    and the other members are complete.
     """
 
     violation: Trace | None = None
@@ -89,6 +93,15 @@ class ExplorationSummary(Value, frozen=True, array_like=True, gc=False):
     is_skipped: bool = False
     fault: str | None = None
     further_violations: tuple[Trace, ...] = ()
+    exhausting_findings: tuple[FindingKey, ...] = ()
+
+
+class CoveredList(Value, frozen=True, array_like=True):
+    """The list of inputs with `key` has no violation once `closed_findings` are closed."""
+
+    key: bytes
+    closed_findings: tuple[FindingKey, ...]
+    summary: ExplorationSummary
 
 
 def merge_summaries(summaries: Iterable[ExplorationSummary]) -> ExplorationSummary:
@@ -102,6 +115,7 @@ def merge_summaries(summaries: Iterable[ExplorationSummary]) -> ExplorationSumma
         is_skipped=all(item.is_skipped for item in items),
         fault=next(filter(None, (item.fault for item in items)), None),
         further_violations=next((item.further_violations for item in items if item.violation), ()),
+        exhausting_findings=items[0].exhausting_findings if len(items) == 1 else (),
     )
 
 
@@ -161,3 +175,15 @@ class SearchResult(Value, frozen=True):
 
     def collect_repeats(self) -> set[StepReference]:
         return {repeat for record in self.records for repeat in record.summary.repeats}
+
+
+def join_results(results: Iterable[SearchResult]) -> SearchResult:
+    """Return one result that is exhaustive if each of `results` is."""
+    joined = SearchResult(0, ())
+    for result in results:
+        offset = joined.list_count
+        records = (replace(each, list_index=offset + each.list_index) for each in result.records)
+        joined = SearchResult(
+            offset + result.list_count, (*joined.records, *records), joined.limit or result.limit
+        )
+    return joined

@@ -32,7 +32,7 @@ def constrain_sender(
 
     Return `None` if that is not known to be possible.
     """
-    sender, received = edge.check.task.slice, receiver.check.task.slice
+    sender, received = edge.check.source, receiver.check.source
     step, constraints = edge.send, dict(constraints)
     tested = _collect_tested_values(received.operation)
     inputs = receiver.result.get_counterexample().trace.scenario.inputs

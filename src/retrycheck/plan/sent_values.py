@@ -1,4 +1,4 @@
-"""The values that a service can send in each field, by abstract interpretation of its steps.
+"""The values that a service can send and return, by abstract interpretation of its steps.
 
 The result is a superset: it follows conditions on single values, and joins all that any write can
 store in a column.
@@ -6,7 +6,7 @@ store in a column.
 
 import functools
 import itertools
-from collections.abc import Hashable, Iterable
+from collections.abc import Hashable, Iterable, Sequence
 from typing import NamedTuple, assert_never
 
 from retrycheck.model.declarations import FieldType, Operation
@@ -45,20 +45,20 @@ from retrycheck.plan.footprints import (
     Channel,
     Column,
     get_input_channel,
+    get_key,
     get_output_channel,
     iter_assignments,
 )
 from retrycheck.plan.key_patterns import has_call_result
 from retrycheck.plan.nullability import (
     admit_asserted_nulls,
-    collect_null_tested_columns,
-    collect_nullable_fields,
 )
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.value_sets import (
     ANY_VALUE,
     NO_VALUE,
     NULL_VALUE,
+    ResultField,
     ValueSet,
     add_sets,
     create_literal_set,
@@ -83,23 +83,35 @@ class SentField(NamedTuple):
     field: str
 
 
+class ServiceValues(NamedTuple):
+    """A step that no path reaches has no entry.
+
+    `key_results` holds, by operation, the values of callees that can become part of a key.
+    """
+
+    sent: dict[SentField, ValueSet]
+    returned: dict[ResultField, ValueSet]
+    key_results: dict[str, set[ResultField]]
+
+
 class _Row(NamedTuple):
     table: str
     key: tuple[Expression, ...]
 
 
-def get_plain_values(operation: Operation, values: Iterable[Expression]) -> ValueSet | None:
+def get_plain_values(
+    profile: ServiceProfile, name: str, values: Iterable[Expression]
+) -> ValueSet | None:
     """Return a superset of `values` if the types show it alone, which is enough for most sends."""
-    united = NO_VALUE
+    operation, united = profile.service.operations[name], NO_VALUE
     for value in values:
         if isinstance(value, InputField) and operation.poll is None:
-            united = united.join(
-                _get_input_values(operation, value.name, collect_nullable_fields(operation))
-            )
-        elif isinstance(value, Constant | Fresh):
-            united = united.join(
-                create_literal_set((value.value,)) if isinstance(value, Constant) else ANY_VALUE
-            )
+            nullable_fields = profile.collect_nullable_fields(name)
+            united = united.join(_get_input_values(operation, value.name, nullable_fields))
+        elif isinstance(value, Constant):
+            united = united.join(create_literal_set((value.value,)))
+        elif isinstance(value, Fresh | Binary):
+            united = united.join(ANY_VALUE)
         else:
             return None
     return united
@@ -111,14 +123,25 @@ def _get_input_values(operation: Operation, field: str, nullable_fields: set[str
     return values.join(NULL_VALUE) if field in nullable_fields else values
 
 
+def list_influencing_operations(profile: ServiceProfile, name: str) -> tuple[str, ...]:
+    """Return `name`, and the writers of each table from which one of these can take a value."""
+    names = [name]
+    for member in names:
+        for table in profile.footprints[member].valued_tables:
+            names += {writer for writer, _ in profile.table_writers.get(table, ())}.difference(
+                names
+            )
+    return tuple(sorted(names))
+
+
 def compute_sent_values(
-    profile: ServiceProfile, context: ServiceContext
-) -> dict[SentField, ValueSet]:
-    """A send that no path reaches has no entry."""
-    analysis = _ServiceAnalysis(profile, context)
+    profile: ServiceProfile, context: ServiceContext, names: Sequence[str]
+) -> ServiceValues:
+    """`names` is a result of `list_influencing_operations`."""
+    analysis = _ServiceAnalysis(profile, context, names)
     operations = profile.service.operations
     read_columns: dict[str, set[Column]] = {}
-    pending = list(operations)
+    pending = list(names)
     for round_index in itertools.count(1):
         previous = dict(analysis.columns)
         for name in pending:
@@ -132,24 +155,27 @@ def compute_sent_values(
             break
         for column in changed if round_index >= _EXACT_ROUND_COUNT else ():
             analysis.columns[column] = previous[column].widen(analysis.columns[column])
-    return analysis.sent_values
+    return analysis.values
 
 
 class _ServiceAnalysis:
-    def __init__(self, profile: ServiceProfile, context: ServiceContext) -> None:
+    def __init__(
+        self, profile: ServiceProfile, context: ServiceContext, names: Sequence[str]
+    ) -> None:
         self.profile = profile
         self.context = context
         self.tables = profile.service.tables
-        self.sent_values: dict[SentField, ValueSet] = {}
+        self.values = ServiceValues({}, {}, {name: set() for name in names})
         self.read_columns: set[Column] = set()
-        steps = [step for footprint in profile.footprints.values() for step in footprint.steps]
+        footprints = [profile.footprints[name] for name in names]
+        steps = [step for footprint in footprints for step in footprint.steps]
         self.shrinking_tables = {step.table for step in steps if isinstance(step, Delete)}
         self.shrinking_tables.update(n for n, t in self.tables.items() if t.retention is not None)
-        null_tested = collect_null_tested_columns(profile.service.operations.values())
+        null_tested = profile.null_tested_columns
         self.columns = {
             Column(name, column): self._get_initial_values(Column(name, column), null_tested)
-            for name, table in self.tables.items()
-            for column in (*table.key, *table.columns)
+            for name in set[str]().union(*(footprint.accessed_tables for footprint in footprints))
+            for column in (*self.tables[name].key, *self.tables[name].columns)
         }
 
     def _get_initial_values(self, column: Column, null_tested: set[Column]) -> ValueSet:
@@ -180,7 +206,7 @@ class _OperationAnalysis:
 
     @functools.cached_property
     def _nullable_fields(self) -> set[str]:
-        return collect_nullable_fields(self._operation)
+        return self._service.profile.collect_nullable_fields(self._operation.name)
 
     def follow_steps(self, steps: Iterable[Step], known: _Known) -> _Known:
         for step in steps:
@@ -190,8 +216,14 @@ class _OperationAnalysis:
 
     def _follow_step(self, step: Step, before: dict[Hashable, ValueSet]) -> _Known:
         known, exit_count = dict(before), len(self._exits)
+        for part in get_key(step):
+            self._service.values.key_results[self._operation.name] |= self._evaluate(
+                part, known
+            ).results
         match step:
             case Return() | Fail():
+                if isinstance(step, Return):
+                    self._record_return(step, known)
                 self._exits.append(known)
                 return None
             case Let():
@@ -310,7 +342,13 @@ class _OperationAnalysis:
             key = SentField(self._operation.name, get_output_channel(step), field)
             # A later round sees larger columns, and replaces the entries of this step.
             self._sent[key] = self._sent.get(key, NO_VALUE).join(values)
-            self._service.sent_values[key] = self._sent[key]
+            self._service.values.sent[key] = self._sent[key]
+
+    def _record_return(self, step: Return, known: dict[Hashable, ValueSet]) -> None:
+        returned = self._service.values.returned
+        for name, value in step.values.items():
+            key = ResultField(self._operation.name, step.status, name)
+            returned[key] = returned.get(key, NO_VALUE).join(self._evaluate(value, known))
 
     @functools.cached_property
     def _sent(self) -> dict[SentField, ValueSet]:
@@ -353,15 +391,10 @@ class _OperationAnalysis:
                 return self._get_field_values(name)
             case RowColumn(name):
                 return self._get_column_values(self._table, name)
-            case BindingMember(binding, member):
+            case BindingMember(binding):
                 values = NO_VALUE
                 for step in self._definitions[binding]:
-                    is_read = isinstance(step, Read)
-                    values = values.join(
-                        self._get_column_values(getattr(step, "table", ""), member)
-                        if is_read
-                        else ANY_VALUE
-                    )
+                    values = values.join(self._get_member_values(step, expression, known))
                 return values
             case Binding() | Exists():
                 return NULL_VALUE
@@ -375,6 +408,21 @@ class _OperationAnalysis:
                 return ANY_VALUE
             case _:
                 assert_never(expression)
+
+    def _get_member_values(
+        self, step: Step, member: BindingMember, known: dict[Hashable, ValueSet]
+    ) -> ValueSet:
+        if isinstance(step, Read):
+            return self._get_column_values(step.table, member.member)
+        if not isinstance(step, Call) or not step.calls_operation or member.member == "outcome":
+            return ANY_VALUE
+        statuses = known.get(BindingMember(member.binding, "outcome"), ANY_VALUE).literals
+        results = frozenset(
+            ResultField(step.target, status, member.member)
+            for status in self._service.context.callees[step.target].outcomes
+            if statuses is None or status in statuses
+        )
+        return ValueSet(results=results)
 
     def _get_column_values(self, table: str, name: str) -> ValueSet:
         values = self._service.read_column(table, name)

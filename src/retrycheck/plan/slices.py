@@ -14,21 +14,26 @@ class Callee(Value, frozen=True):
     """What a caller observes of an operation.
 
     `rejections` are the statuses of its `rejected` returns, and `outcomes` those of the others.
+    With `has_shared_values`, two requests can yield the same value, as from a `read_only` external.
     """
 
     input: Message
     outcomes: tuple[str, ...]
     rejections: tuple[str, ...] = ()
+    has_shared_values: bool = False
 
 
 class TopicSources(Value, frozen=True):
     """The qualified outboxes that feed a topic, sorted, and whether a step publishes directly.
 
-    Of several sources, `UNNAMED_OUTBOXES` stand for the outboxes without `ordering: none`.
+    Of several sources, `UNNAMED_OUTBOXES` stand for all but an outbox with `ordering: none`.
+    `has_other_publisher` is known only where a service both publishes and subscribes to the topic.
+    It tells that a continuation can get a message from an operation that the check does not cover.
     """
 
     outboxes: tuple[str, ...] = ()
     has_direct_publisher: bool = False
+    has_other_publisher: bool = False
 
 
 class Slice(Value, frozen=True):

@@ -1,21 +1,26 @@
 """Builds the slice of a goal."""
 
+import sys
 from collections.abc import Iterable, Iterator, Mapping
 from typing import cast
 
 from msgspec.structs import replace
 
-from retrycheck.model.declarations import Model, Operation
+from retrycheck.model.declarations import Model, Operation, Table
 from retrycheck.plan.contexts import ServiceContext, build_service_context
-from retrycheck.plan.facts import add_facts, iter_fact_paths, remove_facts
-from retrycheck.plan.footprints import Footprint
+from retrycheck.plan.facts import add_facts, remove_facts
+from retrycheck.plan.footprints import Channel, Footprint
 from retrycheck.plan.index import ModelIndex, ServiceProfile
-from retrycheck.plan.nullability import admit_asserted_nulls
+from retrycheck.plan.merged_sends import add_origin_field, get_message, replace_message
+from retrycheck.plan.nullability import (
+    admit_asserted_nulls,
+    make_columns_optional,
+)
 from retrycheck.plan.premises import Premise
-from retrycheck.plan.slices import Slice
+from retrycheck.plan.slices import Callee, Slice
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.goals import Goal
-from retrycheck.schema.requirements import RequirementName, get_service_name
+from retrycheck.schema.requirements import InputOrder, RequirementName, get_service_name
 
 
 def create_requirement_goal(
@@ -34,7 +39,8 @@ def create_requirement_goal(
         property=name,
         key=requirement.key,
         joined=joined or (),
-        order=requirement.order,
+        # An encoding omits a default only if it is that very object.
+        order=cast(InputOrder, sys.intern(requirement.order)),
         level=requirement.level,
     )
 
@@ -50,27 +56,60 @@ def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) ->
     externals = _sort_union(footprint.externals for footprint in footprints.values())
     channels = sorted({channel for footprint in footprints.values() for channel in footprint.sends})
     subscribed_topics = sorted({member.topic for member in operations if member.topic is not None})
-    fact_paths = set(iter_fact_paths(operations, context.topic_sources, context.facts))
-    facts = context.list_slice_facts()
+    facts = {fact.path: fact for name in footprints for fact in context.operation_facts[name]}
+    topic_sources = {
+        topic: replace(context.topic_sources[topic], has_other_publisher=False)
+        for topic in subscribed_topics
+    }
+    for topic in filter(None, (profile.service.operations[name].topic for name in continuations)):
+        is_shared = context.topic_sources[topic].has_other_publisher or not {
+            operation.name,
+            *continuations,
+        }.issuperset(profile.senders[Channel(topic, is_topic=True)])
+        topic_sources[topic] = replace(topic_sources[topic], has_other_publisher=is_shared)
     return Slice(
         goal=goal,
         operation=operation,
         peers=peers,
-        tables={name: admit_asserted_nulls(profile.service.tables[name]) for name in tables},
+        tables=_admit_tested_nulls(profile, footprints.values(), tables),
         externals={name: context.externals[name] for name in externals},
-        callees={c.name: context.callees[c.name] for c in channels if not c.is_topic},
+        callees={
+            c.name: _describe_callee(context, c.name, footprints.values())
+            for c in channels
+            if not c.is_topic
+        },
         topics={c.name: context.topics[c.name] for c in channels if c.is_topic},
-        topic_sources={topic: context.topic_sources[topic] for topic in subscribed_topics},
+        topic_sources=topic_sources,
         foreign_written_tables=_list_foreign_written_tables(profile, footprints),
         is_compensation=goal.operation in context.compensations,
         continuations=continuations,
         bounds=replace(context.model_bounds, **(operation.bounds | context.bounds_override)),
-        facts=tuple(Fact(path, facts[path]) for path in sorted(fact_paths & facts.keys())),
+        facts=tuple(map(facts.__getitem__, sorted(facts))),
     )
 
 
+def _describe_callee(context: ServiceContext, name: str, members: Iterable[Footprint]) -> Callee:
+    """The engines treat all values of a result alike, so one that is distinct makes all so."""
+    used = {value for member in members for value in member.callee_values if value[0] == name}
+    has_shared_values = bool(used) and used.issubset(context.shared_values)
+    return replace(context.callees[name], has_shared_values=has_shared_values)
+
+
+def _admit_tested_nulls(
+    profile: ServiceProfile, members: Iterable[Footprint], names: Iterable[str]
+) -> dict[str, Table]:
+    """Make the columns optional that are compared with `null`, but not by `members`."""
+    tables = {name: admit_asserted_nulls(profile.service.tables[name]) for name in names}
+    if profile.null_tested_columns:
+        tested = (footprint.null_tested_columns for footprint in members)
+        for name, column in profile.null_tested_columns.difference(*tested):
+            if name in tables:
+                tables[name] = make_columns_optional(tables[name], (column,))
+    return tables
+
+
 def is_slice_adapted(premise: Premise) -> bool:
-    return premise.kind in ("keeps_unique", "atomic")
+    return premise.kind in ("keeps_unique", "atomic", "separates_inputs")
 
 
 def adapt_slice(slice_: Slice, premise: Premise) -> Slice:
@@ -79,14 +118,11 @@ def adapt_slice(slice_: Slice, premise: Premise) -> Slice:
     if premise.kind == "atomic":
         drops = Fact(("operations", name, "delivery"), "best_effort")
         return add_facts(remove_facts(slice_, {drops.path}), [drops])
+    if premise.kind == "separates_inputs":
+        return add_origin_field(slice_, premise.channel, premise.field)
     # A field is unique if messages that agree on it agree on each field of the identity.
-    identity = (premise.subject,)
-    if premise.channel.is_topic:
-        message = replace(slice_.topics[name], identity=identity)
-        return replace(slice_, topics=slice_.topics | {name: message})
-    callee = slice_.callees[name]
-    callee = replace(callee, input=replace(callee.input, identity=identity))
-    return replace(slice_, callees=slice_.callees | {name: callee})
+    message = replace(get_message(slice_, premise.channel), identity=(premise.subject,))
+    return replace_message(slice_, premise.channel, message)
 
 
 def _list_foreign_written_tables(
@@ -102,7 +138,7 @@ def _list_foreign_written_tables(
     return tuple(sorted(tables))
 
 
-def _sort_union(groups: Iterable[frozenset[str]]) -> list[str]:
+def _sort_union(groups: Iterable[Iterable[str]]) -> list[str]:
     return sorted(frozenset[str]().union(*groups))
 
 

@@ -9,13 +9,21 @@ from retrycheck.plan.footprints import Channel, Column
 from retrycheck.schema.values import Scalar
 
 
+class ResultField(NamedTuple):
+    """The value `name` that `operation` returns with `status`."""
+
+    operation: str
+    status: str
+    name: str
+
+
 class ValueSet(NamedTuple):
     """Integers lie from `minimum` to `maximum`. `literals`, unless `None`, holds every string.
 
     `fields` holds the input fields on whose types the set rests. `is_increasing` is set if a value
     can come from a `sequence` or a counter, and `has_other_source` if some send takes it from
     neither. `column` is the one that the value was read from, and `operands` holds those from which
-    arithmetic computed it.
+    arithmetic computed it. `results` holds the values of callees that the set takes to be no null.
     """
 
     can_be_null: bool = False
@@ -27,6 +35,7 @@ class ValueSet(NamedTuple):
     has_other_source: bool = False
     column: Column | None = None
     operands: frozenset[Column] = frozenset()
+    results: frozenset[ResultField] = frozenset()
 
     def join(self, other: "ValueSet") -> "ValueSet":
         if self is other:
@@ -42,6 +51,7 @@ class ValueSet(NamedTuple):
             self.has_other_source or other.has_other_source,
             self.column or other.column,
             self.operands | other.operands,
+            self.results | other.results,
         )
 
     def widen(self, larger: "ValueSet") -> "ValueSet":
@@ -110,7 +120,7 @@ def restrict_set(values: ValueSet, operator: str, other: ValueSet) -> ValueSet:
     """Return those of `values` for which `operator` can hold with one of `other` on its right."""
     if operator == "!=":
         if other.is_only_null:
-            return values._replace(can_be_null=False)
+            return values._replace(can_be_null=False, results=frozenset())
         is_one_string = other == create_literal_set(other.literals or ())
         if is_one_string and values.literals and other.literals and len(other.literals) == 1:
             return values._replace(literals=values.literals - other.literals)

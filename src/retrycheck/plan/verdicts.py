@@ -7,7 +7,7 @@ from weakref import WeakKeyDictionary
 from retrycheck.plan.cascades import CascadeFinder, Chain
 from retrycheck.plan.checks import Outcome, Outcomes
 from retrycheck.plan.fixpoint import Fixpoint, PremiseStatus
-from retrycheck.plan.groups import Member, Summary
+from retrycheck.plan.groups import Member
 from retrycheck.plan.planner import ServicePlan
 from retrycheck.plan.premises import Premise
 
@@ -44,12 +44,11 @@ class ServiceDecider:
     def decide_service(
         self,
         service: ServicePlan,
-        summary: Summary,
         fixpoint: Fixpoint,
         cascades: CascadeFinder,
         outcomes: Outcomes,
     ) -> ServiceVerdicts:
-        """`summary` is that of the obligations of `service`."""
+        summary = service.obligations.get_summary(outcomes)
         chains = cascades.find_chains(summary.repeat_edges)
         key = (summary, *map(fixpoint.statuses.__getitem__, summary.successors), *chains.items())
         memo = self._memos.setdefault(service, {})

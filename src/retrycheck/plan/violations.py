@@ -17,11 +17,14 @@ ViolationCode = Literal[
     "always-fails",
     "rejected-after-work",
     "key-collision",
+    "mixed-values",
     "deadlock",
     "early-input",
     "stale-read",
     "unnoticed-miss",
     "blind-overwrite",
+    "interleaved-read-back",
+    "outdated-copy",
     "abandoned-but-applied",
     "broken-invariant",
     "illegal-transition",
@@ -141,6 +144,16 @@ _KINDS = (
         "`[refund, input.order_id]`, and derive the rest from the input's identity.",
     ),
     ViolationKind(
+        "mixed-values",
+        "Two steps of one input hold the values of different attempts",
+        "Two steps store or send one variable. One did its work in an attempt, and the other in a "
+        "retry in which the variable had another value, so they disagree. A row under a `fresh()` "
+        "key then never gets its second step.",
+        "Store the value under the input's identity first, read that row back, and use what it "
+        "holds in each later step. Or commit both steps together, with an outbox for a publish. "
+        "After an `on_duplicate` outcome, get the result by a `lookup`.",
+    ),
+    ViolationKind(
         "deadlock",
         "Attempts wait for each other forever",
         "Each attempt of a cycle holds a lock for which the previous one waits, and nothing ends "
@@ -180,6 +193,22 @@ _KINDS = (
         "The attempt wrote a row, another input changed it on that basis, and the attempt then "
         "wrote it again without looking.",
         "Guard the second write by the value of the first, as in `where: row.status == running`.",
+    ),
+    ViolationKind(
+        "interleaved-read-back",
+        "An attempt read back another input's number",
+        "The attempt incremented a counter and committed. Another input changed the counter before "
+        "the attempt read it, so both can use the same number.",
+        "Increment and read in one transaction, as `UPDATE … RETURNING` does, without `lagging`.",
+    ),
+    ViolationKind(
+        "outdated-copy",
+        "An external was left with an outdated copy of a row",
+        "Two attempts sent copies of a row to one key of an `overwrite` external, in another order "
+        "than that of the row's versions.",
+        "Hold a `session` lock on the key from the read or write of the row until the call has "
+        "returned, in every operation that sends it. Or mark the row, and let one poller send it. "
+        "If a call cannot be applied after its timeout, declare `late_calls: excluded`.",
     ),
     ViolationKind(
         "abandoned-but-applied",

@@ -6,7 +6,15 @@ from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.requirements import get_service_name
 
 # An operation accepts the findings of what others need of it under this requirement.
-_ACCEPTING_REQUIREMENTS = {"absorbs_duplicates": "idempotency", "keeps_identity": "idempotency"}
+_ACCEPTING_REQUIREMENTS = {
+    "absorbs_duplicates": "idempotency",
+    "keeps_identity": "idempotency",
+    "repeats_test": "race_freedom",
+    "ends_calls": "recoverability",
+    "publishes_late": "recoverability",
+    "orders_locks": "recoverability",
+    "separates_keys": "recoverability",
+}
 
 
 def list_accept_entries(loaded: LoadedModel, operation: str) -> tuple[AcceptEntry, ...]:

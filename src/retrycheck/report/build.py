@@ -115,6 +115,20 @@ class ReportBuilder:
         middle_chunk = self._get_middle_chunk(loaded, plan.index)
         return _assemble_report(loaded, options, self._totals, sections, middle_chunk, summaries)
 
+    def has_section(self, verdicts: ServiceVerdicts, loaded: LoadedModel) -> bool:
+        """Tell whether a report of `loaded` can be rendered without reading `verdicts`."""
+        section = self._obligation_sections.get(verdicts)
+        if section is None:
+            return not verdicts.obligations
+        return section.sources.keys() <= loaded.compiled_services.keys() and section.is_valid_for(
+            loaded
+        )
+
+    def prepare_summary(self, plan: ServicePlan, loaded: LoadedModel) -> None:
+        """Encode the summary of a service before its verdicts exist. Most have no blocker."""
+        if plan not in self._summary_sections:
+            self._get_summary_section(plan, loaded, frozenset())
+
     def _update_totals(self, counted: set[_Section], sections: list[_Section]) -> None:
         """Replace the sections of the previous run, which are `counted`, with those of this one."""
         for section in counted.symmetric_difference(sections):

@@ -1,5 +1,6 @@
 """The abbreviated digests that a report stores."""
 
+from retrycheck.model.expressions import Binary, Constant, Expression, Unary
 from retrycheck.schema.values import compute_digest
 
 _DIGEST_BYTE_COUNT = 6
@@ -11,3 +12,15 @@ def compute_short_digest(value: object) -> str:
 
 def abbreviate_digest(digest: bytes) -> str:
     return digest[:_DIGEST_BYTE_COUNT].hex()
+
+
+def erase_name(expression: Expression) -> str:
+    """Return what no rename changes in the root node of `expression`.
+
+    A string literal often names the service or the operation, as in the key of an inbox.
+    """
+    if isinstance(expression, Constant) and not isinstance(expression.value, str):
+        return repr(expression.value)
+    return (
+        expression.operator if isinstance(expression, Unary | Binary) else type(expression).__name__
+    )

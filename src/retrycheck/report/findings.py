@@ -27,7 +27,7 @@ from retrycheck.schema.locations import Location
 
 _Chain = tuple[Outcome, ...]
 # These causes of an unknown say no more than its findings do.
-_CAUSES_OF_FINDINGS = ("absent_facts", "dependency")
+_CAUSES_OF_FINDINGS = ("absent_facts", "unconfirmed", "dependency")
 
 
 def build_findings(

@@ -1,10 +1,11 @@
 """Finds the claims of an operation that its proofs trust without checking them."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.steps import (
     Call,
@@ -50,19 +51,27 @@ def describe_subject(step: Step) -> str:
     return kind if isinstance(step, Return | Fail) else f"{kind}: {get_step_target(step)}"
 
 
+def list_step_marks(steps: tuple[Step, ...]) -> list[tuple[str, Step]]:
+    """Return the kind and the step of each mark, with those that a step has from its table."""
+    members = ((name, step) for step in steps for name in step.__struct_fields__)
+    return [(name, s) for name, s in members if name not in _CODE_MEMBERS and getattr(s, name)]
+
+
 def iter_marks(
     profile: ServiceProfile,
     operation: Operation,
-    locations: OperationLocations,
-    table_locations: Mapping[str, Location],
+    marked_steps: list[tuple[str, Step]],
+    loaded: LoadedModel,
 ) -> Iterator[Mark]:
+    """`marked_steps` is the result of `list_step_marks`."""
+    locations = loaded.locations[operation.name]
     service, footprint = profile.service, profile.footprints[operation.name]
     marked_tables = [n for n in sorted(footprint.accessed_tables) if service.tables[n].bookkeeping]
     for name in marked_tables:
-        location = table_locations[f"{service.name}.{name}"]
+        location = loaded.table_locations[f"{service.name}.{name}"]
         is_inbox = _is_inbox(profile, name)
         yield Mark("bookkeeping", f"table {name}", location, name, is_inbox=is_inbox)
-    yield from _iter_step_marks(footprint.steps, marked_tables, locations)
+    yield from _iter_step_marks(footprint.steps, marked_steps, marked_tables, locations)
     if operation.poll is not None and operation.poll.abandoned is not None:
         digest, table = compute_short_digest(operation.poll.abandoned), operation.poll.table
         yield Mark("abandoned", f"poll: {table}", locations.operation, table, digest)
@@ -72,16 +81,17 @@ def iter_marks(
 
 
 def _iter_step_marks(
-    steps: tuple[Step, ...], marked_tables: list[str], locations: OperationLocations
+    steps: tuple[Step, ...],
+    marks: list[tuple[str, Step]],
+    marked_tables: list[str],
+    locations: OperationLocations,
 ) -> Iterator[Mark]:
     # The iterations of a `for_each` have one position, and count as one step.
     marked = defaultdict[tuple[str, str], dict[Location, Step]](dict)
-    for step in steps:
+    for kind, step in marks:
         is_inherited = isinstance(step, TableStatement | PrefixRead) and step.table in marked_tables
-        for kind in step.__struct_fields__:
-            is_set = kind not in _CODE_MEMBERS and getattr(step, kind)
-            if is_set and not (kind == "bookkeeping" and is_inherited):
-                marked[kind, describe_subject(step)].setdefault(locations.steps[step.index], step)
+        if not (kind == "bookkeeping" and is_inherited):
+            marked[kind, describe_subject(step)].setdefault(locations.steps[step.index], step)
     for (kind, subject), marked_steps in marked.items():
         unmarked = (s for s in steps if describe_subject(s) == subject and not getattr(s, kind))
         unmarked_digests = tuple(sorted({_digest_step(step) for step in unmarked}))
@@ -96,7 +106,7 @@ def _digest_step(step: Step) -> str:
 
 
 def _is_inbox(profile: ServiceProfile, table: str) -> bool:
-    return all(
+    return profile.service.tables[table].unique and all(
         _inserts_identity(step, profile.service.operations[name])
         for name in {name for name, _ in profile.table_writers[table]}
         for step in profile.footprints[name].steps

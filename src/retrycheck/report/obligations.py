@@ -15,6 +15,7 @@ from retrycheck.plan.results import LocalResult
 from retrycheck.plan.verdicts import ObligationStatus, is_counterexample
 from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.digests import compute_short_digest
+from retrycheck.report.finding_steps import FindingStepLister
 from retrycheck.report.findings import build_findings, describe_chain, get_check_cause, locate_steps
 from retrycheck.schema.findings import MissingFact
 from retrycheck.schema.report import Dependency, ObligationReport
@@ -36,6 +37,9 @@ def build_obligation_report(
         paths = (f.path for f in local_result.consumed_facts if not is_replay_path(f.path))
         return replace(report, coverage_facts=tuple(paths) if result.coverage else ())
     findings, blockers = build_findings(status, matcher)
+    if findings:
+        lister = FindingStepLister(slice_, locations)
+        findings = tuple(replace(item, steps=lister.list_steps(item)) for item in findings)
     first = min(findings, key=lambda f: (f.semantics != "must", len(f.segments)), default=None)
     is_disproven = result.verdict == "disproven"
     return replace(

@@ -148,6 +148,12 @@ def decode_report(content: bytes) -> Report:
     return report
 
 
+def prepare_decoders() -> None:
+    """Do now what the first decoding of each type would, which takes longer than the decoding."""
+    for type_ in (_Outline, ObligationVerdict, ObligationReport, ServiceSummary):
+        msgspec.json.Decoder(type_)
+
+
 def list_findings(obligation: ObligationReport) -> tuple[FindingReport, ...]:
     """A report without findings has one execution for each obligation, with an empty target."""
     counterexample, execution = obligation.counterexample, obligation.possible_execution

@@ -1,33 +1,20 @@
 """Summarizes the declarations of a model, from which a comparison finds renames and weakenings."""
 
+import functools
 from collections.abc import Iterator, Mapping
 
 import msgspec
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
-from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Binary, Constant, Expression, Unary, iter_subexpressions
+from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.loader import LoadedModel
-from retrycheck.model.steps import (
-    Call,
-    Lookup,
-    PrefixRead,
-    Publish,
-    Read,
-    Return,
-    Step,
-    Write,
-    get_blocks,
-    get_expressions,
-)
 from retrycheck.plan.facts import sort_facts
 from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.planner import ServicePlan
-from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.report.acceptances import list_accept_entries
 from retrycheck.report.digests import compute_short_digest
-from retrycheck.report.marks import describe_subject, get_step_target, iter_marks
+from retrycheck.report.marks import iter_marks
+from retrycheck.report.step_summaries import StepSummary, get_step_summary
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.locations import Location
 from retrycheck.schema.summaries import Declaration, OperationSummary, ServiceSummary
@@ -59,7 +46,6 @@ def build_service_summary(plan: ServicePlan, loaded: LoadedModel) -> ServiceSumm
     profile, service = plan.profile, plan.profile.service
     tables = {f"{service.name}.{name}": table for name, table in service.tables.items()}
     digested = {
-        **{f"operation {n}": (op.topic, op.poll, op.steps) for n, op in service.operations.items()},
         **{f"request {name}": callee for name, callee in profile.callees.items()},
         **{f"table {name}": table for name, table in tables.items()},
     }
@@ -70,107 +56,77 @@ def build_service_summary(plan: ServicePlan, loaded: LoadedModel) -> ServiceSumm
     for name, callee in profile.callees.items():
         location = loaded.locations[name].operation
         declarations[f"request {name}"] = _describe_declaration(callee.input, location)
+    steps = {n: get_step_summary(o, profile.footprints[n]) for n, o in service.operations.items()}
     return ServiceSummary(
         facts=sort_facts(Fact(path, value) for path, value in plan.context.facts.items()),
-        digests=_compute_digests(digested),
+        digests={f"operation {n}": s.digest for n, s in steps.items()} | _compute_digests(digested),
         operations={
-            n: _summarize_operation(plan, o, loaded) for n, o in service.operations.items()
+            n: _summarize_operation(plan, o, steps[n], loaded)
+            for n, o in service.operations.items()
         },
         declarations=declarations,
     )
 
 
 def _summarize_operation(
-    plan: ServicePlan, operation: Operation, loaded: LoadedModel
+    plan: ServicePlan, operation: Operation, steps: StepSummary, loaded: LoadedModel
 ) -> OperationSummary:
     profile, locations = plan.profile, loaded.locations[operation.name]
-    steps = profile.footprints[operation.name].steps
-    named = {step.index: _get_declaration_key(profile, step) for step in steps}
-    keys = dict.fromkeys((_get_input_key(profile, operation), *filter(None, named.values())))
-    indexes = {key: index for index, key in enumerate(keys)}
-    returns = [step for step in steps if isinstance(step, Return)]
     bounds = replace(plan.context.model_bounds, **operation.bounds | plan.context.bounds_override)
-    nullable_fields, types = collect_nullable_fields(operation), operation.input.fields
-    return OperationSummary(
-        uses=tuple(_iter_uses(plan, operation)),
-        marks=tuple(iter_marks(profile, operation, locations, loaded.table_locations)),
+    nullable_fields = profile.collect_nullable_fields(operation.name)
+    types, tables = operation.input.fields, profile.service.tables
+    columns = {c for c in steps.read_columns if _excludes_null(tables[c.table].columns.get(c.name))}
+    peers = profile.list_peers(operation, plan.context.externals)
+    return replace(
+        steps.summary,
+        uses=tuple(_iter_uses(plan, operation, peers)),
+        marks=tuple(iter_marks(profile, operation, steps.marked_steps, loaded)),
         identity=operation.input.identity,
-        peers=tuple(peer.name for peer in profile.list_peers(operation, plan.context.externals)),
-        required_steps=tuple(
-            describe_subject(s)
-            for s in steps
-            if isinstance(s, Write | Publish | Call) and s.required
-        ),
+        peers=tuple(peer.name for peer in peers),
         location=locations.operation,
-        targets=tuple(keys),
-        shape=compute_short_digest([(indexes.get(named[s.index]), _erase_names(s)) for s in steps]),
         acceptances=list_accept_entries(loaded, operation.name),
         opt_outs=operation.opt_outs,
-        lagging_tables=tuple(
-            step.table for step in steps if isinstance(step, Read | PrefixRead) and step.lagging
-        ),
-        statuses=tuple(step.status for step in returns if not step.rejected),
-        rejections=tuple(step.status for step in returns if step.rejected),
         bounds=None if operation.requirements else bounds,
         item_count=max((len(item.elements) for item in operation.input.lists.values()), default=0),
-        null_tested_fields=tuple(
-            sorted(f for f in nullable_fields if not types[f].optional and not types[f].literals)
-        ),
+        null_tested_fields=tuple(sorted(f for f in nullable_fields if _excludes_null(types[f]))),
         non_null_fields=tuple(
             sorted(profile.footprints[operation.name].read_fields - nullable_fields)
         ),
+        null_tested_columns=tuple(sorted(columns & profile.null_tested_columns)),
+        non_null_columns=tuple(sorted(columns - profile.null_tested_columns)),
     )
 
 
-def _get_input_key(profile: ServiceProfile, operation: Operation) -> str:
-    if operation.poll is not None:
-        return f"table {profile.service.name}.{operation.poll.table}"
-    return f"request {operation.name}" if operation.topic is None else f"topic {operation.topic}"
-
-
-def _get_declaration_key(profile: ServiceProfile, step: Step) -> str:
-    target = get_step_target(step)
-    if isinstance(step, Call | Lookup):
-        is_callee = isinstance(step, Call) and step.calls_operation
-        return f"{'operation' if is_callee else 'external'} {target}"
-    if isinstance(step, Publish):
-        return f"topic {target}"
-    return target and f"table {profile.service.name}.{target}"
-
-
-def _erase_names(step: Step) -> object:
-    """Return the structure of `step`. Sorting hides the order of its columns."""
-    expressions = (list(map(_erase_name, iter_subexpressions(e))) for e in get_expressions(step))
-    return type(step).__name__, list(map(len, get_blocks(step))), sorted(expressions)
-
-
-def _erase_name(expression: Expression) -> str:
-    """A string literal often names the service or the operation, as in the key of an inbox."""
-    if isinstance(expression, Constant) and not isinstance(expression.value, str):
-        return repr(expression.value)
-    return (
-        expression.operator if isinstance(expression, Unary | Binary) else type(expression).__name__
-    )
+def _excludes_null(field_type: FieldType | None) -> bool:
+    return field_type is not None and not field_type.optional and None not in field_type.literals
 
 
 def _describe_declaration(value: Value, location: Location) -> Declaration:
-    names, defaults = value.__struct_fields__, value.__struct_defaults__
-    omitted = dict(zip(reversed(names), reversed(defaults), strict=False))
-    members = {name: getattr(value, name) for name in names}
+    members, omitted = asdict(value), _get_defaults(type(value))
     return Declaration(
         {n: m for n, m in members.items() if m != {} and m != omitted.get(n, msgspec.NODEFAULT)},
         location,
     )
 
 
+@functools.cache
+def _get_defaults(value_class: type[Value]) -> dict[str, object]:
+    names, defaults = value_class.__struct_fields__, value_class.__struct_defaults__
+    return dict(zip(reversed(names), reversed(defaults), strict=False))
+
+
 def _compute_digests(declarations: Mapping[str, object]) -> dict[str, str]:
     return {name: compute_short_digest(value) for name, value in declarations.items()}
 
 
-def _iter_uses(plan: ServicePlan, operation: Operation) -> Iterator[str]:
+def _iter_uses(
+    plan: ServicePlan, operation: Operation, peers: tuple[Operation, ...]
+) -> Iterator[str]:
     profile, footprint = plan.profile, plan.profile.footprints[operation.name]
     joined = tuple(name for r in operation.requirements.values() for name in r.joined or ())
-    for member in (operation, *profile.list_peers(operation, plan.context.externals, joined)):
+    if joined:
+        peers = profile.list_peers(operation, plan.context.externals, joined)
+    for member in (operation, *peers):
         yield f"operation {member.name}"
     if operation.kind == "request":
         yield f"request {operation.name}"

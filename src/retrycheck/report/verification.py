@@ -6,9 +6,11 @@ from retrycheck.model.declarations import Model
 from retrycheck.plan.footprints import get_input_channel, get_output_channel
 from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.premises import Premise, create_premise_goal, get_sending_step
+from retrycheck.plan.reduction import reduce_slice
 from retrycheck.plan.segments import get_sent_literals
 from retrycheck.plan.slices import Slice
 from retrycheck.plan.slicing import build_goal_slice, build_requirement_slice
+from retrycheck.plan.trace_extension import extend_trace
 from retrycheck.report.reading import list_findings
 from retrycheck.schema.findings import CHAIN_KIND, FindingReport
 from retrycheck.schema.goals import FindingKey, Goal
@@ -75,10 +77,15 @@ def _replay_segment(
         closed_findings=segment.goal.closed_findings,
         input_constraints=segment.goal.input_constraints | slice_.goal.input_constraints,
     )
-    replayed = replay_trace(replace(slice_, goal=goal), semantics, segment.trace)
+    slice_ = replace(slice_, goal=goal)
+    replayed = replay_trace(slice_, semantics, extend_trace(slice_, segment.trace))
     # A release without findings worded its executions differently, and so do the facts under
     # which an execution of the may semantics was described.
     is_comparable = bool(obligation.findings) and semantics == "must"
+    if is_comparable and replayed != segment:
+        # A check describes only what its reduced slice holds.
+        reduced = replay_trace(reduce_slice(slice_), semantics, segment.trace)
+        replayed = reduced if reduced.violation.step == replayed.violation.step else replayed
     if replayed != segment if is_comparable else replayed.violation.step != segment.violation.step:
         raise ReplayError(f"the description of {slice_.goal.operation} differs from its trace")
     return replayed.violation.finding_key

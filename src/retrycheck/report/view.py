@@ -160,9 +160,8 @@ def _append_member(blocks: Iterable[bytes], member: bytes) -> Iterator[bytes]:
     """Insert `member` before the last brace of the JSON object in `blocks`."""
     tail = b""
     for block in blocks:
-        if (index := block.rfind(b"}")) < 0:
-            tail += block
-        else:
-            yield tail + block[:index]
-            tail = block[index:]
-    yield b",\n%b}\n" % member
+        if b"}" in block:
+            yield tail
+            tail = b""
+        tail += block
+    yield b"%b,\n%b}\n" % (tail[: tail.rfind(b"}")], member)

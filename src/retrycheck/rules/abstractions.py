@@ -1,5 +1,6 @@
 """Abstractions of a row, and the meaning of conditions and writes on them."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from retrycheck.model.steps import Delete, Insert
@@ -10,10 +11,13 @@ from retrycheck.rules.terms import (
     TRUE,
     Apply,
     Column,
+    Condition,
     Const,
     Input,
     Not,
     PathTerm,
+    Select,
+    collect_sites,
     split_offset,
 )
 
@@ -145,4 +149,22 @@ def get_written_states(
 
 def can_be_null(value: PathTerm) -> bool:
     """Return whether `value` can be null once it has been evaluated."""
+    if isinstance(value, Select):
+        return can_be_null(value.first) or can_be_null(value.second)
     return value == NULL or not isinstance(value, Const | Input | Apply | Not)
+
+
+def filter_states(
+    statement: Statement,
+    conditions: Iterable[Condition],
+    abstraction: RowAbstraction,
+    states: Iterable[RowState],
+) -> list[RowState]:
+    """Return the members of `states` that `statement` can have seen, given `conditions`."""
+    site = statement.index
+    tests = [(atom, value) for atom, value in conditions if site in collect_sites(atom)]
+    return [
+        state
+        for state in states
+        if all(evaluate_condition(a, site, abstraction, state) in (v, None) for a, v in tests)
+    ]

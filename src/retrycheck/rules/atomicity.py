@@ -4,15 +4,19 @@ A statement or send is *shared* if another input can observe what it changes, or
 observes. The *pivot* of a path is the unit of its last shared step. The attempt can be moved to one
 instant of its pivot if it changes shared rows only there, and all that it saw of shared rows is
 still true at that instant.
+
+One shared row can be left out of this if it is reserved around that instant: see `reservations`.
 """
 
 from retrycheck.model.steps import Insert
 from retrycheck.rules.events import Send, Statement
 from retrycheck.rules.path_states import RowAccess
 from retrycheck.rules.relevance import Relevance
+from retrycheck.rules.reservations import ReservationChecker
 from retrycheck.rules.terms import EXISTS, Column
 from retrycheck.rules.validation import ReadValidator
 from retrycheck.rules.views import ClassView
+from retrycheck.rules.windows import list_row_accesses
 
 
 class AtomicityChecker:
@@ -20,6 +24,7 @@ class AtomicityChecker:
         self._relevance = relevance
         self._analysis = relevance.analysis
         self._shared_columns: dict[Statement, list[Column]] = {}
+        self._reservations = ReservationChecker(relevance, self.list_shared_columns)
         self._validator = ReadValidator(
             self._analysis, self.list_shared_columns, relevance.copied, is_merged=True
         )
@@ -35,12 +40,23 @@ class AtomicityChecker:
         ]
         if any(isinstance(e, Statement) and self._can_be_unserial(e) for e in shared):
             return False
+        rows = {(e.table, e.key): e for e in shared if isinstance(e, Statement)}
+        return self._is_one_instant(view, shared) or any(
+            self._is_atomic_beside_row(view, shared, statement) for statement in rows.values()
+        )
+
+    def _is_one_instant(self, view: ClassView, shared: list[Statement | Send]) -> bool:
         if any(isinstance(event, Send) and not event.is_deferred for event in shared):
             return len(shared) == 1
         if not shared:
             return True
-        pivot = shared[-1].unit
-        commit = view.path_state.commits.get(pivot)
+        accesses, pivot = view.path_state.accesses, shared[-1].unit
+        last = (
+            shared[-1]
+            if isinstance(shared[-1], Statement) and not shared[-1].reads_snapshot
+            else None
+        )
+        commit = view.path_state.commits.get(pivot, last)
         for event in shared:
             is_change = isinstance(event, Send) or self._can_change_shared(accesses[event.index])
             if is_change and event.unit != pivot:
@@ -48,14 +64,20 @@ class AtomicityChecker:
         # The only shared step of the pivot defines the instant, so it needs no protection.
         is_alone = len(shared) == 1 or shared[-2].unit != pivot
         return all(
-            self._validator.holds_until_commit(view, accesses[event.index], commit)
-            or (
-                is_alone
-                and event is shared[-1]
-                and self._validator.is_instant(accesses[event.index])
-            )
+            (is_alone and event is shared[-1] and self._validator.is_instant(accesses[event.index]))
+            or self._validator.holds_until_commit(view, accesses[event.index], commit)
             for event in shared
             if isinstance(event, Statement)
+        )
+
+    def _is_atomic_beside_row(
+        self, view: ClassView, shared: list[Statement | Send], statement: Statement
+    ) -> bool:
+        accesses = list_row_accesses(view.path_state, statement)
+        statements = {each.statement for each in accesses}
+        others = [event for event in shared if event not in statements]
+        return self._is_one_instant(view, others) and self._reservations.is_reserved(
+            view.path_state, accesses, others
         )
 
     def _can_be_unserial(self, statement: Statement) -> bool:

@@ -7,17 +7,22 @@ of a real execution again. A failure is harmless if no such attempt reaches it.
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from retrycheck.model.steps import Call, Insert
+from retrycheck.rules.abstractions import ONLY_ABSENT, ONLY_PRESENT
 from retrycheck.rules.context import GoalContext
 from retrycheck.rules.deadlocks import can_wait_forever
 from retrycheck.rules.effects import (
     has_busy_lock,
+    iter_effects,
     meets_unreconciled_fault,
 )
-from retrycheck.rules.events import Point, Send
+from retrycheck.rules.events import Point, Send, Statement
 from retrycheck.rules.path_states import Schedule
 from retrycheck.rules.reasons import Gap, create_gap
 from retrycheck.rules.relevance import can_collide, is_sent_by_one_input
+from retrycheck.rules.row_histories import RowHistories
 from retrycheck.rules.terms import (
+    EXISTS,
     Column,
     Expiry,
     Reply,
@@ -47,7 +52,8 @@ def find_completion_gap(context: GoalContext, effect_points: Iterable[Point]) ->
     for send in paths.sends:
         if _can_meet_foreign_key(context, send):
             return create_gap("repeats a key that another input or other values used", send)
-    failures = (*_iter_null_failures(context), *paths.failures)
+    conflicts = (point for point in paths.failures if not _is_guarded_insert(context, point))
+    failures = (*_iter_null_failures(context), *conflicts)
     if any(_is_reachable(context, point, faults) for point in failures):
         return Gap("It cannot exclude that an attempt fails although faults have stopped.")
     return None
@@ -56,17 +62,25 @@ def find_completion_gap(context: GoalContext, effect_points: Iterable[Point]) ->
 def _can_meet_foreign_key(context: GoalContext, send: Send) -> bool:
     """Return whether the external may have stored the key of `send` with other values.
 
-    If the step is `required`, a key that another input stored counts too.
+    A key that another input stored counts too if the step is `required`, or if the repeat of a
+    callee's rejection can be another one.
     """
-    if not send.calls_external or send.key is None:
+    if send.key is None or not isinstance(send.step, Call):
         return False
+    is_exclusive = (send.step.required and send.calls_external) or (
+        send.can_reply_vary and send.step.calls_operation and _can_be_rejected(context, send)
+    )
     return any(
-        not _have_equal_values(context, send, other)
-        or (send.step.required and not is_sent_by_one_input(context, send, other))
+        (send.calls_external and not _have_equal_values(context, send, other))
+        or (is_exclusive and not is_sent_by_one_input(context, send, other))
         for paths in context.analysis.paths.values()
         for other in paths.sends
         if can_collide(context, send, other)
     )
+
+
+def _can_be_rejected(context: GoalContext, send: Send) -> bool:
+    return bool(context.slice.callees[send.target].rejections)
 
 
 def _have_equal_values(context: GoalContext, send: Send, other: Send) -> bool:
@@ -80,6 +94,34 @@ def _have_equal_values(context: GoalContext, send: Send, other: Send) -> bool:
     return None not in values and len(set(values)) <= 1
 
 
+def _is_guarded_insert(context: GoalContext, point: Point) -> bool:
+    """Return whether `point` is a unique violation that an attempt which runs alone cannot meet.
+
+    Only an earlier attempt of the input can have inserted the row, and its commit has left a
+    guarantee that contradicts the path to `point`.
+    """
+    insert, analysis = point.trail[-1] if point.trail else None, context.analysis
+    if not isinstance(insert, Statement) or not isinstance(insert.step, Insert):
+        return False
+    input_class = analysis.get_class(None)
+    view = input_class.get_view(insert.operation, point)
+    if view is None:
+        return True
+    inserts = analysis.get_row_writers(insert.table, insert.key).existence_writes
+    if (
+        not point.has_run(insert)
+        or view.path_state.accesses[insert.index].states_before[0] != ONLY_PRESENT
+        or analysis.get_graphs(insert)[0].initial != ONLY_ABSENT
+        or not analysis.is_private(insert.operation, insert.get_column(EXISTS))
+        or any(each is not insert and point.includes_event(each) for each in inserts)
+    ):
+        return False
+    return all(
+        not effect.view.is_compatible(view) or effect.view.find_contradiction(view)
+        for effect in iter_effects(input_class, context.own_paths, inserts.__contains__)
+    )
+
+
 def _iter_null_failures(context: GoalContext) -> Iterator[Point]:
     """Yield the points at which arithmetic may meet null."""
     yield from context.own_paths.missing_rows
@@ -87,10 +129,38 @@ def _iter_null_failures(context: GoalContext) -> Iterator[Point]:
         if excludes_null(term, point.conditions):
             continue
         if isinstance(term, Reply):
-            if term.can_be_duplicate:
+            if term.can_be_null:
                 yield point
-        elif not isinstance(term, Column) or context.analysis.can_hold_null(term):
+        elif not isinstance(term, Column) or (
+            context.analysis.can_hold_null(term) and _can_have_stored_null(context, point, term)
+        ):
             yield point
+
+
+def _can_have_stored_null(context: GoalContext, point: Point, column: Column) -> bool:
+    """Return `False` if only the input creates the row, and never with null before `point`."""
+    analysis, name, input_class = context.analysis, context.goal.operation, context.input_class
+    view = input_class.get_view(name, point)
+    if view is None or column.site not in view.path_state.accesses:
+        return view is not None
+    writes = analysis.get_row_writers(column.table, column.key).writes
+    inserts = [write for write in writes if isinstance(write.step, Insert)]
+    if (
+        analysis.tables[column.table].initial != "absent"
+        or not analysis.is_write_once(column)
+        or not analysis.is_private(name, column)
+        or view.path_state.follows_own_write(view.path_state.accesses[column.site].statement)
+    ):
+        return True
+    histories = RowHistories(analysis)
+    for effect in iter_effects(input_class, context.own_paths, inserts.__contains__):
+        (insert,) = effect.changes
+        assert isinstance(insert, Statement)
+        value = effect.view.get_committed_value(insert, column.column)
+        is_null = value is None or analysis.can_be_null_at(effect.view.point, value)
+        if is_null and not histories.excludes_views(effect.view, view):
+            return True
+    return False
 
 
 def _collect_faults(point: Point) -> set[_Fault]:

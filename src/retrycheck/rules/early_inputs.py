@@ -10,12 +10,12 @@ from retrycheck.rules.context import GoalContext
 from retrycheck.rules.events import Statement
 from retrycheck.rules.path_states import PathState, Schedule
 from retrycheck.rules.rows import TransitionGraph
-from retrycheck.rules.terms import EXISTS, PathTerm, Reply, is_input_term, iter_leaves
+from retrycheck.rules.terms import EXISTS, PathTerm, Reply, is_input_term, list_leaves
 from retrycheck.rules.views import Analysis
 from retrycheck.semantics.bounds.counters import get_updates
 
 
-def can_follow_peer(slice_: Slice) -> bool:
+def _can_follow_peer(slice_: Slice) -> bool:
     """Return whether, by the kinds of writes, the operation can build on a write of a peer."""
     is_applicable = slice_.operation.kind == "subscriber" or slice_.is_compensation
     if not is_applicable or slice_.goal.level == "atomic":
@@ -43,7 +43,7 @@ def _list_followed_columns(table: Table, write: Write, earlier: Write) -> list[s
 
 def can_be_early(context: GoalContext) -> bool:
     """Return whether an input can meet both conditions of an early input, as far as is known."""
-    if not can_follow_peer(context.slice):
+    if not _can_follow_peer(context.slice):
         return False
     analysis, paths = context.analysis, context.own_paths
     following_writes = [
@@ -86,7 +86,7 @@ def _can_switch_path(first: PathState, later: PathState) -> bool:
         if atom != later_atom:
             break
         if value != later_value:
-            if all(map(_is_independent_of_rows, iter_leaves(atom))):
+            if all(map(_is_independent_of_rows, list_leaves(atom))):
                 return False
             break
     written_tables = set()
@@ -94,6 +94,8 @@ def _can_switch_path(first: PathState, later: PathState) -> bool:
         statement, other = access.statement, later.accesses.get(index)
         if (
             other is not None
+            and access.is_certain
+            and other.is_certain
             and statement.table not in written_tables
             and statement.key == other.statement.key
             and all(map(is_input_term, statement.key))

@@ -4,10 +4,11 @@ from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
 
 from retrycheck.model.steps import Delete, Insert
-from retrycheck.rules.abstractions import ONLY_ABSENT, RowAbstraction
+from retrycheck.rules.abstractions import ONLY_ABSENT, RowAbstraction, evaluate_match
 from retrycheck.rules.events import Acquire, Commit, Paths, Point, Send, Statement
 from retrycheck.rules.terms import Const, PathTerm, collect_common_fields
 from retrycheck.rules.views import Analysis, ClassView, InputClass, Precondition
+from retrycheck.rules.writers import increments_version
 
 Change = Statement | Send
 # What keeps an effect from recurring: a guarded row, a keyed send or a write of final values.
@@ -18,13 +19,13 @@ Guard = Precondition | Change
 class Effect:
     """`changes` of the commit or the immediate send that ends the trail of `view`.
 
-    With `matched_site`, `view` assumes that this write matched, which the path does not tell.
+    `view` assumes that `assumed_change` has run and matched, which the path does not tell.
     """
 
     view: ClassView
     event: Commit | Send
     changes: tuple[Change, ...]
-    matched_site: int | None = None
+    assumed_change: Change | None = None
 
     @property
     def order(self) -> tuple[int, bool]:
@@ -44,7 +45,7 @@ def iter_effects(
 ) -> Iterator[Effect]:
     """Yield an effect for each selected change that an attempt can commit or send.
 
-    A commit whose view satisfies `is_summary` yields one effect for all its changes.
+    A commit of several changes whose view satisfies `is_summary` yields one effect for all.
     """
     name = paths.operation.name
     for point in paths.actions:
@@ -56,14 +57,42 @@ def iter_effects(
             continue
         accesses = view.path_state.accesses
         changes = [c for c in changes if isinstance(c, Send) or accesses[c.index].can_write]
-        if changes and isinstance(event, Commit) and is_summary and is_summary(view):
+        if len(changes) > 1 and is_summary and is_summary(view):
             yield Effect(view, event, tuple(changes))
             continue
         for change in changes:
-            if isinstance(change, Send) or accesses[change.index].is_matched:
+            if point.has_run(change) and (
+                isinstance(change, Send) or accesses[change.index].is_matched
+            ):
                 yield Effect(view, event, (change,))
-            elif (matched_view := input_class.get_view(name, point, change.index)) is not None:
-                yield Effect(matched_view, event, (change,), change.index)
+            elif (assumed_view := input_class.get_view(name, point, change)) is not None:
+                yield Effect(assumed_view, event, (change,), change)
+
+
+def collect_certain_work(effect: Effect) -> set[int]:
+    """Return the indexes of the writes that certainly change a row in the commit of `effect`."""
+    accesses = effect.view.path_state.accesses
+    return {
+        write.index
+        for write in (effect.event.changes if isinstance(effect.event, Commit) else ())
+        if isinstance(write, Statement)
+        and does_work(write)
+        and accesses[write.index].is_matched
+        and _changes_matched_row(write)
+    }
+
+
+def _changes_matched_row(write: Statement) -> bool:
+    """An update does if it cannot match what it stores, or if it adds a literal."""
+    step = write.step
+    if isinstance(step, Delete) or (isinstance(step, Insert) and step.on_conflict != "update"):
+        return True
+    return any(
+        evaluate_match(write, RowAbstraction(column), value) is False
+        if isinstance(value, Const)
+        else increments_version(write, column)
+        for column, value in write.assignments.items()
+    )
 
 
 def iter_ending_views(input_class: InputClass, paths: Paths) -> Iterator[ClassView]:
@@ -134,7 +163,12 @@ def _has_made_change(view: ClassView, later: ClassView, change: Change, limit: i
             continue
         commit = view.path_state.commits.get(event.unit)
         is_done = not needs_commit or (commit is not None and commit.position < limit)
-        if is_same and is_done and view.stabilize_key(event.key) == key:
+        if (
+            is_same
+            and is_done
+            and view.stabilize_key(event.key) == key
+            and view.has_run(event, later)
+        ):
             return True
     return False
 

@@ -1,9 +1,15 @@
-"""The paths through an operation, as a tree of points that share their events."""
+"""The paths through an operation, as a tree of points that share their events.
+
+After a *join*, one trail has the events of both branches of an `if`. Such an event is *optional*:
+it has taken place only if `before.guard` holds. What `before` says is true if it has. An analysis
+may treat an optional event as one that can have happened, but must ask `Point.has_run` before it
+relies on it. It is a statement, a send without a fault, or the commit of a single statement.
+"""
 
 from __future__ import annotations
 
 from dataclasses import dataclass, field
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Expression, Fresh
@@ -17,7 +23,15 @@ from retrycheck.model.steps import (
     TableStatement,
     Transaction,
 )
-from retrycheck.rules.terms import Column, Conditions, PathTerm, PathTerms, Reply
+from retrycheck.rules.terms import (
+    Column,
+    Condition,
+    Conditions,
+    PathTerm,
+    PathTerms,
+    Reply,
+    decide_conditions,
+)
 
 CallFault = Literal["transient", "timeout"]
 SNAPSHOT_LEVELS = ("snapshot", "serializable")
@@ -27,38 +41,67 @@ SNAPSHOT_LEVELS = ("snapshot", "serializable")
 class Point:
     """A prefix of a path. `trail` holds its events in order, and `locks` the locks it holds.
 
-    `branches` holds the index of each `if` that it has passed, with the value of the condition.
+    `branches` holds the index of each `if` that it may have passed, with the value of the
+    condition. `guard` holds the conditions of the enclosing branches that a join can follow, and
+    `guard_index` is the index of the outermost of them.
     """
 
-    bindings: dict[str, PathTerm | Statement | Send]
+    bindings: dict[str, BoundValue]
     conditions: Conditions
     trail: tuple[Event, ...]
     locks: tuple[Acquire, ...]
     transaction: Transaction | None
     branches: tuple[tuple[int, bool], ...] = ()
+    guard: tuple[Condition, ...] = ()
+    guard_index: int = 0
+
+    def copy(self) -> Point:
+        return Point(
+            self.bindings,
+            self.conditions,
+            self.trail,
+            self.locks,
+            self.transaction,
+            self.branches,
+            self.guard,
+            self.guard_index,
+        )
 
     def add_event(self, event: Event) -> Point:
-        trail = (*self.trail, event)
-        return Point(
-            self.bindings, self.conditions, trail, self.locks, self.transaction, self.branches
-        )
+        point = self.copy()
+        point.trail = (*self.trail, event)
+        return point
+
+    def add_conditions(self, *conditions: Condition) -> Point:
+        point = self.copy()
+        point.conditions = self.conditions | dict(conditions)
+        return point
 
     def add_condition(self, atom: PathTerm, value: bool) -> Point:
-        conditions = {**self.conditions, atom: value}
-        return Point(
-            self.bindings, conditions, self.trail, self.locks, self.transaction, self.branches
-        )
+        return self.add_conditions((atom, value))
 
-    def add_binding(self, name: str | None, value: PathTerm | Statement | Send) -> Point:
+    def add_binding(self, name: str | None, value: BoundValue) -> Point:
         if name is None:
             return self
-        bindings = {**self.bindings, name: value}
-        return Point(
-            bindings, self.conditions, self.trail, self.locks, self.transaction, self.branches
-        )
+        point = self.copy()
+        point.bindings = {**self.bindings, name: value}
+        return point
 
     def includes_event(self, event: Event) -> bool:
         return event.position < len(self.trail) and self.trail[event.position] is event
+
+    def has_run(self, event: Event) -> bool | None:
+        """Return whether `event` of the trail has taken place, or `None` if a join hides that."""
+        guard = event.before.guard
+        return decide_conditions(guard, self.conditions) if guard else True
+
+
+class JoinedBinding(NamedTuple):
+    """A binding after a join: `first` if `condition` is true, and otherwise `second`."""
+
+    condition: PathTerm
+    first: BoundValue | None
+    second: BoundValue | None
 
 
 @dataclass(slots=True, eq=False)
@@ -111,10 +154,16 @@ class Statement(Event):
         return any(isinstance(expression, Fresh) for expression in self.step.key)
 
     def get_column(self, name: str) -> Column:
-        return Column(self.index, self.table, self.key, name)
+        return Column(self.index, self.table, self.key, name, self.is_lagging)
+
+    @property
+    def is_lagging(self) -> bool:
+        return isinstance(self.step, Read) and self.step.lagging
 
     @property
     def reads_snapshot(self) -> bool:
+        if self.is_lagging:
+            return False
         if self.isolation == "mysql_repeatable_read":
             return isinstance(self.step, Read) and not self.step.for_update
         return self.isolation in SNAPSHOT_LEVELS
@@ -128,7 +177,7 @@ class Send(Event):
     `is_deferred` marks an outbox publish in a transaction, which takes effect at the commit.
     `duplicate_outcome` is the `on_duplicate` of the external. With `can_reply_vary`, a repeat need
     not yield the stored reply. The rejection of a callee is one of `stored_rejections`, or else a
-    transient fault with `is_rejected`.
+    transient fault with `is_rejected`. A lookup is a `read_only` call that can yield anything.
     """
 
     operation: str
@@ -139,6 +188,7 @@ class Send(Event):
     declared_key: PathTerms = ()
     is_deferred: bool = False
     is_read_only: bool = False
+    is_lookup: bool = False
     overwrites: bool = False
     outcomes: PathTerms = ()
     failed_outcomes: PathTerms = ()
@@ -155,9 +205,10 @@ class Send(Event):
             self.target,
             None if self.can_reply_vary else self.key,
             member,
-            self.outcomes if member == "outcome" else (),
+            self.outcomes if member == "outcome" and not self.is_lookup else (),
             self.duplicate_outcome is not None,
             self.can_reply_vary,
+            self.is_lookup,
         )
 
     @property
@@ -187,8 +238,18 @@ class Send(Event):
         )
 
     @property
+    def is_unnoticed(self) -> bool:
+        """Whether this is a timeout after which the attempt goes on as it does after a reply."""
+        step = self.step
+        is_ignored = isinstance(step, Call) and step.on_timeout == () and step.binding is None
+        return self.fault == "timeout" and is_ignored
+
+    @property
     def does_work(self) -> bool:
         return not (self.is_read_only or self.step.bookkeeping)
+
+
+BoundValue = PathTerm | Statement | Send | JoinedBinding
 
 
 @dataclass(slots=True, eq=False)
@@ -238,6 +299,7 @@ class Paths:
     its step if it is null, and `missing_rows` the points at which one is null for lack of a row.
     `deduplicating_keys` holds each part of the key of an insert, a lock or a keyed call.
     `references` holds each use of an input field or a binding, with the index of its step.
+    `joined_conditions` holds the condition of each `if` whose branches were joined.
     `comparisons` holds, for each table, its compared columns and what they are compared with.
     """
 
@@ -253,4 +315,5 @@ class Paths:
     missing_rows: list[Point] = field(default_factory=list)
     deduplicating_keys: list[tuple[Point, PathTerm]] = field(default_factory=list)
     references: dict[tuple[int, Expression], None] = field(default_factory=dict)
+    joined_conditions: dict[PathTerm, None] = field(default_factory=dict)
     comparisons: dict[str, dict[tuple[str, PathTerm], None]] = field(default_factory=dict)

@@ -39,6 +39,15 @@ _PATHS = _COMMON | parse_features(
     """
 )
 
+# The selection of a poller and a lagging read are accesses that no window of `serialization` has.
+# A poller is covered only as a peer: a writer with any input, which no baseline has to run.
+_POLLERS = parse_features("Operation.poll Poll Poll.where Poll.abandoned")
+# The baseline of recoverability has no lag.
+_LAGGING_READS = parse_features("Read.lagging")
+# A lookup can yield anything. No baseline is free to choose that, so no total is covered.
+_LOOKUPS = parse_features("Lookup Lookup.retry Lookup.on_timeout Lookup.reconciles Lookup.binding")
+_WITHOUT_BASELINE = _PATHS | _POLLERS | _LAGGING_READS | _LOOKUPS
+
 # These marks only excuse work, or matter only to the totals of recoverability.
 _MARKS = parse_features(
     """
@@ -56,27 +65,16 @@ def _cover(base: Features, *properties: str) -> Features:
     return base | marks | continuations | {f"Goal.property={name}" for name in properties}
 
 
-_ONE_OPERATION = _COMMON - {"Goal.joined"}
-
 RULE_FEATURES: dict[str, Features] = {
-    "guarded-work": _cover(_PATHS, "idempotency", "absorbs_duplicates"),
+    "guarded-work": _cover(_PATHS | _POLLERS | _LAGGING_READS, "idempotency", "absorbs_duplicates"),
     "single-delivery": _cover(_PATHS, "idempotency", "absorbs_duplicates"),
-    "determined-field": _cover(_PATHS, "keeps_identity"),
-    "stable-result": _cover(_PATHS, "result_replay"),
-    "exclusive-windows": _cover(_PATHS, "serialization"),
-    "current-reads": _cover(_PATHS, "race_freedom"),
-    "version-guard": _cover(_PATHS, "ordering"),
-    "ordered-transport": _cover(_PATHS, "ordering"),
-    "resumed-work": _cover(_PATHS, "recoverability"),
-    "single-effect": _cover(_PATHS, "recoverability"),
-    "merged-work": _cover(_ONE_OPERATION, "idempotency", "absorbs_duplicates"),
-    "merged-recovery": _cover(_ONE_OPERATION, "recoverability"),
-    "merged-effect": _cover(_ONE_OPERATION, "recoverability"),
-    "unchanged-reads": _cover(_COMMON, "race_freedom"),
+    "determined-field": _cover(_WITHOUT_BASELINE, "keeps_identity"),
+    "stable-result": _cover(_WITHOUT_BASELINE, "result_replay"),
+    "exclusive-windows": _cover(_PATHS | _LOOKUPS, "serialization"),
+    "current-reads": _cover(_WITHOUT_BASELINE, "race_freedom"),
+    "version-guard": _cover(_WITHOUT_BASELINE, "ordering"),
+    "ordered-transport": _cover(_WITHOUT_BASELINE, "ordering"),
+    "resumed-work": _cover(_PATHS | _POLLERS, "recoverability"),
+    "single-effect": _cover(_PATHS | _POLLERS, "recoverability"),
     "kept-conditions": _cover(_COMMON - {"Table.final_state"}, "invariants"),
-    "equal-results": _cover(_COMMON, "result_replay"),
-    "equal-fields": _cover(_COMMON, "keeps_identity"),
-    "guarded-order": _cover(_ONE_OPERATION, "ordering"),
-    "settled-order": _cover(_ONE_OPERATION, "ordering"),
-    "disjoint-windows": _cover(_COMMON, "serialization"),
 }

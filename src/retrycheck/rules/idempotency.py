@@ -6,7 +6,7 @@ from retrycheck.rules.effects import find_resent_work
 from retrycheck.rules.events import Send
 from retrycheck.rules.merging import Merger, create_peer_mergers, find_replay_gap
 from retrycheck.rules.reasons import Argument, Gap, create_argument, create_gap, describe_guard
-from retrycheck.rules.relevance import Relevance, iter_colliding_sends
+from retrycheck.rules.relevance import Relevance, iter_colliding_sends, iter_tested_calls
 
 
 def prove_guarded_work(context: GoalContext) -> Argument | Gap:
@@ -22,6 +22,7 @@ def prove_guarded_work(context: GoalContext) -> Argument | Gap:
     meets no new wait or abort. It passes every send that did work, and no send with another label
     can take that work. So its total contains the real one.
 
+    A peer needs no merged attempt where it would do work twice, as no total is compared then.
     An error ends an attempt as a crash does. A late call was sent, so it is one of these sends.
     """
     for paths in context.monitored_paths:
@@ -33,7 +34,8 @@ def prove_guarded_work(context: GoalContext) -> Argument | Gap:
         return Argument("no-work", "No write, call or publish of the operation can do work.")
     if gap := merger.find_gap() or find_replay_gap(relevance):
         return gap
-    for send in (effect.event for effect in merger.effects if isinstance(effect.event, Send)):
+    sends = [effect.event for effect in merger.effects if isinstance(effect.event, Send)]
+    for send in (*sends, *iter_tested_calls(relevance.active_paths)):
         if any(iter_colliding_sends(context, send, relevance.active_paths)):
             return create_gap("shares its key with another step", send)
     if gap := next(

@@ -101,7 +101,8 @@ def _are_on_one_path(paths: Paths, first: Send, second: Send) -> bool:
         return False
     earlier, later = (first, second) if first.index < second.index else (second, first)
     trail = later.before.trail
-    return earlier.position < len(trail) and trail[earlier.position].before is earlier.before
+    is_on_trail = earlier.position < len(trail) and trail[earlier.position].before is earlier.before
+    return is_on_trail and later.before.has_run(earlier) is not False
 
 
 class _SendPairs:

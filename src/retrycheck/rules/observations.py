@@ -6,6 +6,7 @@ from functools import lru_cache
 
 from retrycheck.model.steps import Call, Insert
 from retrycheck.rules.events import Paths, Point, Statement
+from retrycheck.rules.nulls import NullIndex
 from retrycheck.rules.terms import (
     EXISTS,
     Apply,
@@ -14,10 +15,9 @@ from retrycheck.rules.terms import (
     PathTerm,
     Reply,
     is_input_term,
-    iter_leaves,
+    list_leaves,
     split_offset,
 )
-from retrycheck.rules.writers import WriterIndex
 
 _CACHE_SIZE = 128
 
@@ -37,7 +37,7 @@ class Observations:
 
     def add_terms(self, terms: Iterable[PathTerm], is_branch: bool = False) -> None:
         for term in terms:
-            for leaf in iter_leaves(term):
+            for leaf in list_leaves(term):
                 if isinstance(leaf, Column):
                     self.columns.add(leaf)
                     if not is_branch:
@@ -49,7 +49,7 @@ class Observations:
 
 
 @lru_cache(_CACHE_SIZE)
-def collect_observations(index: WriterIndex, paths: Paths, is_monitored: bool) -> Observations:
+def collect_observations(index: NullIndex, paths: Paths, is_monitored: bool) -> Observations:
     """Return what decides the branches, keys, matches and failures of `paths`. Never mutate it.
 
     With `is_monitored`, add what decides whether a write is work. Branches that only choose a
@@ -58,6 +58,7 @@ def collect_observations(index: WriterIndex, paths: Paths, is_monitored: bool) -
     observations = Observations()
     atoms = {atom for point in _iter_counted_points(paths) for atom in point.conditions}
     observations.add_terms(atoms, is_branch=True)
+    observations.add_terms(paths.joined_conditions)
     for statement in paths.statements:
         observations.add_terms(statement.key)
         if statement.where is not None:
@@ -79,12 +80,12 @@ def collect_observations(index: WriterIndex, paths: Paths, is_monitored: bool) -
         if not isinstance(term, Column) or index.can_hold_null(term):
             observations.add_terms((term,))
         elif any(event.index == term.site for event in point.trail):
-            observations.columns.add(Column(term.site, term.table, term.key, EXISTS))
+            observations.columns.add(term.existence)
     return observations
 
 
 def reads_expiry(term: PathTerm) -> bool:
-    return any(isinstance(leaf, Expiry) for leaf in iter_leaves(term))
+    return any(isinstance(leaf, Expiry) for leaf in list_leaves(term))
 
 
 def _iter_counted_points(paths: Paths) -> Iterator[Point]:
@@ -95,7 +96,7 @@ def _iter_counted_points(paths: Paths) -> Iterator[Point]:
             yield ending.point
 
 
-def _depends_on_existence(index: WriterIndex, statement: Statement) -> bool:
+def _depends_on_existence(index: NullIndex, statement: Statement) -> bool:
     step = statement.step
     if not isinstance(step, Insert):
         return statement.is_write or statement.is_locking_read
@@ -103,7 +104,7 @@ def _depends_on_existence(index: WriterIndex, statement: Statement) -> bool:
     return index.tables[statement.table].unique and not (statement.has_fresh_key or always_writes)
 
 
-def _iter_change_terms(index: WriterIndex, write: Statement) -> Iterator[PathTerm]:
+def _iter_change_terms(index: NullIndex, write: Statement) -> Iterator[PathTerm]:
     """Yield what decides whether `write` changes a row that it matches."""
     guard = index.get_guard_read(write) if write.assignments else None
     sources = (write,) if guard is None else (write, guard.read)

@@ -6,9 +6,8 @@ possible and that the conditions of the path admit.
 
 from dataclasses import dataclass
 from enum import Enum
-from functools import cached_property, lru_cache
 
-from retrycheck.model.steps import Call, Insert, Publish, Read, Write, iter_steps
+from retrycheck.model.steps import Insert, Read
 from retrycheck.rules.abstractions import (
     ABSENT,
     ONLY_ABSENT,
@@ -17,8 +16,8 @@ from retrycheck.rules.abstractions import (
     RowState,
     States,
     can_be_null,
-    evaluate_condition,
     evaluate_match,
+    filter_states,
     get_written_states,
 )
 from retrycheck.rules.events import SNAPSHOT_LEVELS, Commit, Point, Send, Statement
@@ -31,9 +30,9 @@ from retrycheck.rules.terms import (
     PathTerm,
     can_be_equal,
     can_equal,
+    collect_sites,
     excludes_null,
-    is_generated,
-    iter_leaves,
+    list_leaves,
 )
 from retrycheck.rules.writers import (
     HeldMutex,
@@ -61,7 +60,8 @@ class RowAccess:
     """What `statement` saw of its row, and what it left, for each of `graphs`.
 
     `is_matched` is `None` if the path does not tell. `is_locked` says that the row stays as
-    `statement` left it until the end of the transaction.
+    `statement` left it until the end of the transaction. Unless `is_certain`, the statement is
+    optional, and `states_before` holds only if it has run.
     """
 
     statement: Statement
@@ -70,6 +70,7 @@ class RowAccess:
     states_after: RowStates
     is_matched: bool | None
     is_locked: bool
+    is_certain: bool = True
 
     @property
     def has_row(self) -> bool:
@@ -113,7 +114,7 @@ class PathState:
         return any(write.index < statement.index for write in self.list_unit_writes(statement))
 
     def has_delivered(self, send: Send) -> bool:
-        """Return whether `send`, which is on the trail, is known to have reached its receiver."""
+        """Return whether `send` of the trail, if it has run, has reached its receiver."""
         return send.unit in self.commits if send.is_deferred else send.fault is None
 
     def collect_executed_steps(self) -> set[int]:
@@ -126,7 +127,8 @@ class PathState:
             and not access.statement.step.bookkeeping
         }
         for event in self.point.trail:
-            if isinstance(event, Send) and event.does_work and self.has_delivered(event):
+            is_work = isinstance(event, Send) and event.does_work and self.point.has_run(event)
+            if isinstance(event, Send) and is_work and self.has_delivered(event):
                 outcome = event.get_reply("outcome")
                 if not any(
                     can_equal(outcome, each, self.point.conditions)
@@ -148,7 +150,6 @@ class PathStateIndex(RowSpace):
 
     def __init__(self, scope: Scope) -> None:
         super().__init__(scope)
-        self._has_unreached_work: dict[str, bool] = {}
         self._accesses: dict[tuple[object, ...], RowAccess | None] = {}
         self._path_states: dict[tuple[Point, Schedule], PathState | None] = {}
 
@@ -164,38 +165,17 @@ class PathStateIndex(RowSpace):
             self._path_states[point, schedule] = path_state
         return self._path_states[point, schedule]
 
-    def has_unreached_work(self, operation: str) -> bool:
-        """Return whether the initial rows, or the conditions, keep a step from ever doing work."""
-        if operation not in self._has_unreached_work:
-            paths = self.paths[operation]
-            unreached = {
-                step.index
-                for step in iter_steps(paths.operation.steps)
-                if isinstance(step, Write | Publish | Call) and not step.bookkeeping
-            }
-            for point in (*paths.actions, *(ending.point for ending in paths.endings)):
-                if unreached and (state := self.get_path_state(point)) is not None:
-                    unreached -= {index for index, each in state.accesses.items() if each.can_write}
-                    unreached -= {each.index for each in point.trail if isinstance(each, Send)}
-            self._has_unreached_work[operation] = bool(unreached)
-        return self._has_unreached_work[operation]
-
-    @cached_property
-    def null_key_operation(self) -> str | None:
-        """An operation in which the key of an insert, a lock or a keyed call can be null."""
-        for name, paths in self.paths.items():
-            if any(self._can_be_null_at(*each) for each in paths.deduplicating_keys):
-                return name
-        return None
-
-    def _can_be_null_at(self, point: Point, term: PathTerm) -> bool:
-        if not can_be_null(term) or is_generated(term) or excludes_null(term, point.conditions):
-            return False
-        path_state = self.get_path_state(point)
-        if path_state is None or not isinstance(term, Column):
-            return path_state is not None
-        return term.column != EXISTS and (
-            not path_state.accesses[term.site].has_row or self.can_hold_null(term)
+    def _names_present_row(self, statement: Statement) -> bool:
+        """Return whether the key has stored values, and names a row that is always there."""
+        table, conditions = statement.table, statement.before.conditions
+        return (
+            self.tables[table].initial == "present"
+            and not self.get_row_writers(table, statement.key).can_delete
+            and all(
+                (not can_be_null(term) or excludes_null(term, conditions))
+                and not self.can_be_generated(term)
+                for term in statement.key
+            )
         )
 
     def _walk_trail(self, point: Point, schedule: Schedule) -> PathState | None:
@@ -214,17 +194,33 @@ class PathStateIndex(RowSpace):
             elif isinstance(event, Statement):
                 row = RowId(event.table, event.key)
                 is_stale = event.reads_snapshot and schedule is Schedule.CONCURRENT
-                earlier = (visible if is_stale else current).get(row)
+                earlier = None if event.is_lagging else (visible if is_stale else current).get(row)
                 states = self._get_possible_states(event, earlier, path_state, schedule)
-                access = self._observe_row(
-                    event, states, constraints.get(event.index, ()), path_state, schedule
-                )
+                has_run, access = point.has_run(event), None
+                if has_run is not False:
+                    tests = constraints.get(event.index, ())
+                    access = self._observe_row(event, states, tests, path_state, schedule)
+                if not has_run:
+                    access = self._make_optional(event, states, access)
                 if access is None:
                     return None
-                path_state.accesses[event.index] = current[row] = access
+                path_state.accesses[event.index] = access
+                if not event.is_lagging:
+                    current[row] = access
                 if access.is_matched and self._hides_snapshot(access):
                     visible[row] = access
         return path_state
+
+    def _make_optional(
+        self, statement: Statement, possible: RowStates, access: RowAccess | None
+    ) -> RowAccess:
+        """`access` is that of `statement` if it has run, and `None` if it cannot have."""
+        graphs = self.get_graphs(statement)
+        if access is None:
+            return RowAccess(statement, graphs, possible, possible, False, False, False)
+        after = tuple(map(frozenset.union, possible, access.states_after))
+        is_matched = None if access.can_write else False
+        return RowAccess(statement, graphs, access.states_before, after, is_matched, False, False)
 
     def _hides_snapshot(self, access: RowAccess) -> bool:
         """Return whether later reads see the row of a matched write, and not the snapshot's.
@@ -250,6 +246,8 @@ class PathStateIndex(RowSpace):
         graphs = self.get_graphs(statement)
         if statement.has_fresh_key:
             return (ONLY_ABSENT,) * len(graphs)
+        if statement.is_lagging:
+            return tuple([graph.reachable for graph in graphs])
         is_unchanged = schedule is not Schedule.CONCURRENT and not any(
             other.can_write
             and other.statement.table == statement.table
@@ -308,14 +306,15 @@ class PathStateIndex(RowSpace):
     ) -> RowAccess | None:
         graphs, step = self.get_graphs(statement), statement.step
         is_unique = self.tables[statement.table].unique
+        if ABSENT in possible[0] and self._names_present_row(statement):
+            possible = tuple(states - ONLY_ABSENT for states in possible)
         for atom, value in constraints:
+            # The graph of the existence tells the other graphs whether the row can be absent.
+            columns = {leaf.column for leaf in list_leaves(atom) if isinstance(leaf, Column)}
             possible = tuple(
-                frozenset(
-                    state
-                    for state in states
-                    if evaluate_condition(atom, statement.index, graph.abstraction, state)
-                    in (value, None)
-                )
+                frozenset(filter_states(statement, [(atom, value)], graph.abstraction, states))
+                if graph is graphs[0] or graph.abstraction.column in columns
+                else states
                 for graph, states in zip(graphs, possible, strict=True)
             )
         if isinstance(step, Read):
@@ -397,15 +396,11 @@ def _find_locking_read(path_state: PathState) -> Statement | None:
             read is not None
             and read.is_locking_read
             and access.has_row
+            and access.is_certain
+            and not access.statement.is_lagging
             and path_state.get_view_position(access.statement) >= path_state.get_view_position(read)
             and not path_state.accesses[read.index].has_row
             and access.graphs[0].compute_closure(ONLY_ABSENT) == ONLY_ABSENT
         ):
             return read
     return None
-
-
-@lru_cache(4096)
-def collect_sites(term: PathTerm) -> frozenset[int]:
-    """Return the indexes of the statements whose rows `term` reads."""
-    return frozenset(leaf.site for leaf in iter_leaves(term) if isinstance(leaf, Column))

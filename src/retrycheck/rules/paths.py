@@ -6,7 +6,7 @@ symbolic until a condition tests it. A crash or a failure can end any path after
 
 from collections.abc import Iterable, Mapping
 from dataclasses import replace
-from typing import assert_never
+from typing import NamedTuple, assert_never
 
 from retrycheck.model.declarations import External, Operation
 from retrycheck.model.expressions import (
@@ -42,6 +42,7 @@ from retrycheck.model.steps import (
     get_blocks,
 )
 from retrycheck.plan.nullability import collect_nullable_fields
+from retrycheck.rules.bindings import get_field_binding, resolve_reference
 from retrycheck.rules.events import (
     Acquire,
     Begin,
@@ -54,7 +55,6 @@ from retrycheck.rules.events import (
 )
 from retrycheck.rules.terms import (
     EXISTS,
-    FALSE,
     NULL,
     TRUE,
     ZERO,
@@ -69,54 +69,39 @@ from retrycheck.rules.terms import (
     OptionalInput,
     PathTerm,
     PathTerms,
+    PolledValue,
     Reply,
+    Select,
     apply_operator,
     compute_size,
     create_const,
     decide_atom,
-    excludes_null,
     negate_term,
+    split_condition,
 )
 from retrycheck.schema.values import Value
+from retrycheck.semantics.execution.flatten import convert_lookup
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 
-# Beyond these limits, rules give up and leave the goal to the search: the steps on all paths
-# together, the events on one path, the changes and returns of all paths, and the size of a value.
-MAX_EVENT_COUNT = 500
-MAX_TRAIL_LENGTH = 80
-MAX_OUTCOME_COUNT = 200
-MAX_TERM_SIZE = 64
+
+class PathLimits(NamedTuple):
+    """The steps on all paths, the events on one, all changes and returns, and a term's size."""
+
+    step_count: int
+    trail_length: int
+    outcome_count: int
+    term_size: int
+
+
+NARROW_LIMITS = PathLimits(500, 80, 200, 64)
 
 
 class UnsupportedOperationError(Exception):
     """No argument on paths applies to an operation. The message is a sentence that says why."""
 
 
-def _get_field_binding(name: str) -> str:
-    """Return the name under which a point binds the field `name` if it can be null."""
-    return f"input.{name}"
-
-
-def resolve_reference(expression: Expression, point: Point) -> PathTerm:
-    """Return the value at `point` of an input field, a binding, a member or `exists`."""
-    if isinstance(expression, InputField):
-        value = point.bindings.get(_get_field_binding(expression.name))
-        if isinstance(value, OptionalInput) and not excludes_null(value, point.conditions):
-            return value
-        return Input(expression.name)
-    if isinstance(expression, Binding):
-        value = point.bindings.get(expression.name)
-        return value if isinstance(value, PathTerm) else NULL
-    assert isinstance(expression, BindingMember | Exists)
-    source = point.bindings.get(expression.binding)
-    member = expression.member if isinstance(expression, BindingMember) else EXISTS
-    if isinstance(source, Statement):
-        return source.get_column(member)
-    if not isinstance(source, Send):
-        return FALSE if member == EXISTS else NULL
-    if source.fault is not None:
-        return Const(source.fault_outcome) if member == "outcome" else NULL
-    return source.get_reply(member)
+class PathLimitError(UnsupportedOperationError):
+    """An operation exceeds the `PathLimits` of its executor."""
 
 
 class Receiver(Value, frozen=True):
@@ -128,15 +113,20 @@ class Receiver(Value, frozen=True):
 
 
 class PathExecutor:
-    """`receivers` declares each target of a call of `operation`."""
+    """`receivers` declares each target of a call. `polled_key` is the key of a poller's table."""
 
-    def __init__(self, operation: Operation, receivers: Mapping[str, Receiver]) -> None:
+    limits = NARROW_LIMITS
+
+    def __init__(
+        self, operation: Operation, receivers: Mapping[str, Receiver], polled_key: tuple[str, ...]
+    ) -> None:
         optional_fields = {name for name, type_ in operation.input.fields.items() if type_.optional}
         self._paths = Paths(
             operation, frozenset(optional_fields | collect_nullable_fields(operation))
         )
         self._name = operation.name
         self._receivers = receivers
+        self._polled_key = polled_key
         self._event_count = 0
         self._expiry_count = 0
         self._step_index = 0
@@ -144,13 +134,18 @@ class PathExecutor:
     def execute_operation(self) -> Paths:
         start = Point({}, {}, (), (), None)
         for name in self._paths.nullable_fields:
-            start = start.add_binding(_get_field_binding(name), OptionalInput(name))
+            start = start.add_binding(get_field_binding(name), OptionalInput(name))
+        for name in self._paths.operation.input.fields if self._paths.operation.poll else ():
+            value = PolledValue(name, name in self._polled_key)
+            start = start.add_binding(get_field_binding(name), value)
         for point in self._execute_block(self._paths.operation.steps, [start]):
             self._paths.endings.append(Ending(point, None, {}))
         events = (point.trail[-1] for point in self._paths.actions)
         change_count = sum(len(e.changes) if isinstance(e, Commit) else 1 for e in events)
         self._check_limit(
-            change_count + len(self._paths.endings), MAX_OUTCOME_COUNT, "changes and returns"
+            change_count + len(self._paths.endings),
+            self.limits.outcome_count,
+            "changes and returns",
         )
         return self._paths
 
@@ -163,29 +158,21 @@ class PathExecutor:
 
     def _count_events(self, count: int) -> None:
         self._event_count += count
-        self._check_limit(self._event_count, MAX_EVENT_COUNT, "steps on all paths together")
+        self._check_limit(self._event_count, self.limits.step_count, "steps on all paths together")
 
     def _check_limit(self, count: int, limit: int, subject: str) -> None:
         if count > limit:
-            raise UnsupportedOperationError(f"{self._name} has more than {limit} {subject}.")
+            raise PathLimitError(f"{self._name} has more than {limit} {subject}.")
 
     def _execute_step(self, step: Step, point: Point) -> list[Point]:
-        self._check_limit(len(point.trail), MAX_TRAIL_LENGTH, "events on one path")
+        self._check_limit(len(point.trail), self.limits.trail_length, "events on one path")
         self._step_index = step.index
         handler = getattr(step, "on_error", None)
         if handler is not None and (len(handler) != 1 or not isinstance(handler[0], Fail)):
             raise UnsupportedOperationError(f"An `on_error` of {self._name} does more than fail.")
         match step:
             case If():
-                then_points, else_points = self._branch(
-                    self._evaluate(step.condition, point), point
-                )
-                then_points, else_points = (
-                    [replace(each, branches=(*each.branches, (step.index, value))) for each in side]
-                    for side, value in ((then_points, True), (else_points, False))
-                )
-                then_points = self._execute_block(step.then_steps, then_points)
-                return then_points + self._execute_block(step.else_steps, else_points)
+                return self._execute_if(step, point)
             case Transaction():
                 point = point.add_event(Begin(step.index, step.index, point))
                 point.transaction = step
@@ -194,6 +181,8 @@ class PathExecutor:
                 return [self._execute_publish(step, point)]
             case Call():
                 return self._execute_call(step, point)
+            case Lookup():
+                return self._execute_call(convert_lookup(step), point, is_lookup=True)
             case Lock():
                 return self._execute_lock(step, point)
             case Let():
@@ -211,10 +200,20 @@ class PathExecutor:
                 return []
             case Read() | Insert() | Update() | Delete():
                 return [self._execute_statement(step, point)]
-            case PrefixRead() | Lookup():
-                raise UnsupportedOperationError(f"No rule covers the step {type(step).__name__}.")
+            case PrefixRead():
+                raise UnsupportedOperationError("No rule covers a read by prefix.")
             case _:
                 assert_never(step)
+
+    def _execute_if(self, step: If, point: Point) -> list[Point]:
+        sides = self._branch(self._evaluate(step.condition, point), point)
+        points = []
+        for starts, value, steps in zip(sides, (True, False), get_blocks(step), strict=True):
+            starts = [
+                replace(each, branches=(*each.branches, (step.index, value))) for each in starts
+            ]
+            points += self._execute_block(steps, starts)
+        return points
 
     def _branch(self, condition: PathTerm, point: Point) -> tuple[list[Point], list[Point]]:
         """Return the points at which `condition` is true, and those at which it is false."""
@@ -233,8 +232,7 @@ class PathExecutor:
                 true_points += more_true
                 false_points += more_false
             return true_points, false_points
-        is_literal = isinstance(condition, Const)
-        value = condition == TRUE if is_literal else decide_atom(condition, point.conditions)
+        value = decide_atom(condition, point.conditions)
         if value is None:
             self._record_comparison(condition, TRUE)
             return [point.add_condition(condition, True)], [point.add_condition(condition, False)]
@@ -273,6 +271,7 @@ class PathExecutor:
             event
             for event in point.trail
             if event.unit == unit.index
+            and point.has_run(event) is not False
             and (
                 (isinstance(event, Statement) and event.is_write)
                 or (isinstance(event, Send) and event.is_deferred)
@@ -292,9 +291,11 @@ class PathExecutor:
         send.is_deferred = step.outbox is not None and point.transaction is not None
         return self._add_send(send)
 
-    def _execute_call(self, step: Call, point: Point) -> list[Point]:
+    def _execute_call(self, step: Call, point: Point, is_lookup: bool = False) -> list[Point]:
         receiver = self._receivers[step.target]
         external = receiver.external
+        if is_lookup:
+            external = External("read_only", external.outcomes)
         values = self._evaluate_mapping(step.values, point)
         declared_key = self._evaluate_all(step.key, point)
         key: PathTerms | None = declared_key
@@ -310,6 +311,7 @@ class PathExecutor:
         )
         send.overwrites = external.idempotency == "overwrite"
         send.is_read_only = external.idempotency == "read_only"
+        send.is_lookup = is_lookup
         send.outcomes = tuple(map(Const, external.outcomes))
         send.failed_outcomes = tuple(map(Const, external.failed_outcomes))
         if external.on_duplicate is not None and key is not None:
@@ -369,7 +371,9 @@ class PathExecutor:
             case InputField() | Binding() | BindingMember() | Exists():
                 self._paths.references[self._step_index, expression] = None
                 term = resolve_reference(expression, point)
-                self._check_limit(compute_size(term), MAX_TERM_SIZE, "operands in one value")
+                self._check_limit(
+                    compute_size(term), self.limits.term_size, "operands in one value"
+                )
                 return term
             case Constant():
                 return create_const(expression.value)
@@ -406,12 +410,16 @@ class PathExecutor:
         self._paths.deduplicating_keys += [(point, t) for t in key if not isinstance(t, Input)]
 
     def _record_operand(self, term: PathTerm, point: Point) -> None:
+        if isinstance(term, Select):
+            for value, operand in ((True, term.first), (False, term.second)):
+                conditions = split_condition(term.condition, value)
+                self._record_operand(operand, point.add_conditions(*conditions))
         if isinstance(term, Column) and term.column == EXISTS:
             return
-        if isinstance(term, Column | Reply | OptionalInput) or term == NULL:
+        if isinstance(term, Column | Reply | OptionalInput | PolledValue) or term == NULL:
             self._paths.operands.append((point, term))
         if isinstance(term, Column) and any(event.index == term.site for event in point.trail):
-            exists = Column(term.site, term.table, term.key, EXISTS)
+            exists = term.existence
             if not point.conditions.get(exists):
                 self._paths.missing_rows.append(point.add_condition(exists, False))
 
@@ -432,9 +440,9 @@ def _get_last_index(step: Step) -> int:
 
 def _find_previous_read(point: Point, table: str, key: PathTerms) -> Statement | None:
     for event in reversed(point.trail):
-        if isinstance(event, Statement) and event.table == table:
-            if event.is_write:
+        if isinstance(event, Statement) and event.table == table and not event.is_lagging:
+            if event.is_write and point.has_run(event) is not False:
                 break
-            if event.key == key:
+            if not event.is_write and event.key == key and point.has_run(event):
                 return event
     return None

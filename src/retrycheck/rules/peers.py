@@ -28,6 +28,11 @@ def _map_work_labels(operation: Operation) -> dict[int, Label]:
     }
 
 
+def can_undo_work(operation: Operation) -> bool:
+    """Return whether a step of `operation` can do work again without counting as a duplicate."""
+    return any(getattr(step, "compensates", None) for step in iter_steps(operation.steps))
+
+
 def list_unkeyed_peers(slice_: Slice) -> list[Operation]:
     """Return the peers that take part in serialization although they lack the fields of its key."""
     if slice_.operation.requirements["serialization"].joined is not None:

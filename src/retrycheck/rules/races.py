@@ -4,7 +4,19 @@ from collections.abc import Iterator
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
-from retrycheck.model.steps import Insert, TableStatement, Update, iter_steps
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import Binding, BindingMember, Exists, iter_nodes
+from retrycheck.model.steps import (
+    Delete,
+    If,
+    Insert,
+    Let,
+    Read,
+    TableStatement,
+    Update,
+    get_expressions,
+    iter_steps,
+)
 from retrycheck.plan.slices import Slice
 from retrycheck.plan.step_dependencies import StepDependencies
 from retrycheck.rules.context import GoalContext
@@ -16,14 +28,16 @@ from retrycheck.rules.terms import (
     EXISTS,
     Apply,
     Column,
+    Const,
     Matched,
     PathTerm,
     can_be_equal,
-    iter_leaves,
+    list_leaves,
 )
 from retrycheck.rules.validation import ReadValidator
 from retrycheck.rules.views import ClassView
 from retrycheck.semantics.execution.providers import list_working_steps
+from retrycheck.semantics.races.analysis import get_binding_name
 
 _CACHE_SIZE = 128
 
@@ -35,7 +49,8 @@ def prove_current_reads(context: GoalContext) -> Argument | Gap:
     another input after that input changed what the attempt read. So each prefix of a path must
     lack one of these. It is not stale if each read on which its work or a skipping `if` depends
     is unchanged, or decides the same, when that is judged. It has no such commit if, at each
-    commit, each earlier read is unchanged or its writers touch none of the written cells.
+    commit, each earlier read is unchanged or its writers touch none of the written cells. Appends
+    without values from a read commute, and a miss is harmless if all later work depends on it.
 
     A blind overwrite needs a change by another input between two commits that assign one cell. No
     such input exists, a mutex spans both commits, or the second reads the row again.
@@ -50,6 +65,8 @@ def prove_current_reads(context: GoalContext) -> Argument | Gap:
             continue
         if (write := checker.find_blind_overwrite(view)) is not None:
             return create_gap("overwrites a change of another input", write)
+        if (read := checker.find_unstable_read(view)) is not None:
+            return create_gap("reads a row that other attempts can replace", read)
         write = checker.find_conflicting_write(view)
         if write is not None and checker.can_be_stale(view, point in returns):
             return create_gap("conflicts with an input that outdated a read", write)
@@ -67,20 +84,36 @@ def _split_by_match(point: Point) -> list[Point]:
     return [point]
 
 
-def create_step_dependencies(slice_: Slice) -> StepDependencies:
+def _create_step_dependencies(slice_: Slice) -> StepDependencies:
     """An `if` can skip work even if no attempt can reach that work, or make it match."""
     work = {step.index for step in list_working_steps(slice_, slice_.operation)}
     return StepDependencies(slice_.operation.steps, lambda step: step.index in work)
 
 
-def is_append_only(slice_: Slice, table: str) -> bool:
+def _map_value_reads(operation: Operation) -> dict[int, frozenset[int]]:
+    """Return, for each step, the indexes of the reads from which its key and values can come."""
+    sources: dict[str, frozenset[int]] = {}
+    reads: dict[int, frozenset[int]] = {}
+    for step in iter_steps(operation.steps):
+        condition = getattr(step, "where", None)
+        nodes = iter_nodes(each for each in get_expressions(step) if each is not condition)
+        names = (
+            get_binding_name(n) for n in nodes if isinstance(n, Binding | BindingMember | Exists)
+        )
+        reads[step.index] = used = frozenset[int]().union(*(sources.get(n, ()) for n in names))
+        if isinstance(step, Let):
+            sources |= {name: used.union(sources.get(name, ())) for name, _ in step.bindings}
+        elif isinstance(step, Read) and step.binding is not None:
+            sources[step.binding] = used.union(sources.get(step.binding, ()), (step.index,))
+    return reads
+
+
+def _is_append_only(slice_: Slice, table: str) -> bool:
     """Return whether all statements on `table` append to it, so that nobody relies on its cells."""
     steps = (step for each in (slice_.operation, *slice_.peers) for step in iter_steps(each.steps))
     statements = (s for s in steps if isinstance(s, TableStatement) and s.table == table)
-    return (
-        not slice_.tables[table].unique
-        and table not in slice_.foreign_written_tables
-        and all(isinstance(step, Insert) and step.binding is None for step in statements)
+    return not slice_.tables[table].unique and all(
+        isinstance(step, Insert) and step.binding is None for step in statements
     )
 
 
@@ -107,7 +140,11 @@ class _RaceChecker:
 
     @cached_property
     def _steps(self) -> StepDependencies:
-        return create_step_dependencies(self._slice)
+        return _create_step_dependencies(self._slice)
+
+    @cached_property
+    def _value_reads(self) -> dict[int, frozenset[int]]:
+        return _map_value_reads(self._paths.operation)
 
     def _list_shared_columns(self, statement: Statement) -> list[Column]:
         if statement not in self._shared_columns:
@@ -115,7 +152,9 @@ class _RaceChecker:
                 column
                 for column in self._usage.columns.get(statement.index, ())
                 if column.key == statement.key
-                and not self._analysis.is_private(statement.operation, column)
+                and (
+                    column.is_lagging or not self._analysis.is_private(statement.operation, column)
+                )
             ]
         return self._shared_columns[statement]
 
@@ -126,37 +165,87 @@ class _RaceChecker:
             if not access.statement.is_write and self._list_shared_columns(access.statement)
         ]
 
-    def find_conflicting_write(self, view: ClassView) -> Statement | None:
-        """Return a committed write or miss on a cell of an input that can outdate a read."""
+    def find_unstable_read(self, view: ClassView) -> Statement | None:
+        """Return a read whose row's existence an own insert does not settle.
+
+        Another attempt of the input can delete the row that a rival inserted meanwhile. In a table
+        that is not unique, the read can miss the own row beside an overlapping insert.
+        """
+        accesses = view.path_state.accesses.values()
+        inserts = [each.statement for each in accesses if isinstance(each.statement.step, Insert)]
         for access in self._list_shared_reads(view):
             read = access.statement
+            for insert in (each for each in inserts if each.table == read.table):
+                if insert.position < read.position:
+                    is_unstable = not self._slice.tables[read.table].unique
+                else:
+                    is_unstable = read.table in self._deleted_tables
+                commit = view.path_state.commits.get(insert.unit)
+                if is_unstable and not (
+                    commit and self._validator.excludes_writers(view, access, read, commit)
+                ):
+                    return read
+        return None
+
+    @cached_property
+    def _deleted_tables(self) -> set[str]:
+        steps = iter_steps(self._paths.operation.steps)
+        return {step.table for step in steps if isinstance(step, Delete)}
+
+    def find_conflicting_write(self, view: ClassView) -> Statement | None:
+        """Return a committed write or miss on a cell of an input that can outdate a read."""
+        for read_access in self._list_shared_reads(view):
+            read = read_access.statement
             for commit in view.path_state.commits.values():
                 writes = [change for change in commit.changes if isinstance(change, Statement)]
                 if (
                     writes
                     and commit.position > read.position
-                    and not self._validator.is_unchanged(view, access, commit)
+                    and not self._validator.is_unchanged(view, read_access, commit)
                 ):
                     for write in writes:
-                        if self._can_conflict(read, view.path_state.accesses[write.index]):
+                        access = view.path_state.accesses[write.index]
+                        if not self._is_harmless(view, access) and self._can_conflict(read, access):
                             return write
         return None
+
+    def _is_harmless(self, view: ClassView, access: RowAccess) -> bool:
+        """Return whether the write is an append that commutes, or a miss that no work ignores."""
+        write = access.statement
+        if access.can_write:
+            return write.table in self._append_only_tables and not self._value_reads[write.index]
+        if view.point.has_run(write) is False:
+            return True
+        later = (e for e in view.point.trail if isinstance(e, Statement | Send) and does_work(e))
+        return write.index in self._noticed_indexes and all(
+            write.index in self._steps.work_dependencies[event.index]
+            or (
+                isinstance(event, Statement) and not view.path_state.accesses[event.index].can_write
+            )
+            for event in later
+            if event.position > write.position or event.unit == write.unit
+        )
+
+    @cached_property
+    def _append_only_tables(self) -> set[str]:
+        return {name for name in self._slice.tables if _is_append_only(self._slice, name)}
+
+    @cached_property
+    def _noticed_indexes(self) -> frozenset[int]:
+        branches = (s for s in iter_steps(self._paths.operation.steps) if isinstance(s, If))
+        return frozenset[int]().union(*(self._steps.dependencies[s.index] for s in branches))
 
     def _can_conflict(self, read: Statement, access: RowAccess) -> bool:
         """Return whether an input that changes what `read` saw can touch a cell of `access`."""
         write = access.statement
-        if self._analysis.get_row_writers(read.table, read.key).is_open:
-            return True
         changers = {
             each.operation
             for column in self._list_shared_columns(read)
             for each in self._analysis.list_shared_writes(read.operation, column)
         }
         is_written = access.is_locked and access.is_matched
-        is_serializable = is_written and (read.unit, "serializable") == (
-            write.unit,
-            write.isolation,
-        )
+        is_same_unit = read.unit == write.unit and not read.is_lagging
+        is_serializable = is_written and is_same_unit and write.isolation == "serializable"
         return any(
             self._can_touch(paths, write)
             and not (is_serializable and _is_one_serializable(paths, write.table))
@@ -165,6 +254,8 @@ class _RaceChecker:
 
     def _can_touch(self, paths: Paths, write: Statement) -> bool:
         """Return whether another input of `paths` can assign or rely on a cell of `write`."""
+        if paths.operation.poll is not None and paths.operation.poll.table == write.table:
+            return True
         columns = self._collect_assigned_columns(write)
         increments = {name for name in columns if _is_increment(write, name)}
         usage = _collect_usage(paths)
@@ -205,15 +296,20 @@ class _RaceChecker:
     ) -> Iterator[tuple[frozenset[int], Commit | Send | None]]:
         """Yield what each piece of work and each skipping `if` depends on, and when it is judged.
 
-        `None` stands for any time.
+        `None` stands for any time. Keys and values are judged again at each later write.
         """
         state, steps = view.path_state, self._steps
+        value_reads: frozenset[int] = frozenset()
         for event in view.point.trail:
+            if isinstance(event, Commit) and any(isinstance(c, Statement) for c in event.changes):
+                yield value_reads, event
             if isinstance(event, Send) and event.does_work and not event.is_deferred:
                 yield steps.work_dependencies[event.index], event
+                value_reads |= self._value_reads[event.index]
             for change in filter(does_work, event.changes) if isinstance(event, Commit) else ():
                 if isinstance(change, Send) or state.accesses[change.index].can_write:
                     yield steps.work_dependencies[change.index], state.commits[event.unit]
+                    value_reads |= self._value_reads[change.index]
         for index, _ in steps.skipping_branches.intersection(view.point.branches * is_return):
             transaction = steps.transactions.get(index)
             commit = None if transaction is None else state.commits.get(transaction.index)
@@ -237,6 +333,20 @@ class _RaceChecker:
                     return write
         return None
 
+    def _is_only_new_value(self, write: Statement, column: Column) -> bool:
+        """Return whether each update of `column` stores the literal that `write` stores.
+
+        After another input has changed the cell, `write` then cannot change it again.
+        """
+        value = write.assignments.get(column.column)
+        writes = self._analysis.list_column_writes(column.table, column.key, column.column)
+        return (
+            isinstance(value, Const)
+            and self._analysis.tables[column.table].unique
+            and not self._analysis.get_row_writers(column.table, column.key).can_delete
+            and all(each.assignments[column.column] == value for each in writes)
+        )
+
     def _can_overwrite(
         self, view: ClassView, first: Statement, write: Statement, commit: Commit
     ) -> bool:
@@ -245,8 +355,9 @@ class _RaceChecker:
             column
             for column in map(write.get_column, names - _collect_row_columns(write))
             if not self._analysis.is_private(write.operation, column)
+            and not self._is_only_new_value(write, column)
         ]
-        if not columns or is_append_only(self._slice, write.table):
+        if not columns or _is_append_only(self._slice, write.table):
             return False
         validator = ReadValidator(self._analysis, lambda statement: columns, ())
         # The cell is unchanged since the first write, or since a later read.
@@ -254,7 +365,11 @@ class _RaceChecker:
             access
             for access in view.path_state.accesses.values()
             if (each := access.statement) is first
-            or (not each.is_write and first.position < each.position < write.position)
+            or (
+                access.is_certain
+                and not each.is_write
+                and first.position < each.position < write.position
+            )
             if (each.table, each.key) == (write.table, write.key)
         ]
         return not any(validator.is_unchanged(view, access, commit) for access in starts)
@@ -264,6 +379,7 @@ class _RaceChecker:
 def _collect_usage(paths: Paths) -> _Usage:
     """The result is shared: never mutate it."""
     terms: list[PathTerm] = [term for acquire in paths.acquires for term in acquire.key]
+    terms += paths.joined_conditions
     for send in paths.sends:
         terms += (*send.values.values(), *send.declared_key)
     for statement in paths.statements:
@@ -280,7 +396,7 @@ def _collect_usage(paths: Paths) -> _Usage:
 
 
 def _iter_columns(terms: list[PathTerm] | set[PathTerm]) -> Iterator[Column]:
-    return (leaf for term in terms for leaf in iter_leaves(term) if isinstance(leaf, Column))
+    return (leaf for term in terms for leaf in list_leaves(term) if isinstance(leaf, Column))
 
 
 def _collect_row_columns(write: Statement) -> set[str]:
@@ -303,13 +419,16 @@ def _is_one_serializable(paths: Paths, table: str) -> bool:
     """Return whether all statements of `paths` are in one serializable transaction.
 
     A conflict on `table` with another such transaction whose read it has outdated is then a cycle,
-    unless it is that of an insert that ignores the row.
+    unless it is that of an insert that can leave the row as it is.
     """
-    return len({statement.unit for statement in paths.statements}) == 1 and all(
+    unit_count = len({statement.unit for statement in paths.statements})
+    return unit_count + (paths.operation.poll is not None) == 1 and all(
         each.isolation == "serializable"
+        and not each.is_lagging
         and not (
             isinstance(each.step, Insert)
-            and (each.table, each.step.on_conflict) == (table, "ignore")
+            and each.table == table
+            and (each.step.on_conflict == "ignore" or each.step.where is not None)
         )
         for each in paths.statements
     )

@@ -1,7 +1,6 @@
 """Rules for the three levels of recoverability."""
 
 from retrycheck.model.steps import Call, If, Publish, Write, iter_steps
-from retrycheck.rules.abstractions import States
 from retrycheck.rules.atomicity import AtomicityChecker
 from retrycheck.rules.completion import find_completion_gap
 from retrycheck.rules.context import GoalContext
@@ -13,9 +12,8 @@ from retrycheck.rules.effects import (
     can_hide_effect,
     find_resent_work,
     has_busy_lock,
-    meets_unreconciled_fault,
 )
-from retrycheck.rules.events import Commit, Ending, Send, Statement
+from retrycheck.rules.events import Commit, Ending, Send
 from retrycheck.rules.merging import Merger, create_peer_mergers, find_replay_gap, passes_effect
 from retrycheck.rules.observations import reads_expiry
 from retrycheck.rules.path_states import Schedule
@@ -28,10 +26,9 @@ from retrycheck.rules.relevance import (
     is_sent_by_one_input,
     iter_colliding_sends,
 )
-from retrycheck.rules.rows import TransitionGraph
 from retrycheck.rules.runtime import create_bounded_wait_fact, create_early_input_fact
 from retrycheck.rules.terms import Matched
-from retrycheck.rules.views import AbstractRow, ClassView
+from retrycheck.rules.views import ClassView
 from retrycheck.schema.facts import Fact
 
 
@@ -158,9 +155,18 @@ class _Recovery:
 
     def _is_serial(self, view: ClassView) -> bool:
         """Return whether an attempt of the baseline can take the path to `view`."""
-        if meets_unreconciled_fault(view.point) or has_busy_lock(view.point):
+        faults = (
+            e for e in view.point.trail if isinstance(e, Send) and e.fault and not e.reconciles
+        )
+        if not all(map(self._is_harmless_fault, faults)) or has_busy_lock(view.point):
             return False
         return self._atomicity.is_atomic(view)
+
+    def _is_harmless_fault(self, send: Send) -> bool:
+        """Return whether `send` is a peer's call that matters to nobody, and might have replied."""
+        relevance = self._relevance
+        is_counted = send.operation in relevance.monitored | relevance.counted_peers
+        return send.is_unnoticed and not (is_counted or relevance.is_relevant_send(send))
 
     def can_return(self, ending: Ending) -> bool:
         """Return whether the merged attempt can return, given that a real one did at `ending`."""
@@ -169,13 +175,18 @@ class _Recovery:
             return True
         is_serial = self._is_serial(view)
         # The baseline may reject an input without an effect at once, wherever a real attempt did.
-        if not (is_serial or ending.is_rejection or self._prevents_all_effects(view)):
+        if not (
+            is_serial
+            or ending.is_rejection
+            or self._prevents_all_effects(view)
+            or self.merger.implies_commit(view)
+        ):
             return False
         return all(
             self.is_last(effect)
             or not effect.view.is_compatible(view)
             or (is_serial and self._continues_as(effect, ending, view))
-            or self._implies_later_commit(view, effect)
+            or self.merger.implies_commit(view, effect)
             for effect in self.merger.effects
         )
 
@@ -228,42 +239,6 @@ class _Recovery:
             or any(isinstance(send.step, Call) and send.step.binding for send in sends)
             or any(reads_expiry(a) for a in conditions if a not in effect.view.point.conditions)
         )
-
-    def _implies_later_commit(self, view: ClassView, effect: Effect) -> bool:
-        """Return whether `view` saw a private row in a state that needs a commit after `effect`."""
-        accessed_states: dict[AbstractRow, list[States]] = {}
-        for row, access, index in effect.view.accessed_abstractions:
-            if access.statement.unit in effect.view.path_state.commits:
-                accessed_states.setdefault(row, []).append(access.states_before[index])
-        for row, access, index in view.accessed_abstractions:
-            statement = access.statement
-            column = statement.get_column(row.abstraction.column)
-            if (
-                row.abstraction.bound is None
-                and self._analysis.is_private(view.operation, column)
-                and not view.path_state.follows_own_write(statement)
-            ):
-                graph = self._build_graph_up_to(effect, statement, access.graphs[index])
-                all_states = (*accessed_states.get(row, ()), access.states_before[index])
-                closures = (graph.compute_closure(frozenset((each,))) for each in graph.initial)
-                if all(any(map(closure.isdisjoint, all_states)) for closure in closures):
-                    return True
-        return False
-
-    def _build_graph_up_to(
-        self, last: Effect, statement: Statement, full: TransitionGraph
-    ) -> TransitionGraph:
-        """Return the graph of the row of `statement` if no effect follows `last`."""
-        next_unit = last.event.unit + isinstance(last.event, Commit)
-        writes = [
-            write
-            for write in self._analysis.get_row_writers(statement.table, statement.key).writes
-            if write.operation != statement.operation
-            or write.unit < next_unit
-            or not self._relevance.is_selected(write)
-        ]
-        transitions = self._analysis.connect_states(writes, full.abstraction, full.domain)
-        return TransitionGraph(full.abstraction, full.domain, full.initial, transitions)
 
 
 def _awaits_observation(effect: Effect) -> bool:

@@ -27,12 +27,16 @@ def check_rejections(context: GoalContext) -> tuple[Fact, ...] | Gap:
     """
     paths, input_class = context.own_paths, context.input_class
     rejections = [ending for ending in paths.endings if ending.is_rejection]
-    effects = list(iter_effects(input_class, paths, does_work)) if rejections else []
+    views = list(
+        filter(None, (input_class.get_view(paths.operation.name, e.point) for e in rejections))
+    )
+
+    def is_unrelated(commit: ClassView) -> bool:
+        return not any(map(commit.is_compatible, views))
+
+    effects = list(iter_effects(input_class, paths, does_work, is_unrelated)) if views else []
     later_effects: list[Effect] = []
-    for ending in rejections:
-        view = input_class.get_view(paths.operation.name, ending.point)
-        if view is None:
-            continue
+    for view in views:
         if (work := _find_own_work(view)) is not None:
             return create_gap("does work before its attempt rejects the input", work)
         for effect in effects:
@@ -90,7 +94,11 @@ def _excludes_earlier_effect(view: ClassView, effect: Effect) -> bool:
         for event in view.point.trail
         if isinstance(event, Statement | Acquire) or (isinstance(event, Send) and event.outcomes)
     ]
-    if not steps or any(map(reads_expiry, view.point.conditions)):
+    if (
+        not steps
+        or not view.point.has_run(steps[-1])
+        or any(map(reads_expiry, view.point.conditions))
+    ):
         return False
     last, analysis = steps[-1], view.input_class.analysis
     for row, access, index in view.accessed_abstractions:

@@ -3,7 +3,19 @@
 from collections.abc import Iterable, Iterator
 from itertools import permutations
 
-from retrycheck.model.steps import Insert
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import BindingMember, Expression, iter_nodes
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Insert,
+    Let,
+    Lock,
+    Publish,
+    TableStatement,
+    get_expressions,
+    iter_steps,
+)
 from retrycheck.rules.context import GoalContext
 from retrycheck.rules.effects import Change, Effect, does_work
 from retrycheck.rules.events import Commit, Paths, Send, Statement
@@ -23,6 +35,7 @@ from retrycheck.rules.terms import (
 from retrycheck.rules.views import ClassView
 from retrycheck.rules.writers import identifies_input
 from retrycheck.semantics.properties.labels import create_work_label
+from retrycheck.semantics.races.analysis import list_conditions
 
 
 class Relevance:
@@ -39,7 +52,7 @@ class Relevance:
 
     def __init__(self, context: GoalContext, counted_changes: Iterable[Change] = ()) -> None:
         self._counted_changes = frozenset(counted_changes)
-        self._counted_peers = {change.operation for change in self._counted_changes}
+        self.counted_peers = {change.operation for change in self._counted_changes}
         self.analysis = context.analysis
         self.monitored = {paths.operation.name for paths in context.monitored_paths}
         self.active: set[str] = set()
@@ -50,7 +63,7 @@ class Relevance:
         self.has_duplicate_reply = False
         self._observed_outcomes: set[tuple[str, int]] = set()
         self._pending: list[tuple[str, Column]] = []
-        for name in self.monitored | self._counted_peers:
+        for name in self.monitored | self.counted_peers:
             self._activate_operation(name)
         self._observe_pending_columns()
 
@@ -70,7 +83,7 @@ class Relevance:
     def _activate_operation(self, name: str) -> None:
         if name not in self.active:
             paths = self.analysis.paths[name]
-            is_counted = name in self.monitored or name in self._counted_peers
+            is_counted = name in self.monitored or name in self.counted_peers
             observations = collect_observations(self.analysis, paths, is_counted)
             self.active.add(name)
             self._add_observations(name, observations)
@@ -201,11 +214,53 @@ def is_sent_by_one_input(context: GoalContext, first: Send, second: Send) -> boo
 def iter_colliding_sends(
     context: GoalContext, send: Send, operations: Iterable[Paths]
 ) -> Iterator[Send]:
-    """Yield the sends that can take the work of `send` without adding its label to the total."""
+    """Yield the sends that can take the work of `send`, unless nothing can tell which did.
+
+    That needs an equal label in the total, and no result that either step binds.
+    """
     for paths in operations:
         is_monitored = paths in context.monitored_paths
         for other in paths.sends:
-            if other.step is not send.step and can_collide(context, send, other):
-                is_counted = is_monitored and other.does_work
-                if not is_counted or create_work_label(other.step) != create_work_label(send.step):
+            if other.step is send.step:
+                is_shared = can_collide(context, send, other) and not is_sent_by_one_input(
+                    context, send, other
+                )
+                if is_shared and _tests_result(paths.operation, send.step):
                     yield other
+            elif can_collide(context, send, other):
+                is_counted = is_monitored and other.does_work
+                if not (is_counted and _are_interchangeable(send.step, other.step)):
+                    yield other
+
+
+def iter_tested_calls(operations: Iterable[Paths]) -> Iterator[Send]:
+    """Yield the keyed calls whose result can decide work, whether or not they do work."""
+    for paths in operations:
+        for send in paths.sends:
+            if send.key is not None and _tests_result(paths.operation, send.step):
+                yield send
+
+
+def _tests_result(operation: Operation, step: Publish | Call) -> bool:
+    """Return whether a value of the result of `step` can reach a condition or the key of a row.
+
+    A search gives the call of each input its own result. So it matters which input applies a key.
+    """
+    if not isinstance(step, Call) or step.binding is None:
+        return False
+    expressions: list[Expression] = []
+    for each in iter_steps(operation.steps):
+        if isinstance(each, If | Let | Lock):
+            expressions += get_expressions(each)
+        elif isinstance(each, TableStatement):
+            expressions += (*each.key, *list_conditions(each))
+    members = (node for node in iter_nodes(expressions) if isinstance(node, BindingMember))
+    return any(each.binding == step.binding and each.member != "outcome" for each in members)
+
+
+def _are_interchangeable(first: Publish | Call, second: Publish | Call) -> bool:
+    """Return whether it makes no difference which of the steps applies a key that both send."""
+    return first is second or (
+        create_work_label(first) == create_work_label(second)
+        and not any(isinstance(each, Call) and each.binding for each in (first, second))
+    )

@@ -9,7 +9,8 @@ from retrycheck.rules.context import GoalContext
 from retrycheck.rules.effects import iter_effects
 from retrycheck.rules.events import Ending
 from retrycheck.rules.reasons import Argument, Gap, create_argument
-from retrycheck.rules.terms import PathTerm, Stored, format_key, iter_leaves
+from retrycheck.rules.row_histories import RowHistories
+from retrycheck.rules.terms import PathTerm, Stored, format_key, list_leaves
 from retrycheck.rules.views import ClassView
 
 
@@ -29,19 +30,21 @@ def prove_stable_result(context: GoalContext) -> Argument | Gap:
     """Prove that any two returns of a class have the same status and values.
 
     For each pair of returns, one of these holds. Their stable conditions contradict each other. A
-    guard lets only one attempt reach either. One of them saw a private row in a state that only a
-    commit with contradicting conditions writes. Or the statuses are equal and the values are equal
-    stable terms: fields of the class, replayed replies, and columns that no writer of the slice,
-    peers included, changes after the row was created.
+    guard lets only one attempt reach either, or no history of a row has the states of both. One of
+    them saw a private row in a state that only a commit with contradicting conditions writes. Or
+    the statuses are equal and the values are equal stable terms: fields of the class, replayed
+    replies, and columns that no writer of the slice, peers included, can change any more.
     """
     input_class = context.input_class
     name = context.slice.operation.name
     views = ((e, input_class.get_view(name, e.point)) for e in context.own_paths.endings)
     results = [_Result(ending, view) for ending, view in views if view is not None]
+    histories = RowHistories(context.analysis)
     for first, second in combinations_with_replacement(results, 2):
         if not _are_equal(first, second) and not (
             not first.view.is_compatible(second.view)
             or first.view.find_exclusion(second.view)
+            or histories.excludes_views(first.view, second.view)
             or _needs_incompatible_commit(first.view, second.view)
             or _needs_incompatible_commit(second.view, first.view)
         ):
@@ -70,6 +73,7 @@ def _needs_incompatible_commit(view: ClassView, other: ClassView) -> bool:
             column = statement.get_column(graph.abstraction.column)
             if (
                 graph.abstraction.bound is not None
+                or not access.is_certain
                 or not states.isdisjoint(graph.initial)
                 or not analysis.is_private(view.operation, column)
                 or view.path_state.follows_own_write(statement)
@@ -96,7 +100,7 @@ def _needs_incompatible_commit(view: ClassView, other: ClassView) -> bool:
 def _iter_clauses(result: _Result) -> Iterator[str]:
     values = filter(None, map(result.view.stabilize_term, result.ending.values.values()))
     for term in (*values, *result.view.conditions):
-        for leaf in iter_leaves(term):
+        for leaf in list_leaves(term):
             if isinstance(leaf, Stored) and leaf.kind == "row":
                 yield f"the row of {leaf.name} for {format_key(leaf.key)} never changes the result"
             elif isinstance(leaf, Stored):

@@ -17,8 +17,8 @@ from retrycheck.rules.abstractions import (
     RowAbstraction,
     RowState,
     States,
-    evaluate_condition,
     evaluate_match,
+    filter_states,
     get_written_states,
 )
 from retrycheck.rules.events import Statement
@@ -29,6 +29,7 @@ from retrycheck.rules.terms import (
     Const,
     FreshValue,
     Input,
+    Matched,
     PathTerms,
     create_const,
     split_offset,
@@ -76,6 +77,7 @@ class RowSpace(WriterIndex):
     def __init__(self, scope: Scope) -> None:
         super().__init__(scope)
         self._graphs: dict[tuple[str, PathTerms, RowAbstraction], TransitionGraph | None] = {}
+        self._entry_states: dict[tuple[Statement, TransitionGraph], States] = {}
         self._row_graphs: dict[tuple[str, str, PathTerms], tuple[TransitionGraph, ...]] = {}
 
     def get_graphs(self, statement: Statement) -> tuple[TransitionGraph, ...]:
@@ -120,7 +122,7 @@ class RowSpace(WriterIndex):
             return TransitionGraph(
                 abstraction, values | ONLY_ABSENT, initial, _connect_existence(writers)
             )
-        if writers.is_open or not self.tables[table].unique:
+        if not self.tables[table].unique:
             return None
         if abstraction.bound is not None:
             domain = ORDERED_STATES | _STATES_WITHOUT_VALUE
@@ -204,6 +206,41 @@ class RowSpace(WriterIndex):
             successors.add(ABSENT)
         return transitions
 
+    def connect_commits(self, writes: list[Statement], graph: TransitionGraph) -> TransitionGraph:
+        """Return the part of `graph` that `writes` make, without the states inside a commit."""
+        transitions: Transitions = {}
+        for write in writes:
+            edges = self.connect_states([write], graph.abstraction, graph.domain)
+            for state in self.get_entry_states(write, graph) if edges else ():
+                transitions.setdefault(state, set()).update(*edges.values())
+        return TransitionGraph(graph.abstraction, graph.domain, graph.initial, transitions)
+
+    def get_entry_states(self, write: Statement, graph: TransitionGraph) -> States:
+        """Return the states that the row can have just before a commit in which `write` matches.
+
+        No commit may replace the row. Its transaction holds it from the first lock on.
+        """
+        if (write, graph) not in self._entry_states:
+            states, conditions = graph.domain, write.before.conditions
+            can_insert = self.get_row_writers(write.table, write.key).can_insert
+            for event in (*write.before.trail, write):
+                if not isinstance(event, Statement) or event.unit != write.unit:
+                    continue
+                if (event.table, event.key) == (write.table, write.key) and write.before.has_run(
+                    event
+                ):
+                    if event is write or conditions.get(Matched(event.index)):
+                        states &= set(self._list_matched_states(event, graph.abstraction, states))
+                    elif event.is_locking_read:
+                        seen = filter_states(
+                            event, conditions.items(), graph.abstraction, graph.domain
+                        )
+                        states &= graph.domain if can_insert and ABSENT in seen else set(seen)
+                if event.is_write and event.table == write.table:
+                    break
+            self._entry_states[write, graph] = states
+        return self._entry_states[write, graph]
+
     def _list_matched_states(
         self, write: Statement, abstraction: RowAbstraction, domain: States
     ) -> list[RowState]:
@@ -214,21 +251,17 @@ class RowSpace(WriterIndex):
         guard = self.get_guard_read(write)
         if guard is None:
             return states
-
-        def is_consistent(state: RowState) -> bool:
-            return all(
-                evaluate_condition(atom, guard.read.index, abstraction, state) in (value, None)
-                for atom, value in write.before.conditions.items()
-            )
-
-        if guard.validity == "found" and is_consistent(ABSENT):
+        seen = filter_states(
+            guard.read, write.before.conditions.items(), abstraction, {*states, ABSENT}
+        )
+        if guard.validity == "found" and ABSENT in seen:
             return states
-        return [state for state in states if is_consistent(state)]
+        return [state for state in states if state in seen]
 
 
 def _connect_existence(writers: RowWriters) -> Transitions:
     transitions: Transitions = {}
-    if writers.is_open or any(isinstance(write.step, Insert) for write in writers.writes):
+    if any(isinstance(write.step, Insert) for write in writers.writes):
         transitions[ABSENT] = set(ONLY_PRESENT)
     if writers.can_delete:
         transitions.update((state, {ABSENT}) for state in ONLY_PRESENT)

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from functools import partial
 
-from retrycheck.model.steps import Call
 from retrycheck.rules.context import GoalContext
 from retrycheck.rules.effects import Change, Effect, does_work, iter_effects
 from retrycheck.rules.events import Commit, Event, Paths, Send, Statement
@@ -17,9 +16,9 @@ from retrycheck.rules.reasons import (
     format_mutex,
 )
 from retrycheck.rules.runtime import create_late_call_facts
-from retrycheck.rules.terms import EXISTS, Column, PathTerms, can_be_equal, format_key
+from retrycheck.rules.terms import ROW_VERSION, PathTerms, can_be_equal, format_key
 from retrycheck.rules.validation import ReadValidator
-from retrycheck.rules.views import Analysis, ClassView, Guarantee, Mutex, Precondition
+from retrycheck.rules.views import ClassView, Guarantee, Mutex, Precondition
 from retrycheck.rules.writers import get_compared_version
 
 
@@ -42,8 +41,7 @@ def prove_exclusive_windows(context: GoalContext) -> Argument | Gap:
     version that the window compares. Joined operations are in the class, and the guarantees hold
     under the writes of all peers. See `_find_unkeyed_overlap` for peers that lack the key.
 
-    A late call is outside every mutex, so it is harmless only if its attempt ends at the timeout
-    and no other attempt has an effect.
+    A late call is outside every mutex, so it is harmless only if no other attempt has an effect.
     """
     input_class = context.input_class
     effects = [
@@ -75,20 +73,13 @@ def prove_exclusive_windows(context: GoalContext) -> Argument | Gap:
         call.event.step
         for call in effects
         if isinstance(call.event, Send)
-        and (
-            _survives_timeout(call.event)
-            or any(
-                call.view.is_compatible(other.view) and not call.view.find_exclusion(other.view)
-                for other in effects
-            )
+        and any(
+            call.view.is_compatible(other.view) and not call.view.find_exclusion(other.view)
+            for other in effects
         )
     )
     conclusion = "attempts for one key never interleave"
     return create_argument("exclusive-windows", texts, conclusion, facts)
-
-
-def _survives_timeout(send: Send) -> bool:
-    return isinstance(send.step, Call) and (send.step.retry or send.step.on_timeout is not None)
 
 
 def _find_unkeyed_overlap(context: GoalContext) -> Gap | None:
@@ -98,7 +89,7 @@ def _find_unkeyed_overlap(context: GoalContext) -> Gap | None:
     each commit that writes such a row, nobody else writes any of these rows.
     """
     analysis = context.analysis
-    validator = ReadValidator(analysis, partial(_list_columns, analysis), ())
+    validator = ReadValidator(analysis, lambda each: [each.get_column(ROW_VERSION)], ())
     for peer in (analysis.paths[each.name] for each in list_unkeyed_peers(context.slice)):
         for paths, other in ((context.own_paths, peer), (peer, context.own_paths)):
             is_shared = partial(_can_be_shared, other=other)
@@ -108,7 +99,9 @@ def _find_unkeyed_overlap(context: GoalContext) -> Gap | None:
                     a for a in view.path_state.accesses.values() if is_shared(a.statement)
                 )
                 row = (first.statement.table, first.statement.key)
-                if not validator.is_unchanged(view, first, commit) or not all(
+                if not (
+                    first.is_certain and validator.is_unchanged(view, first, commit)
+                ) or not all(
                     (each.statement.table, each.statement.key) == row
                     or validator.excludes_writers(view, first, each.statement, commit)
                     for each in later
@@ -129,12 +122,6 @@ def _can_be_shared(change: Change, other: Paths) -> bool:
     )
 
 
-def _list_columns(analysis: Analysis, statement: Statement) -> list[Column]:
-    return [
-        statement.get_column(name) for name in (EXISTS, *analysis.tables[statement.table].columns)
-    ]
-
-
 def _has_certain_effect(view: ClassView) -> bool:
     commit = view.point.trail[-1]
     assert isinstance(commit, Commit)
@@ -150,9 +137,7 @@ def _reads_unwritten_row(view: ClassView, unit: int) -> bool:
     accesses = [each for each in view.path_state.accesses.values() if each.statement.unit == unit]
     written = {(each.statement.table, each.statement.key) for each in accesses if each.is_matched}
     return any(
-        not statement.step.bookkeeping
-        and (statement.table, statement.key) not in written
-        and view.input_class.analysis.get_row_writers(statement.table, statement.key).writes
+        (statement.table, statement.key) not in written and _can_share_row(view, statement)
         for statement in (each.statement for each in accesses)
     )
 
@@ -161,7 +146,7 @@ def _is_access(view: ClassView, event: Event) -> bool:
     if isinstance(event, Statement):
         if event.isolation == "serializable":
             return _reads_unwritten_row(view, event.unit)
-        return event.reads_snapshot or not event.step.bookkeeping
+        return event.reads_snapshot or _can_share_row(view, event)
     if isinstance(event, Send):
         return not event.step.bookkeeping and not event.is_deferred
     if isinstance(event, Commit):
@@ -170,8 +155,16 @@ def _is_access(view: ClassView, event: Event) -> bool:
             for e in event.before.trail
             if isinstance(e, Statement | Send) and e.unit == event.unit
         )
-        return any(not each.step.bookkeeping for each in steps)
+        return any(
+            _can_share_row(view, each) if isinstance(each, Statement) else not each.step.bookkeeping
+            for each in steps
+        )
     return False
+
+
+def _can_share_row(view: ClassView, statement: Statement) -> bool:
+    writers = view.input_class.analysis.get_row_writers(statement.table, statement.key)
+    return bool(writers.writes) and not statement.step.bookkeeping
 
 
 def _find_window(effect: Effect) -> _Window | None:
@@ -196,6 +189,7 @@ def _find_conflict_check(window: _Window, other: Effect) -> str | None:
         return describe_guard(guard)
     if not (
         isinstance(first, Statement)
+        and view.point.has_run(first)
         and isinstance(commit, Commit)
         and isinstance(other.event, Commit)
     ):

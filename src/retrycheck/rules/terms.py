@@ -1,6 +1,7 @@
 """Symbolic values: what an expression yields on one path through an operation."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable
+from functools import lru_cache
 from typing import Literal
 
 import msgspec
@@ -9,6 +10,9 @@ from retrycheck.schema.values import Scalar
 
 # The pseudo column that tells whether a row exists. It is not a valid column name.
 EXISTS = "(exists)"
+# The pseudo column that every write of a row assigns, also one without `set`.
+ROW_VERSION = "(version)"
+_CACHE_SIZE = 8192
 
 
 class PathTerm(msgspec.Struct, frozen=True, cache_hash=True, gc=False):
@@ -16,6 +20,8 @@ class PathTerm(msgspec.Struct, frozen=True, cache_hash=True, gc=False):
 
 
 PathTerms = tuple[PathTerm, ...]
+# An atom and its truth value.
+Condition = tuple[PathTerm, bool]
 # The truth value of each atom that a path has branched on, in the order of the branches.
 Conditions = dict[PathTerm, bool]
 
@@ -39,6 +45,13 @@ class OptionalInput(PathTerm, frozen=True):
     name: str
 
 
+class PolledValue(PathTerm, frozen=True):
+    """A column of the row that a poller selected. It can be any value that a write stores."""
+
+    name: str
+    is_key: bool
+
+
 class FreshValue(PathTerm, frozen=True):
     site: int
 
@@ -51,12 +64,17 @@ class Expiry(PathTerm, frozen=True):
 
 
 class Column(PathTerm, frozen=True):
-    """`column` of the row that the statement with index `site` saw."""
+    """`column` of the row that the statement with index `site`, which may be lagging, saw."""
 
     site: int
     table: str
     key: PathTerms
     column: str
+    is_lagging: bool = False
+
+    @property
+    def existence(self) -> "Column":
+        return Column(self.site, self.table, self.key, EXISTS, self.is_lagging)
 
 
 class Matched(PathTerm, frozen=True):
@@ -71,7 +89,8 @@ class Reply(PathTerm, frozen=True):
     `key` is the key under which the receiver replays this value, or `None` if it does not.
     `outcomes` lists the possible values if `member` is the outcome. With `can_be_duplicate`, a
     repeat yields the `on_duplicate` outcome and null for every other member. With `can_vary`, a
-    repeat can yield another value than the call that was applied.
+    repeat can yield another value than the call that was applied. A reply with `is_lookup` has
+    the member `EXISTS`, and null in every other one if that is false.
     """
 
     site: int
@@ -81,6 +100,11 @@ class Reply(PathTerm, frozen=True):
     outcomes: PathTerms = ()
     can_be_duplicate: bool = False
     can_vary: bool = False
+    is_lookup: bool = False
+
+    @property
+    def can_be_null(self) -> bool:
+        return self.can_be_duplicate or self.is_lookup
 
 
 class Stored(PathTerm, frozen=True):
@@ -102,6 +126,14 @@ class Apply(PathTerm, frozen=True):
     operator: str
     left: PathTerm
     right: PathTerm
+
+
+class Select(PathTerm, frozen=True):
+    """A binding after a join: `first` if `condition` is true, and otherwise `second`."""
+
+    condition: PathTerm
+    first: PathTerm
+    second: PathTerm
 
 
 NULL = Const(None)
@@ -136,34 +168,47 @@ def apply_operator(operator: str, left: PathTerm, right: PathTerm) -> PathTerm:
     return Apply(operator, left, right)
 
 
-def iter_leaves(term: PathTerm) -> Iterator[PathTerm]:
-    """Yield the operands of `term` that are not operators. The keys of operands are left out."""
+def list_operands(term: PathTerm) -> PathTerms:
     if isinstance(term, Apply):
-        yield from iter_leaves(term.left)
-        yield from iter_leaves(term.right)
-    elif isinstance(term, Not):
-        yield from iter_leaves(term.operand)
-    else:
-        yield term
+        return term.left, term.right
+    if isinstance(term, Select):
+        return term.condition, term.first, term.second
+    return (term.operand,) if isinstance(term, Not) else ()
 
 
+@lru_cache(_CACHE_SIZE)
+def list_leaves(term: PathTerm) -> PathTerms:
+    """Return the distinct operands of `term` that are no operators, without those of their keys."""
+    operands = list_operands(term)
+    if not operands:
+        return (term,)
+    return tuple({leaf: None for operand in operands for leaf in list_leaves(operand)})
+
+
+@lru_cache(_CACHE_SIZE)
 def compute_size(term: PathTerm) -> int:
     """Return the number of operators and operands of `term`, with those of the keys in it."""
-    if isinstance(term, Apply):
-        return 1 + compute_size(term.left) + compute_size(term.right)
-    if isinstance(term, Not):
-        return 1 + compute_size(term.operand)
-    return 1 + sum(map(compute_size, term.key or ())) if isinstance(term, Column | Reply) else 1
+    operands = (term.key or ()) if isinstance(term, Column | Reply) else list_operands(term)
+    return 1 + sum(map(compute_size, operands))
 
 
+@lru_cache(_CACHE_SIZE)
+def collect_sites(term: PathTerm) -> frozenset[int]:
+    """Return the indexes of the statements whose rows `term` reads."""
+    return frozenset(leaf.site for leaf in list_leaves(term) if isinstance(leaf, Column))
+
+
+@lru_cache(_CACHE_SIZE)
 def is_input_term(term: PathTerm) -> bool:
     """Return whether `term` depends only on the input."""
-    return all(isinstance(leaf, Const | Input) for leaf in iter_leaves(term))
+    return all(isinstance(leaf, Const | Input) for leaf in list_leaves(term))
 
 
 def is_generated(term: PathTerm) -> bool:
-    """Return whether `term` is a fresh value or a member of a reply, neither of which is null."""
-    return isinstance(term, FreshValue) or (isinstance(term, Reply) and not term.can_be_duplicate)
+    """Return whether `term` is a fresh value, a polled key or a member of a reply: never null."""
+    if isinstance(term, PolledValue):
+        return term.is_key
+    return isinstance(term, FreshValue) or (isinstance(term, Reply) and not term.can_be_null)
 
 
 def split_offset(term: PathTerm) -> tuple[PathTerm, int]:
@@ -184,11 +229,33 @@ def get_equality(atom: PathTerm) -> tuple[PathTerm, Const] | None:
     return None
 
 
+def split_condition(term: PathTerm, value: bool) -> tuple[Condition, ...]:
+    """Return conditions that all hold exactly if the truth of `term` is `value`."""
+    if isinstance(term, Not):
+        return split_condition(term.operand, not value)
+    if isinstance(term, Apply) and term.operator == ("and" if value else "or"):
+        return split_condition(term.left, value) + split_condition(term.right, value)
+    return ((term, value),)
+
+
 def decide_atom(atom: PathTerm, conditions: Conditions) -> bool | None:
     """Return the truth value that `conditions` imply for `atom`, or `None` if they imply none."""
     known = conditions.get(atom)
-    if known is not None or (equality := get_equality(atom)) is None:
+    if known is not None:
         return known
+    if isinstance(atom, Const):
+        return atom == TRUE
+    if isinstance(atom, Not):
+        known = decide_atom(atom.operand, conditions)
+        return None if known is None else not known
+    if isinstance(atom, Apply) and atom.operator in ("and", "or"):
+        deciding_value = atom.operator == "or"
+        sides = (decide_atom(atom.left, conditions), decide_atom(atom.right, conditions))
+        if deciding_value in sides:
+            return deciding_value
+        return None if None in sides else not deciding_value
+    if (equality := get_equality(atom)) is None:
+        return None
     term, literal = equality
     excluded: set[PathTerm] = {literal}
     for other, value in conditions.items():
@@ -202,6 +269,18 @@ def decide_atom(atom: PathTerm, conditions: Conditions) -> bool | None:
         if excluded.issuperset(term.outcomes):
             return True
     return None
+
+
+def decide_conditions(required: Iterable[Condition], conditions: Conditions) -> bool | None:
+    """Return whether `conditions` imply all of `required`, or contradict one of them."""
+    result: bool | None = True
+    for atom, value in required:
+        known = decide_atom(atom, conditions)
+        if known is None:
+            result = None
+        elif known != value:
+            return False
+    return result
 
 
 def can_equal(term: PathTerm, literal: PathTerm, conditions: Conditions) -> bool:
@@ -219,6 +298,8 @@ def can_be_equal(first: PathTerms, second: PathTerms) -> bool:
 
 def _can_values_be_equal(first: PathTerm, second: PathTerm) -> bool:
     if isinstance(first, Const) and isinstance(second, Const):
+        return first == second
+    if isinstance(first, FreshValue) and isinstance(second, FreshValue):
         return first == second
     if isinstance(first, FreshValue):
         return not isinstance(second, Const | Input)
@@ -249,7 +330,7 @@ def format_term(term: PathTerm) -> str:
                 if term.is_bool
                 else f"{term.value}"
             )
-        case Input() | OptionalInput():
+        case Input() | OptionalInput() | PolledValue():
             return f"input.{term.name}"
         case Column():
             return f"{term.table}.{term.column}"

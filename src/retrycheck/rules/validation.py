@@ -4,10 +4,11 @@ from collections.abc import Callable, Container
 
 from retrycheck.rules.abstractions import States, evaluate_condition, evaluate_match
 from retrycheck.rules.events import Commit, Send, Statement
-from retrycheck.rules.path_states import RowAccess, collect_sites
+from retrycheck.rules.path_states import RowAccess
 from retrycheck.rules.rows import TransitionGraph
-from retrycheck.rules.terms import EXISTS, Column, PathTerm, iter_leaves
+from retrycheck.rules.terms import EXISTS, Column, PathTerm, collect_sites, list_leaves
 from retrycheck.rules.views import Analysis, ClassView
+from retrycheck.rules.windows import is_current, iter_windows, list_row_accesses
 from retrycheck.rules.writers import HeldMutex, excludes_writes, list_continuous_holds
 
 
@@ -34,39 +35,92 @@ class ReadValidator:
         """Return whether the statement changes nothing, or keeps its row locked if it does."""
         return self._analysis.tables[access.statement.table].unique or not access.can_write
 
-    def holds_until_commit(self, view: ClassView, access: RowAccess, commit: Commit | None) -> bool:
-        """Return whether what `access` saw of shared rows is still true at `commit`."""
+    def holds_until_commit(
+        self, view: ClassView, access: RowAccess, commit: Commit | Statement | None
+    ) -> bool:
+        """Return whether what `access` saw of shared rows is still true at `commit`.
+
+        In a transaction that does not commit, that can be a later statement.
+        """
         statement = access.statement
         if not self._list_shared_columns(statement):
             return True
         if commit is not None and self.is_unchanged(view, access, commit):
             return True
-        return self._is_permanent(view, access, commit)
+        commit = commit if isinstance(commit, Commit) else None
+        return not statement.is_lagging and self._is_permanent(view, access, commit)
 
-    def is_unchanged(self, view: ClassView, access: RowAccess, event: Commit | Send) -> bool:
+    def is_unchanged(
+        self, view: ClassView, access: RowAccess, event: Commit | Send | Statement
+    ) -> bool:
         """Return whether no other attempt changes the shared columns of `access` up to `event`."""
         statement = access.statement
-        if statement.unit == event.unit and isinstance(event, Commit):
+        if statement.is_lagging:
+            return False
+        if statement.unit == event.unit and not isinstance(event, Send):
             # Outside a transaction, a statement and its commit are one step.
             is_atomic = statement.before.transaction is None and not self._analysis.can_miss_row(
                 statement
             )
-            if access.is_locked or is_atomic:
+            if access.is_locked or is_atomic or self._locks_any_row(view, access):
                 return True
-        for write in event.changes if isinstance(event, Commit) else ():
-            if isinstance(write, Statement) and view.path_state.accesses[write.index].is_locked:
-                guard = self._analysis.get_guard_read(write)
-                is_guard = guard is not None and guard.read is statement
-                if is_guard and access.has_row:
+        for later in () if isinstance(event, Send) else view.path_state.accesses.values():
+            write = later.statement
+            if write.previous_read is statement and write.is_write and later.is_locked:
+                is_in_unit = write.unit == event.unit and write.position <= event.position
+                if is_in_unit and access.has_row and self._analysis.get_guard_read(write):
                     return True
-        return self.excludes_writers(view, access, statement, event)
+        return self.excludes_writers(view, access, statement, event) or self._is_in_window(
+            view, access, event
+        )
+
+    def _locks_any_row(self, view: ClassView, access: RowAccess) -> bool:
+        """Return whether, from `access` to the commit, its row is locked or else stays absent."""
+        statement, state = access.statement, view.path_state
+        writers = self._analysis.get_row_writers(statement.table, statement.key)
+        if writers.can_replace or not self._analysis.tables[statement.table].unique:
+            return False
+        return any(
+            (each.is_certain or statement.before.has_run(each.statement))
+            and each.statement.unit == statement.unit
+            and each.statement.position <= state.get_view_position(statement)
+            and (
+                each.is_locked
+                or (each.statement.is_locking_read and (each.has_row or not writers.can_insert))
+            )
+            and not each.statement.reads_snapshot
+            for each in list_row_accesses(state, statement)
+        )
+
+    def _is_in_window(
+        self, view: ClassView, access: RowAccess, event: Commit | Send | Statement
+    ) -> bool:
+        """Return whether the states of the row keep other inputs from it until `event`."""
+        statement, state = access.statement, view.path_state
+        if statement.unit == event.unit and access.is_locked:
+            return False
+        lasts = (
+            each
+            for each in list_row_accesses(state, statement)
+            if each.statement.position > event.position
+            or (each.is_locked and isinstance(event, Commit) and each.statement.unit == event.unit)
+            if each.statement.position > statement.position and is_current(state, each)
+        )
+        writes = self._analysis.list_foreign_writes(statement, self._list_shared_columns(statement))
+        return any(
+            window.excludes_writes(self._analysis, writes)
+            for last in (*lasts, None)
+            for window in iter_windows(self._analysis, state, access, last)
+        )
 
     def excludes_writers(
-        self, view: ClassView, start: RowAccess, statement: Statement, event: Commit | Send
+        self,
+        view: ClassView,
+        start: RowAccess,
+        statement: Statement,
+        event: Commit | Send | Statement,
     ) -> bool:
         """Return whether the shared columns of `statement` get no write from `start` to `event`."""
-        if self._analysis.get_row_writers(statement.table, statement.key).is_open:
-            return False
         first, columns = start.statement, self._list_shared_columns(statement)
         writes = [write for column in columns for write in self._analysis.list_value_writes(column)]
         if first.unit == event.unit and isinstance(event, Commit):
@@ -146,7 +200,7 @@ class ReadValidator:
         tests = [
             (atom, value)
             for atom, value in view.point.conditions.items()
-            if column.site in collect_sites(atom) and column in iter_leaves(atom)
+            if column.site in collect_sites(atom) and column in list_leaves(atom)
         ]
         return bool(tests) and all(
             any(_has_value(atom, value, column.site, graph, states) for graph, states in closures)

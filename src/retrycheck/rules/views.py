@@ -15,12 +15,14 @@ from typing import NamedTuple
 from retrycheck.model.steps import Insert, Update
 from retrycheck.rules.abstractions import RowAbstraction, States
 from retrycheck.rules.events import Commit, Event, Point, Send, Statement
-from retrycheck.rules.path_states import PathState, PathStateIndex, RowAccess
+from retrycheck.rules.nulls import NullIndex
+from retrycheck.rules.path_states import PathState, RowAccess
 from retrycheck.rules.terms import (
     EXISTS,
     NULL,
     Apply,
     Column,
+    Condition,
     Conditions,
     Const,
     Input,
@@ -30,9 +32,12 @@ from retrycheck.rules.terms import (
     PathTerm,
     PathTerms,
     Reply,
+    Select,
     Stored,
     decide_atom,
+    list_operands,
 )
+from retrycheck.rules.windows import iter_windows
 from retrycheck.rules.writers import HeldMutex, Scope, identifies_input
 
 
@@ -89,7 +94,7 @@ class Precondition(NamedTuple):
         return bool(common if is_mutual else common - {SERIALIZABLE})
 
 
-class Analysis(PathStateIndex):
+class Analysis(NullIndex):
     """Adds the classes of inputs. It holds all that rules know about a slice, its goal aside."""
 
     def __init__(self, scope: Scope) -> None:
@@ -130,20 +135,22 @@ class InputClass:
         self.analysis = analysis
         self.fields = fields
         self.varying_bounds = varying_bounds
-        self._views: dict[tuple[Point, int | None], ClassView | None] = {}
+        self._views: dict[tuple[Point, Event | None], ClassView | None] = {}
 
     def get_view(
-        self, operation: str, point: Point, matched_site: int | None = None
+        self, operation: str, point: Point, change: Statement | Send | None = None
     ) -> ClassView | None:
-        """Return the view at `point` if the write `matched_site` matched; `None` if impossible."""
-        if (point, matched_site) not in self._views:
+        """Return the view at `point` if `change` has run and matched; `None` if impossible."""
+        if (point, change) not in self._views:
             assumed = point
-            if matched_site is not None:
-                assumed = point.add_condition(Matched(matched_site), True)
+            if change is not None:
+                assumed = point.add_conditions(*change.before.guard)
+                if isinstance(change, Statement):
+                    assumed.conditions[Matched(change.index)] = True
             path_state = self.analysis.get_path_state(assumed)
             view = None if path_state is None else ClassView(self, operation, path_state)
-            self._views[point, matched_site] = view
-        return self._views[point, matched_site]
+            self._views[point, change] = view
+        return self._views[point, change]
 
     def stabilize_term(self, term: PathTerm, view: ClassView | None = None) -> PathTerm | None:
         """Return a term for the value of `term` that means the same in all attempts, or `None`."""
@@ -158,6 +165,9 @@ class InputClass:
         if isinstance(term, Not):
             operand = self.stabilize_term(term.operand, view)
             return operand and Not(operand)
+        if isinstance(term, Select):
+            operands = self.stabilize_key(list_operands(term), view)
+            return None if operands is None else Select(*operands)
         if isinstance(term, Reply):
             key = None if term.key is None else self.stabilize_key(term.key, view)
             return None if key is None else Stored("reply", term.target, key, term.member)
@@ -199,7 +209,11 @@ class ClassView:
         return None if key is None else self.input_class.stabilize_key(key, self)
 
     def saw_final_value(self, column: Column) -> bool:
-        """Return whether `column` was read from a row that has that value from then on."""
+        """Return whether `column` was read from a row that has that value from then on.
+
+        It is so if only the commit that creates the row writes it, or if no write of it can match
+        in any state that the row can still reach.
+        """
         access = self.path_state.accesses.get(column.site)
         if access is None or not access.has_row or column.column == EXISTS:
             return False
@@ -208,7 +222,14 @@ class ClassView:
         is_committed = not positions or min(positions) >= statement.position
         if not is_committed and statement.unit in self.path_state.commits:
             is_committed = max(positions) < statement.position
-        return is_committed and self.input_class.analysis.is_write_once(column)
+        analysis = self.input_class.analysis
+        if is_committed and analysis.is_write_once(column):
+            return True
+        writes = analysis.list_value_writes(column)
+        windows = (
+            () if positions or access.is_locked else iter_windows(analysis, self.path_state, access)
+        )
+        return any(window.excludes_writes(analysis, writes) for window in windows)
 
     @cached_property
     def stored_values(self) -> dict[PathTerm, PathTerm]:
@@ -225,15 +246,17 @@ class ClassView:
                 continue
             for name in analysis.tables[insert.table].columns:
                 is_final = analysis.is_write_once(insert.get_column(name))
-                if is_final and (value := self._get_committed_value(insert, name)) is not None:
+                if is_final and (value := self.get_committed_value(insert, name)) is not None:
                     stored[Stored("row", insert.table, key, name)] = value
         return stored
 
-    def _get_committed_value(self, insert: Statement, column: str) -> PathTerm | None:
+    def get_committed_value(self, insert: Statement, column: str) -> PathTerm | None:
+        """Return what the transaction of the matched `insert` leaves in `column`, if known."""
         value = insert.values.get(column, NULL)
         for write in self.path_state.list_unit_writes(insert):
             if write.position > insert.position and column in write.assignments:
-                if not isinstance(write.step, Update) or write.key != insert.key or write.where:
+                is_update = isinstance(write.step, Update) and self.point.has_run(write)
+                if not is_update or write.key != insert.key or write.where:
                     return None
                 value = write.assignments[column]
         return value
@@ -250,6 +273,23 @@ class ClassView:
             if not isinstance(atom, Matched) and (stable := self.stabilize_term(atom)) is not None:
                 conditions[stable] = value
         return conditions
+
+    def has_run(self, event: Event, other: ClassView) -> bool:
+        """Return whether `event` of the trail has run, given that the class can reach `other`."""
+        for atom, value in event.before.guard:
+            if decide_atom(atom, self.point.conditions) != value:
+                stable = self.stabilize_term(atom)
+                if stable is None or decide_atom(stable, other.conditions) != value:
+                    return False
+        return True
+
+    def stabilize_guard(self, event: Event) -> tuple[Condition, ...] | bool | None:
+        """Return whether `event` of the trail has run, or else its guard if that is stable."""
+        if (has_run := self.point.has_run(event)) is not None:
+            return has_run
+        guard = dict(event.before.guard)
+        atoms = self.stabilize_key(guard)
+        return None if atoms is None else tuple(zip(atoms, guard.values(), strict=True))
 
     def is_compatible(self, other: ClassView) -> bool:
         """Return whether attempts of one class can reach both points."""
@@ -303,11 +343,15 @@ class ClassView:
 
     @cached_property
     def accessed_abstractions(self) -> list[tuple[AbstractRow, RowAccess, int]]:
-        """The abstractions with stable keys, each with its row access and its index in that."""
+        """The abstractions with stable keys, each with its row access and its index in that.
+
+        A lagging read or an optional statement tells nothing about the present state of its row.
+        """
         abstractions = []
         for access in self.path_state.accesses.values():
             statement = access.statement
-            key = None if statement.has_fresh_key else self.stabilize_key(statement.key)
+            is_void = statement.has_fresh_key or statement.is_lagging or not access.is_certain
+            key = None if is_void else self.stabilize_key(statement.key)
             for index, graph in enumerate(access.graphs):
                 bound = graph.abstraction.bound
                 if key is not None and (bound is None or self._is_comparable(bound)):
@@ -367,8 +411,7 @@ class ClassView:
             later_holds = self.list_holds(event)
             holds = [hold for hold in holds if hold in later_holds]
         mutexes = self.get_mutexes(holds)
-        is_append = isinstance(statement.step, Insert) and not access.is_locked
-        if is_own_commit and statement.isolation == "serializable" and not is_append:
+        if is_own_commit and self.input_class.analysis.is_validated_at_commit(statement):
             mutexes |= {SERIALIZABLE}
         return mutexes
 

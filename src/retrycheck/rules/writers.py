@@ -14,16 +14,18 @@ from retrycheck.rules.events import SNAPSHOT_LEVELS, Commit, Event, Paths, Point
 from retrycheck.rules.terms import (
     EXISTS,
     NULL,
+    ROW_VERSION,
     Apply,
     Column,
     Const,
+    Input,
     Matched,
+    OptionalInput,
     PathTerm,
     PathTerms,
+    Select,
     can_be_equal,
     collect_common_fields,
-    excludes_null,
-    is_generated,
     is_input_term,
     needs_same_attempt,
     split_offset,
@@ -57,27 +59,25 @@ class GuardRead(NamedTuple):
 class RowWriters(NamedTuple):
     """The writes of all operations of a slice whose key can equal one key.
 
-    `is_open` says that an operation outside the slice can write the row in any way. With
-    `can_replace`, one commit can put another row under the key, which a waiting statement misses.
+    With `can_replace`, one commit can put another row under the key, which a waiting statement
+    misses.
     """
 
     writes: list[Statement]
     existence_writes: list[Statement]
+    can_insert: bool
     can_delete: bool
     can_replace: bool
-    is_open: bool
 
 
 class Scope(NamedTuple):
     """All that an analysis reads. It is the key under which goals share one.
 
-    `open_tables` are those that an operation outside the slice writes. `keeps_connections` says
-    that no running attempt loses its database connection.
+    `keeps_connections` says that no running attempt loses its database connection.
     """
 
     paths: tuple[Paths, ...]
     encoded_tables: bytes
-    open_tables: tuple[str, ...]
     members: tuple[tuple[str, HeldMutex], ...]
     keeps_connections: bool
 
@@ -97,7 +97,6 @@ class WriterIndex:
         self.tables = scope.decode_tables()
         self.members = dict(scope.members)
         self.keeps_connections = scope.keeps_connections
-        self._open_tables = scope.open_tables
         self._row_writers: dict[tuple[str, PathTerms], RowWriters] = {}
         self._value_writes: dict[tuple[str, PathTerms, str], list[Statement]] = {}
         self._shared_writes: dict[tuple[str, Column], list[Statement]] = {}
@@ -120,26 +119,26 @@ class WriterIndex:
 
     def _find_row_writers(self, table: str, key: PathTerms) -> RowWriters:
         writes = [w for w in self._table_writes.get(table, ()) if can_be_equal(key, w.key)]
-        is_open = table in self._open_tables
-        can_delete = is_open or any(isinstance(write.step, Delete) for write in writes)
+        can_delete = any(isinstance(write.step, Delete) for write in writes)
         is_constant = not can_delete and self.is_initially_present(table, key)
         existence_writes = [
             write for write in writes if isinstance(write.step, Insert | Delete) and not is_constant
         ]
         inserts = [write for write in writes if isinstance(write.step, Insert)]
-        can_replace = is_open or any(
+        can_replace = any(
             not self.tables[table].unique or _follows_own_delete(insert) for insert in inserts
         )
-        return RowWriters(writes, existence_writes, can_delete, can_replace, is_open)
+        can_insert = bool(inserts and not is_constant)
+        return RowWriters(writes, existence_writes, can_insert, can_delete, can_replace)
 
     def is_initially_present(self, table: str, key: PathTerms) -> bool:
-        is_named = all(map(is_input_term, key)) and NULL not in key
+        is_named = all(is_input_term(term) and not can_be_null(term) for term in key)
         return is_named and self.tables[table].initial == "present"
 
     def list_column_writes(self, table: str, key: PathTerms, column: str) -> list[Statement]:
         """Return the writes that can change `column` of an existing row."""
         writers = self.get_row_writers(table, key)
-        if not self.tables[table].unique:
+        if column == ROW_VERSION or not self.tables[table].unique:
             return writers.writes
         return [write for write in writers.writes if column in write.assignments]
 
@@ -165,6 +164,12 @@ class WriterIndex:
             ]
         return writes
 
+    def list_foreign_writes(self, statement: Statement, columns: list[Column]) -> list[Statement]:
+        """Return the writes by which other inputs can change `columns` of `statement`."""
+        return [
+            w for column in columns for w in self.list_shared_writes(statement.operation, column)
+        ]
+
     def is_same_input(self, write: Statement, key: PathTerms) -> bool:
         """Return whether an attempt of the same operation with the key of `write` has its input."""
         if needs_same_attempt(key, write.key):
@@ -172,14 +177,13 @@ class WriterIndex:
         return identifies_input(self.paths[write.operation], collect_common_fields(key, write.key))
 
     def is_fixed(self, column: Column) -> bool:
-        """Return whether no operation changes `column`."""
-        writers = self.get_row_writers(column.table, column.key)
-        return not writers.is_open and not self.list_value_writes(column)
+        """Return whether `column` is the same at every time. A replica can lack an initial row."""
+        can_be_missing = column.is_lagging and self.tables[column.table].initial == "any"
+        return not (can_be_missing or self.list_value_writes(column))
 
     def is_private(self, operation: str, column: Column) -> bool:
         """Return whether only the input that sees `column` in `operation` can change it."""
-        writers = self.get_row_writers(column.table, column.key)
-        return not writers.is_open and not self.list_shared_writes(operation, column)
+        return not self.list_shared_writes(operation, column)
 
     def is_write_once(self, column: Column) -> bool:
         """Return whether `column` keeps the value that the transaction that created its row set."""
@@ -203,23 +207,29 @@ class WriterIndex:
         is_tested = (table, column) in self._null_tested_columns
         return is_tested or column_type.optional or None in column_type.literals
 
-    def can_hold_null(self, column: Column) -> bool:
-        """Return whether `column` can be null in an existing row."""
-        writers, name = self.get_row_writers(column.table, column.key), column.column
-        if name in self.tables[column.table].key:
-            return False
-        if writers.is_open or self.can_be_initially_null(column.table, name):
-            return True
-        for write in writers.writes:
-            values = [write.values.get(name, NULL)] if isinstance(write.step, Insert) else []
-            values += [write.assignments[name]] if name in write.assignments else []
-            if any(
-                can_be_null(value) and not excludes_null(value, write.before.conditions)
-                for value in values
-                if not is_generated(value)
-            ):
-                return True
-        return False
+    def list_stored_values(self, column: Column) -> list[tuple[Statement, PathTerm]]:
+        """Return each write that can assign `column`, with each value that it can assign."""
+        name, values = column.column, []
+        for write in self.get_row_writers(column.table, column.key).writes:
+            if isinstance(write.step, Insert):
+                values.append((write, write.values.get(name, NULL)))
+            if name in write.assignments:
+                values.append((write, write.assignments[name]))
+        return values
+
+    def can_be_generated(self, term: PathTerm, followed: frozenset[Column] = frozenset()) -> bool:
+        """Return whether `term` can be a fresh value or the result of a call."""
+        if isinstance(term, Select):
+            return any(self.can_be_generated(each, followed) for each in (term.first, term.second))
+        if not isinstance(term, Column):
+            return not isinstance(term, Const | Input | OptionalInput)
+        return term not in followed and (
+            term.column in self.tables[term.table].key
+            or any(
+                self.can_be_generated(v, followed | {term})
+                for _, v in self.list_stored_values(term)
+            )
+        )
 
     def list_holds(self, operation: str, point: Point) -> list[HeldMutex]:
         """Return the member and the locks at `point` that cover any transaction there entirely."""
@@ -248,6 +258,15 @@ class WriterIndex:
             and self.get_row_writers(statement.table, statement.key).can_delete
         )
 
+    def is_validated_at_commit(self, statement: Statement) -> bool:
+        """Return whether serializable isolation detects each write to the row of `statement`."""
+        writers = self.get_row_writers(statement.table, statement.key)
+        return (
+            self.tables[statement.table].unique
+            and not isinstance(statement.step, Insert)
+            and all(each.isolation == "serializable" for each in (statement, *writers.writes))
+        )
+
     def can_miss_row(self, statement: Statement) -> bool:
         """Return whether `statement` can wait, and then not see the row that was committed."""
         return (
@@ -266,7 +285,7 @@ class WriterIndex:
         is_same_unit = read.unit == write.unit
         if is_same_unit and self.aborts_if_overwritten(write):
             return GuardRead(read, "always")
-        if writers.is_open or not self.tables[write.table].unique:
+        if not self.tables[write.table].unique:
             return None
         read_holds = list_continuous_holds(
             self.list_holds(read.operation, read.before), read, write
@@ -277,14 +296,14 @@ class WriterIndex:
             ):
                 return GuardRead(read, "always")
         if is_same_unit and read.is_locking_read:
-            return GuardRead(read, "found")
+            return GuardRead(read, "found" if writers.can_insert else "always")
         column = get_compared_version(write)
         if column is not None and self.is_versioned(write, column):
             return GuardRead(read, "matched")
         return None
 
     def is_versioned(self, write: Statement, column: str) -> bool:
-        """Return whether every write to the existing row of `write` increases `column`."""
+        """Return whether every commit to the existing row of `write` increases `column`."""
         writers = self.get_row_writers(write.table, write.key)
         updates = (
             each
@@ -294,7 +313,7 @@ class WriterIndex:
         return (
             self.tables[write.table].unique
             and not writers.can_delete
-            and all(increments_version(update, column) for update in updates)
+            and all(_commits_new_version(update, column) for update in updates)
         )
 
 
@@ -380,6 +399,19 @@ def increments_version(write: Statement, column: str) -> bool:
     return is_compared and read is not None and base == read.get_column(column)
 
 
+def _commits_new_version(write: Statement, column: str) -> bool:
+    """Return whether `write`, or else an earlier write of its transaction, increases `column`."""
+    if column in write.assignments:
+        return increments_version(write, column)
+    return any(
+        isinstance(event, Statement)
+        and (event.unit, event.table, event.key) == (write.unit, write.table, write.key)
+        and write.before.conditions.get(Matched(event.index))
+        and increments_version(event, column)
+        for event in write.before.trail
+    )
+
+
 def _follows_own_insert(write: Statement) -> bool:
     """Return whether the transaction of `write` has created the row that it writes."""
     return any(
@@ -387,6 +419,7 @@ def _follows_own_insert(write: Statement) -> bool:
         and isinstance(event.step, Insert)
         and (event.unit, event.table, event.key) == (write.unit, write.table, write.key)
         and event.step.on_conflict != "update"
+        and write.before.has_run(event)
         and write.before.conditions.get(Matched(event.index), event.step.on_conflict == "fail")
         for event in write.before.trail
     )

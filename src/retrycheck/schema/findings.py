@@ -39,6 +39,18 @@ class AcceptEntry(Record, frozen=True):
         return is_of_kind and (self.requirement, self.target) == (requirement, key.target)
 
 
+class FindingStep(Record, frozen=True):
+    """A step that may have a finding's kind of violation on its target, or may cause that.
+
+    `protections` holds digests of what may prevent that, such as its key and the conditions before
+    it. The finding's execution shows a violation of the step that `is_cited`.
+    """
+
+    location: Location
+    protections: tuple[str, ...]
+    is_cited: bool
+
+
 class FindingReport(Record, frozen=True):
     """One kind of violation on one target.
 
@@ -53,6 +65,7 @@ class FindingReport(Record, frozen=True):
     segments: tuple[Segment, ...]
     missing_facts: tuple[MissingFact, ...] = ()
     acceptance: AcceptEntry | None = None
+    steps: tuple[FindingStep, ...] = ()
 
     @property
     def key(self) -> FindingKey:

@@ -25,8 +25,8 @@ class Mark(Record, frozen=True, omit_defaults=True):
 
     `subject` names the table, step or requirement without a position, such as "call: psp", and
     ends with `target` if that is set. `step_digest` identifies the expressions of the marked step,
-    and `unmarked_digests` those of the other steps with that subject. A table `is_inbox` if every
-    write to it is an insert whose key is the identity of the input.
+    and `unmarked_digests` those of the other steps with that subject. A table `is_inbox` if its
+    key is unique, and every write to it is an insert whose key is the identity of the input.
     """
 
     kind: str
@@ -48,6 +48,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     without and with `rejected`. `bounds` is set if no obligation of the operation shows them.
     `item_count` is its `bounds.items`, or 0 if its input has no list. `null_tested_fields` can
     be `null` only because a step tests them, and `non_null_fields` are read and cannot be `null`.
+    The members for columns are alike, and hold pairs of a table and a column. A test in any
+    operation of the service counts for them.
     """
 
     uses: tuple[str, ...]
@@ -67,6 +69,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     item_count: int = 0
     null_tested_fields: tuple[str, ...] = ()
     non_null_fields: tuple[str, ...] = ()
+    null_tested_columns: tuple[tuple[str, str], ...] = ()
+    non_null_columns: tuple[tuple[str, str], ...] = ()
 
 
 class ServiceSummary(Record, frozen=True):

@@ -40,11 +40,16 @@ class OtherRows(Record, frozen=True):
 
 
 class CallResult(Record, frozen=True):
-    """Values that a call of one input can return, in place of new ones that equal no other."""
+    """Values that a call of one input can return, in place of new ones that equal no other.
+
+    If `consumer` names a poller or a continuation, the call is a step of that operation, and each
+    of its inputs can return the values.
+    """
 
     input_index: int
     step_index: int
     members: dict[str, SampleValue]
+    consumer: str = ""
 
 
 class Scenario(Record, frozen=True, omit_defaults=True):

@@ -8,6 +8,7 @@ Verdict = Literal["proven", "unknown", "disproven"]
 Method = Literal["rule", "search", "solver"]
 UnknownCause = Literal[
     "absent_facts",
+    "unconfirmed",
     "dependency",
     "unreached_step",
     "low_bounds",

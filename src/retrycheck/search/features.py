@@ -20,7 +20,7 @@ _REDUCED_FEATURES = CORE_FEATURES | parse_features(
     connection_loss=absent connection_loss=possible connection_loss=excluded
     late_calls=absent late_calls=possible late_calls=excluded
     lock_wait=absent lock_wait=unbounded lock_wait=bounded
-    result_replay=absent result_replay=proven Callee.rejections
+    result_replay=absent result_replay=proven Callee.rejections Callee.has_shared_values
     External.failed_outcomes External.on_mismatch=fail External.on_mismatch=replay
     Binary.orders_strings Message.lists ListField ListField.key If.iteration Iteration
     Goal.property=race_freedom Goal.property=invariants
@@ -30,6 +30,8 @@ _REDUCED_FEATURES = CORE_FEATURES | parse_features(
     Transaction.on_error Return.abandoned Fail.abandoned Read.lagging
     Lookup Lookup.retry Lookup.on_timeout Lookup.reconciles Lookup.binding
     External.idempotency=overwrite External.retention Table.retention Table.invariant
+    PrefixRead PrefixRead.where PrefixRead.summand PrefixRead.binding PrefixRead.bookkeeping
+    PrefixRead.on_error PrefixRead.lagging
     early_inputs=absent early_inputs=possible early_inputs=excluded
     """
 )
@@ -38,22 +40,16 @@ _CONSUMER_FEATURES = parse_features(
     "Operation.poll Poll Poll.where Poll.abandoned Slice.continuations"
 )
 
-_PREFIX_FEATURES = parse_features(
-    """
-    PrefixRead PrefixRead.where PrefixRead.summand PrefixRead.binding PrefixRead.bookkeeping
-    PrefixRead.on_error
-    """
-)
-
-KERNEL_FEATURES = _REDUCED_FEATURES | _CONSUMER_FEATURES | _PREFIX_FEATURES
+KERNEL_FEATURES = _REDUCED_FEATURES | _CONSUMER_FEATURES
 
 REDUCTION_FEATURES: dict[Reduction, Features] = {
-    Reduction.SUBSUMPTION: _REDUCED_FEATURES | _CONSUMER_FEATURES | _PREFIX_FEATURES,
-    Reduction.SLOT_SYMMETRY: _REDUCED_FEATURES | _CONSUMER_FEATURES | _PREFIX_FEATURES,
+    Reduction.SUBSUMPTION: _REDUCED_FEATURES | _CONSUMER_FEATURES,
+    Reduction.SLOT_SYMMETRY: _REDUCED_FEATURES | _CONSUMER_FEATURES,
     Reduction.INPUT_SYMMETRY: _REDUCED_FEATURES - {"Goal.property=ordering"},
-    Reduction.ATOMIC_BLOCKS: _REDUCED_FEATURES | _CONSUMER_FEATURES | _PREFIX_FEATURES,
+    Reduction.ATOMIC_BLOCKS: _REDUCED_FEATURES | _CONSUMER_FEATURES,
     # The searches of a slice share its dead values, so this needs every fact that the kernel has.
-    Reduction.DEAD_VALUES: _REDUCED_FEATURES - {"Goal.property=invariants"},
+    Reduction.DEAD_VALUES: _REDUCED_FEATURES - {"Goal.property=invariants"} | _CONSUMER_FEATURES,
+    Reduction.RELAXATION: _REDUCED_FEATURES | _CONSUMER_FEATURES,
     Reduction.INDEPENDENCE: _REDUCED_FEATURES | _CONSUMER_FEATURES,
 }
 

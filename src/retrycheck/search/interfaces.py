@@ -44,9 +44,6 @@ class StateSet(Protocol):
     def get_states(self, start: int, stop: int) -> States:
         """Return the log entries from `start` to `stop`."""
 
-    def truncate(self, length: int) -> None:
-        """Restore the set that existed when the log had `length` entries."""
-
     def compute_coverage(self) -> tuple[int, int]:
         """Return the number and the digest of the undominated states."""
 

@@ -4,20 +4,21 @@ import numpy as np
 
 from retrycheck.plan.searches import ExplorationSummary
 from retrycheck.schema.traces import Trace
-from retrycheck.search.arisen_inputs import renumber_inputs
+from retrycheck.search.confirmation import find_replaying_trace
 from retrycheck.search.decoding import decode_actions, decode_summary
+from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.exploration.explorer import Explorer, Progress
 from retrycheck.search.kernel.exploration.leaves import Extent, LeafRun, run_leaf
-from retrycheck.search.kernel.tables import MAX_INPUT_COUNT
+from retrycheck.search.kernel.tables import MAX_INPUT_COUNT, Reduction
 from retrycheck.search.kernel.terms import TAG_BITS, TAG_MASK
 from retrycheck.search.lowering.model import LoweredSearch
 from retrycheck.search.native.loader import KernelAbortError, call_kernel
 from retrycheck.search.native.primitives import Abort
 from retrycheck.search.native.records import WORD_BITS, Vector
 from retrycheck.search.symbolic.atoms import SYMBOL
-from retrycheck.search.symbolic.counterexamples import build_scenario
+from retrycheck.search.symbolic.counterexamples import iter_scenarios
 from retrycheck.search.symbolic.spaces import Leaf, ValueSpace
-from retrycheck.search.symbolic.work_lists import SymmetryLevel
+from retrycheck.search.symbolic.work_lists import LeafMode, SymmetryLevel
 from retrycheck.search.workspace import Workspace
 
 
@@ -49,8 +50,13 @@ class LeafRunner:
         self._symmetry = SymmetryLevel.FULL
         self._is_skipped = True
 
-    def load_leaf(self, leaf: Leaf, symmetry: SymmetryLevel, extent: Extent) -> None:
-        run, valuation = self.run, self._valuation
+    def load_leaf(self, leaf: Leaf, mode: LeafMode, extent: Extent) -> None:
+        run, valuation, symmetry = self.run, self._valuation, mode.symmetry
+        # A partitioned search must cover its leaf, which a fused one does not.
+        is_exact = Reduction.RELAXATION not in self._lowered.reductions or (
+            extent == Extent.BASELINE and mode.precision == Precision.FUSED
+        )
+        self._scenario.precision = Precision.EXACT if is_exact else mode.precision
         valuation.trail.count = 0
         if len(self._space.layout.fields) > MAX_INPUT_COUNT:
             raise KernelAbortError(Abort.STATE_TOO_WIDE)
@@ -99,10 +105,19 @@ class LeafRunner:
         states = table.log.words[: table.count * table.word_count].reshape(table.count, -1)
         return Vector.from_array(states[_list_path_indexes(self.workspace.explorer)])
 
-    def build_trace(self, leaf: Leaf, path: Vector) -> Trace:
+    def build_trace(self, leaf: Leaf, path: Vector) -> Trace | None:
+        """Return `None` if no rows are found that have the counts and sums of `leaf`."""
         actions = decode_actions(self._lowered, self.workspace, path)
-        trace = Trace(build_scenario(self._space, leaf, self.read_trail()), actions)
-        return renumber_inputs(self._lowered.scenario_search, trace, self._scenario.input_count)
+        scenarios = list(iter_scenarios(self._space, leaf, self.read_trail()))
+        input_count = self._scenario.input_count
+        has_groups = bool(self._space.layout.context.other_rows)
+        if has_groups or input_count > self._scenario.root_count + 1:
+            trace = find_replaying_trace(
+                self._lowered.scenario_search, scenarios, actions, input_count
+            )
+            if trace or has_groups:
+                return trace
+        return Trace(scenarios[0], actions)
 
     def _set_colors(self, leaf: Leaf, symmetry: SymmetryLevel) -> None:
         """The kernel permutes only inputs of one color."""

@@ -15,7 +15,7 @@ from retrycheck.plan.engines import SearchBudget, TaskResult, create_task_result
 from retrycheck.plan.searches import SearchTask
 from retrycheck.schema.traces import Trace
 from retrycheck.schema.values import Value
-from retrycheck.search.decoding import LIMIT_REASONS
+from retrycheck.search.decoding import LIMIT_REASONS, UNREALIZED_ROWS_LIMIT
 from retrycheck.search.kernel.exploration.explorer import Progress
 from retrycheck.search.kernel.exploration.leaves import Extent
 from retrycheck.search.kernel.tables import Reduction
@@ -27,7 +27,7 @@ from retrycheck.search.symbolic.cube_queues import CubeQueue
 from retrycheck.search.symbolic.images import list_input_orders
 from retrycheck.search.symbolic.integers import UndecidedConstraintsError
 from retrycheck.search.symbolic.spaces import Leaf, ValueSpace
-from retrycheck.search.symbolic.work_lists import SymmetryLevel
+from retrycheck.search.symbolic.work_lists import LeafMode
 from retrycheck.search.visited import DIGEST_MASK
 from retrycheck.search.workspace import Workspace
 
@@ -118,24 +118,28 @@ class TaskSearch:
             self._limit = self._limit or UNDECIDED_CONSTRAINTS_LIMIT
 
     def _search_leaf(
-        self, leaf: Leaf, symmetry: SymmetryLevel, poll_large_leaf: Callable[[], None] | None
+        self, leaf: Leaf, mode: LeafMode, poll_large_leaf: Callable[[], None] | None
     ) -> None:
         runner, queue = self._runner, self._queue
         try:
-            runner.load_leaf(leaf, symmetry, Extent.VERDICT)
+            runner.load_leaf(leaf, mode, Extent.VERDICT)
             progress = runner.run_quota(self._settings.large_expansion_count)
             while progress == Progress.PAUSED and poll_large_leaf and not self._exceeds_states():
                 poll_large_leaf()
                 progress = runner.run_quota(self._settings.large_expansion_count)
             if progress == Progress.VIOLATED:
                 self._violation = runner.build_trace(leaf, runner.find_violating_path())
+                if self._violation is None:
+                    self._limit = self._limit or UNREALIZED_ROWS_LIMIT
+                    queue.split_leaf(leaf, runner.read_trail())
+                    return
         except KernelAbortError as error:
-            self._handle_abort(leaf, symmetry, error.reason)
+            self._handle_abort(leaf, mode, error.reason)
             return
         if progress != Progress.PAUSED:
             self._finish_leaf(leaf, runner.read_trail())
         elif poll_large_leaf is None:
-            queue.delegate_leaf(leaf, runner.read_trail(), symmetry)
+            queue.delegate_leaf(leaf, runner.read_trail(), mode)
         else:
             self._limit = self._limits.describe_state_limit()
 
@@ -143,11 +147,13 @@ class TaskSearch:
         limit = self._limits.state_count
         return limit is not None and self._runner.expansion_count > limit
 
-    def _handle_abort(self, leaf: Leaf, symmetry: SymmetryLevel, reason: Abort) -> None:
+    def _handle_abort(self, leaf: Leaf, mode: LeafMode, reason: Abort) -> None:
         if reason == Abort.MEMORY_LIMIT:
             raise _InterruptedError
         if reason == Abort.ASYMMETRIC:
-            self._queue.restart_leaf(leaf, self._runner.read_trail(), symmetry)
+            self._queue.restart_leaf(leaf, self._runner.read_trail(), mode)
+        elif reason == Abort.IMPRECISE:
+            self._queue.refine_leaf(leaf, mode)
         else:
             if reason != Abort.EXCLUDED_ROW:
                 self._limit = self._limit or LIMIT_REASONS[reason]

@@ -71,16 +71,9 @@ class PackedStateSet:
         return new_count
 
     def get_states(self, start: int, stop: int) -> States:
-        """Return a view of the log, which stays valid until `truncate` removes its entries."""
+        """Return a view of the log."""
         words = self._table.log.words[start * self._word_count : stop * self._word_count]
         return words.view(np.uint64).reshape(-1, self._word_count)
-
-    def truncate(self, length: int) -> None:
-        if not 0 <= length <= len(self):
-            raise ValueError(f"length must be between 0 and {len(self)}, got {length}")
-        if length < len(self):
-            self._batch.count = length
-            call_kernel(state_table.truncate_log, self._batch)
 
     def compute_coverage(self) -> tuple[int, int]:
         digest = call_kernel(state_table.sum_word_hashes, self._batch)

@@ -14,7 +14,7 @@ INTERPRETER_FEATURES = CORE_FEATURES | parse_features(
     late_calls=absent late_calls=possible late_calls=excluded
     early_inputs=absent early_inputs=possible early_inputs=excluded
     lock_wait=absent lock_wait=unbounded lock_wait=bounded
-    result_replay=absent result_replay=proven Callee.rejections
+    result_replay=absent result_replay=proven Callee.rejections Callee.has_shared_values
     External.failed_outcomes External.on_mismatch=fail External.on_mismatch=replay
     Binary.orders_strings Message.lists ListField ListField.key If.iteration Iteration
     Goal.property=invariants Table.invariant Table.transitions Table.final_state Transition

@@ -9,7 +9,8 @@ from typing import NamedTuple
 
 from cachetools import LRUCache
 
-from retrycheck.client.protocol import RunProgress, generate_run_id
+from retrycheck.client.names import generate_run_id
+from retrycheck.client.protocol import RunProgress
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.schema.values import compute_digest
 from retrycheck.service.errors import RequestError
@@ -19,6 +20,7 @@ from retrycheck.service.peers import PeerMonitor
 from retrycheck.service.planner.handle import InterruptionError
 from retrycheck.service.planner.pool import PlannerPool
 from retrycheck.service.shares import has_share
+from retrycheck.service.slow_checks import SAMPLE_INTERVAL_SECONDS, SlowCheckTracker
 from retrycheck.service.storage import leases, runs, servers
 from retrycheck.service.storage.admission import ADMIT_RUN, NewRun
 from retrycheck.service.storage.database import Database, retry_until_available
@@ -86,6 +88,7 @@ class Coordinator:
         # The new blobs of the runs that this server has accepted, by run.
         self._frames = LRUCache[str, dict[bytes, bytes]](_FORWARDED_BYTES, _count_frame_bytes)
         self._peers = PeerMonitor(identity)
+        self._slow_checks = SlowCheckTracker(workers)
         self._tasks = TaskSet()
         self.manifests = ManifestIndex(database)
         self.watcher = RunWatcher(database, self._active)
@@ -100,6 +103,7 @@ class Coordinator:
         self.is_started = True
         self._tasks.start_loop(self._send_heartbeat, HEARTBEAT_INTERVAL_SECONDS)
         self._tasks.start_loop(self._poll_queue, _QUEUE_POLL_SECONDS)
+        self._tasks.start_loop(self._skip_slow_checks, SAMPLE_INTERVAL_SECONDS)
         self._tasks.start_loop(self.watcher.poll_remote_runs, POLL_INTERVAL_SECONDS)
 
     async def drain(self, timeout_seconds: float) -> None:
@@ -189,6 +193,15 @@ class Coordinator:
         if await self._database.run(Mode.UNCONFIRMED, leases.has_claimable_run, claim):
             self.claim_queued_runs()
 
+    async def _skip_slow_checks(self) -> None:
+        checks = {run.execution: run.execution.list_last_checks() for run in self._active.values()}
+        self._slow_checks.sample_checks(set[bytes]().union(*checks.values()))
+        for execution, task_keys in checks.items():
+            slow_keys = self._slow_checks.select_slow_checks(task_keys)
+            # While the run waits for another check, the slow ones may still finish.
+            if slow_keys and len(slow_keys) == len(task_keys):
+                self._tasks.start_task(execution.skip_inherited_checks(slow_keys, self._database))
+
     async def _send_heartbeat(self) -> None:
         # A run that started after this point may be missing from what the heartbeat reads.
         earlier_runs = {run.execution.lease.fence: run for run in self._active.values()}
@@ -265,7 +278,8 @@ class Coordinator:
             superseded.task.cancel()
         if lease.interruption_count:
             self._metrics.takeovers.inc()
-        execution = RunExecution(lease, self._frames.pop(run_id, {}), self._request_claim)
+        frames = self._frames.pop(run_id, {})
+        execution = RunExecution(lease, frames, self._request_claim, self._peers.has_peers)
         task = self._tasks.start_task(self._execute_run(execution))
         run = self._active[run_id] = _ActiveRun(execution, task)
         task.add_done_callback(remove_run)
@@ -290,7 +304,7 @@ class Coordinator:
                 Mode.WRITE, leases.release_runs, [lease.fence], failure
             )
             return
-        if lease.is_publication and outcome.has_passed_deadline:
+        if lease.details.is_publication and outcome.has_passed_deadline:
             self._tasks.start_task(self._submit_long_run(lease, outcome.overdue_checks))
         self._ended_run_count += len(ended_runs)
         for run in ended_runs:
@@ -299,6 +313,7 @@ class Coordinator:
             self._metrics.run_seconds.labels(outcome.state).observe(seconds)
             members = {"state": outcome.state, "seconds": round(seconds, 3)}
             _LOGGER.info("ended a run", extra={"run_id": run.status.id, **members})
+        self._tasks.start_task(execution.rewind_planner(self._planners, database))
 
     async def _submit_long_run(self, lease: Lease, overdue_checks: bytes) -> None:
         """Give the checks of a head that passed the deadline more time, at most once a day."""

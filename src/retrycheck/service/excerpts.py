@@ -21,7 +21,10 @@ def list_excerpt_frames(
 ) -> list[bytes]:
     """Return the frames of an `Excerpt`. `base_pages` is empty if `request` has no base."""
     services = _select_services(request, pages, base_pages)
-    opening = b'{"services":%b,"report":' % msgspec.json.encode(sorted(services))
+    members: dict[str, object] = {"services": sorted(services)}
+    if base_pages:
+        members["base_id"] = request.base
+    opening = b'%b,"report":' % msgspec.json.encode(members)[:-1]
     frames = [zstandard.compress(opening), *_iter_frames(pages, services)]
     if base_pages:
         frames += [_BASE_MEMBER_FRAME, *_iter_frames(base_pages, services)]

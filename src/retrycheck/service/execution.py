@@ -9,13 +9,22 @@ unknown. Only a model that is damaged or cannot be loaded ends as `failed`, with
 import time
 from collections.abc import Callable, Mapping
 
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.protocol import RunProgress
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.planner.handle import Planner
-from retrycheck.service.planner.messages import CheckProgress, ExecuteRun
-from retrycheck.service.planner.pool import PlannerPool
+from retrycheck.service.planner.messages import (
+    CheckProgress,
+    ExecuteRun,
+    PreloadModel,
+    SkipInheritedChecks,
+)
+from retrycheck.service.planner.pool import PlannerPool, is_large_model
+from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.leases import Lease, Outcome
+from retrycheck.service.storage.runs import StoredModel, get_models
+from retrycheck.service.storage.transactions import Mode
 
 ISOLATION_INTERRUPTION_COUNT = 3
 FAULT_REPORT_CRASH_COUNT = 3
@@ -34,12 +43,18 @@ class RunExecution:
     """
 
     def __init__(
-        self, lease: Lease, frames: Mapping[bytes, bytes], report_planned: Callable[[], None]
+        self,
+        lease: Lease,
+        frames: Mapping[bytes, bytes],
+        report_planned: Callable[[], None],
+        has_peer_servers: bool,
     ) -> None:
         self.lease = lease
         self.is_planning = not self._is_isolated()
         self.is_computed = False
         self._frames = frames
+        self._has_peer_servers = has_peer_servers
+        self._examined_task_keys: set[bytes] = set()
         self._report_planned = report_planned
         self._run_key = f"{lease.fence.run_id}/{lease.fence.fencing_token}"
         self._is_cancelled = lease.is_cancelled
@@ -73,6 +88,39 @@ class RunExecution:
             self._is_cancelled = True
             if self._planner is not None:
                 await self._planner.cancel_run(self._run_key)
+
+    def list_last_checks(self) -> list[bytes]:
+        """Return the task keys of the running checks, or none while there are many."""
+        checks = self._get_check_progress()
+        return checks.task_keys if len(checks.task_keys) == checks.running_count else []
+
+    async def skip_inherited_checks(self, slow_keys: set[bytes], database: Database) -> None:
+        """Skip those of the running checks `slow_keys` that the base needs too.
+
+        A run with more than the default deadline is meant to finish such checks.
+        """
+        task_keys = slow_keys - self._examined_task_keys
+        self._examined_task_keys |= task_keys
+        if not task_keys or self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS:
+            return
+        if (base := await self._read_base(database)) and self._planner is not None:
+            request = SkipInheritedChecks(self._run_key, task_keys, PreloadModel(*base))
+            await self._planner.skip_inherited_checks(request)
+
+    async def rewind_planner(self, planners: PlannerPool, database: Database) -> None:
+        # The next submission of a published model is an edit of this run, and not of its base.
+        if self._planner is None or self.lease.details.is_publication:
+            return
+        if is_large_model(self.lease.manifest) and (base := await self._read_base(database)):
+            await planners.rewind_planner(self._planner, base)
+
+    async def _read_base(self, database: Database) -> StoredModel | None:
+        """Return the base if it has the options of this run, and so can share its checks."""
+        base_id, options = self.lease.details.base, self.lease.options
+        if base_id is None or options is None or not options.use_cache:
+            return None
+        base = (await database.look_up(Mode.READ, get_models, [base_id])).get(base_id)
+        return base if base and base.options == options else None
 
     def get_progress(self, workers: WorkerPool) -> RunProgress:
         checks = self._get_check_progress()
@@ -154,4 +202,5 @@ class RunExecution:
             dict(self._frames),
             damaged_digests,
             lease.overdue_checks,
+            self._has_peer_servers,
         )

@@ -52,6 +52,10 @@ class PeerMonitor:
             if missed_count >= MISSED_HEARTBEAT_LIMIT
         }
 
+    @property
+    def has_peers(self) -> bool:
+        return len(self._servers) > 1
+
     def has_better_server(self, worker_count: int) -> bool:
         """Return whether a server with `worker_count` workers should leave the runs to another."""
         return any(

@@ -9,9 +9,11 @@ import asyncio
 import functools
 from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from http import HTTPStatus
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from retrycheck.client.protocol import Publication, PublicationStatus, get_component_prefix
+from retrycheck.client.names import get_component_prefix
+from retrycheck.client.protocol import Publication, PublicationStatus
 from retrycheck.model.errors import Diagnostic, InvalidModelError
 from retrycheck.service.coordinator import Coordinator
 from retrycheck.service.errors import NotFoundError, RequestError
@@ -38,6 +40,14 @@ _MAX_STORED_DIAGNOSTIC_COUNT = 100
 FindErrors = Callable[[Collection[str]], Awaitable[Sequence[Diagnostic]]]
 
 
+class PublicationTarget(NamedTuple):
+    """`has_project_scope` is set if the token may publish every component of `project`."""
+
+    project: str
+    component: str
+    has_project_scope: bool
+
+
 class PublicationService:
     def __init__(
         self,
@@ -55,14 +65,15 @@ class PublicationService:
         self._locks = WeakValueDictionary[str, asyncio.Lock]()
 
     async def publish_component(
-        self, sender: Sender, project: str, component: str, body: Publication, sent: SentFiles
+        self, sender: Sender, target: PublicationTarget, body: Publication, sent: SentFiles
     ) -> PublicationStatus:
+        project, component, has_project_scope = target
         files = await self._manifests.verify_files(*sent)
         digest = compute_request_digest(body, files, (project, component))
         files = self._manifests.build_files(
             files.list_files(get_component_prefix(component)), files
         )
-        request = PublicationRequest(*sender, digest, project, component, files)
+        request = PublicationRequest(*sender, digest, project, component, files, has_project_scope)
         status = None
         async with self._locks.setdefault(project, asyncio.Lock()):
             while status is None:
@@ -104,7 +115,9 @@ class PublicationService:
 
         @functools.cache
         def validate_model(names: frozenset[str]) -> asyncio.Task[list[Diagnostic]]:
-            return asyncio.create_task(self._validate_model(build_model(names)))
+            # A pending component does not gain the scope of a later publication's token.
+            restricted_names = names - {component} if request.has_project_scope else names
+            return asyncio.create_task(self._validate_model(build_model(names), restricted_names))
 
         async def find_errors(names: Collection[str]) -> list[Diagnostic]:
             errors = await validate_model(frozenset(names))
@@ -129,10 +142,14 @@ class PublicationService:
             head, {name: _format_errors(errors.get(name)) for name in candidates}, run
         )
 
-    async def _validate_model(self, files: VerifiedFiles) -> list[Diagnostic]:
+    async def _validate_model(
+        self, files: VerifiedFiles, restricted_components: Collection[str]
+    ) -> list[Diagnostic]:
         if not files.manifest:
             return []
-        request = ValidateModel(files.manifest, {b.digest: b.frame for b in files.new_blobs})
+        frames = {blob.digest: blob.frame for blob in files.new_blobs}
+        prefixes = sorted(map(get_component_prefix, restricted_components))
+        request = ValidateModel(files.manifest, frames, prefixes)
         for is_isolated in (False, True):
             try:
                 async with self._planners.use_planner(files.manifest, is_isolated) as assignment:

@@ -21,6 +21,9 @@ _CONCURRENT_LOAD_COUNT = 64
 _SMALL_LOAD_PAGE_COUNT = 12
 # Frames up to this size are indexed in less time than the hand-over to a thread takes.
 _THREAD_THRESHOLD_BYTES = 2**15
+_UNMERGED_DOWNLOAD_COUNT = 2
+# Merging this much holds the event loop for about 20 ms.
+_MAX_MERGED_BYTES = 2**19
 
 
 @dataclass(frozen=True)
@@ -40,9 +43,26 @@ class Page:
         self.services = collect_services(chunks)
         self.unproven_services = set[str]().union(*(c.index.unproven_services for c in chunks))
         self.mandatory_chunks = [chunk for chunk in chunks if not chunk.index.is_optional]
+        self._download_count = 0
+        self._merged_frame: bytes | None = None
+
+    @property
+    def is_due_for_merging(self) -> bool:
+        is_shared = self._download_count >= _UNMERGED_DOWNLOAD_COUNT
+        return is_shared and self._merged_frame is None and self.byte_count <= _MAX_MERGED_BYTES
 
     def join_frames(self) -> bytes:
-        return b"".join([chunk.frame for chunk in self.chunks])
+        """Return frames with the content of the page.
+
+        A page that several reports share becomes one frame, which a client decompresses twice as
+        fast. Most pages of an edit are downloaded once, and would not repay that.
+        """
+        if self.is_due_for_merging:
+            decompress = zstandard.ZstdDecompressor().decompress
+            content = b"".join([decompress(chunk.frame) for chunk in self.chunks])
+            self._merged_frame = zstandard.ZstdCompressor(write_checksum=True).compress(content)
+        self._download_count += 1
+        return self._merged_frame or b"".join([chunk.frame for chunk in self.chunks])
 
 
 class ReportCache:
@@ -87,12 +107,23 @@ class ReportCache:
         return chunks | loaded
 
 
+async def collect_frames(pages: Iterable[Page]) -> list[bytes]:
+    frames = []
+    for page in pages:
+        is_merging = page.is_due_for_merging
+        frames.append(page.join_frames())
+        if is_merging:
+            await asyncio.sleep(0)
+    return frames
+
+
 def collect_services(chunks: Iterable[Chunk]) -> set[str]:
     return set[str]().union(*(chunk.index.services for chunk in chunks))
 
 
 def _get_page_memory(page: Page) -> int:
-    return page.byte_count + _CHUNK_OVERHEAD_BYTES * len(page.chunks)
+    """A merged frame is smaller than those of the chunks."""
+    return 2 * page.byte_count + _CHUNK_OVERHEAD_BYTES * len(page.chunks)
 
 
 def _index_frames(frames: Mapping[bytes, bytes]) -> dict[bytes, Chunk]:

@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 from cachetools import TLRUCache
 
-from retrycheck.client import protocol
+from retrycheck.client.names import generate_run_id, get_component_prefix, is_run_id
 from retrycheck.client.protocol import RunRequest, Submission
 from retrycheck.schema.values import compute_digest
-from retrycheck.service.coordinator import Coordinator
+from retrycheck.service.coordinator import SERVICE_SUBMITTER, Coordinator
 from retrycheck.service.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -20,7 +20,14 @@ from retrycheck.service.storage.admission import NewRun
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
 from retrycheck.service.storage.projects import get_heads
-from retrycheck.service.storage.runs import RunDetails, StoredRun, convert_options, get_manifests
+from retrycheck.service.storage.runs import (
+    RunDetails,
+    StoredRun,
+    convert_options,
+    get_manifests,
+    get_models,
+    get_overdue_checks,
+)
 from retrycheck.service.storage.transactions import Mode
 
 # After the queue has refused a submitter, the server repeats that refusal from memory, for a part
@@ -88,7 +95,7 @@ class SubmissionService:
 
     def create_run(self, sender: Sender, request: RunRequest, files: VerifiedFiles) -> NewRun:
         return NewRun(
-            protocol.generate_run_id(),
+            generate_run_id(),
             sender.submitter,
             sender.idempotency_key,
             files,
@@ -99,8 +106,23 @@ class SubmissionService:
             details=RunDetails(request.labels),
         )
 
+    async def find_comparable_base(self, run_id: str, base: StoredRun) -> str:
+        """Return `base`, or its stand-in if it still runs checks that the ended run has skipped."""
+        look_up, base_id = self._database.look_up, base.status.id
+        if base.status.has_ended:
+            return base_id
+        overdue = (await look_up(Mode.READ, get_overdue_checks, [run_id])).get(run_id)
+        model = overdue and (await look_up(Mode.READ, get_models, [base_id])).get(base_id)
+        if not (overdue and model):
+            return base_id
+        sender = Sender(SERVICE_SUBMITTER, compute_digest((base_id, overdue)).hex())
+        request = RunRequest(options=model.options, deadline_seconds=overdue[1])
+        stand_in = self.create_run(sender, request, VerifiedFiles(model.manifest))
+        saved = await self._coordinator.submit_run(stand_in._replace(predecessor_id=run_id))
+        return saved.status.id
+
     async def read_run_files(self, run_id: str) -> VerifiedFiles:
-        run_ids = [run_id] if protocol.is_run_id(run_id) else []
+        run_ids = [run_id] if is_run_id(run_id) else []
         if not (manifests := await self._database.look_up(Mode.READ, get_manifests, run_ids)):
             raise UnknownRunError(run_id)
         return await self._manifests.read_files(manifests[run_id])
@@ -109,7 +131,7 @@ class SubmissionService:
         head = (await self._database.look_up(Mode.READ, get_heads, [project])).get(project)
         if head is None:
             raise create_unknown_project_error(project)
-        changes = {component: run.files.list_files(protocol.get_component_prefix(component))}
+        changes = {component: run.files.list_files(get_component_prefix(component))}
         head_files = (await self._manifests.read_files(head.manifest)).list_files()
         pending_components = sorted(head.pending_manifests.keys() - {component})
         return run._replace(
@@ -144,7 +166,7 @@ def replace_components(
     files: Mapping[str, StoredFile], components: Mapping[str, Mapping[str, StoredFile]]
 ) -> dict[str, StoredFile]:
     """Return the files of a head, with other files for each of `components`."""
-    prefixes = tuple(map(protocol.get_component_prefix, components))
+    prefixes = tuple(map(get_component_prefix, components))
     result = {name: file for name, file in files.items() if not name.startswith(prefixes)}
     for component_files in components.values():
         result |= component_files

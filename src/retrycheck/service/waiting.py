@@ -6,7 +6,7 @@ from weakref import WeakValueDictionary
 
 from cachetools import LRUCache
 
-from retrycheck.client.protocol import is_run_id
+from retrycheck.client.names import is_run_id
 from retrycheck.pipeline.events import wait_for_event
 from retrycheck.service.errors import UnknownRunError
 from retrycheck.service.storage.database import Database

@@ -21,7 +21,7 @@ def list_abandonments(attempt: Attempt) -> list[tuple[Term, Event]]:
 
 def _iter_last_commits(attempt: Attempt) -> Iterator[tuple[Term, Event]]:
     run, terms = attempt.run, attempt.world.terms
-    program = attempt.world.problem.programs[attempt.input_index]
+    program = attempt.world.problem.programs[run.operation.name]
 
     @cache
     def is_abandoning(index: int) -> Term:
@@ -62,6 +62,7 @@ def list_abandoned_calls(attempt: Attempt, closed_targets: frozenset[str]) -> li
                 is_stored,
                 terms.equate_keys(lookup.key, record.send.key),
                 -providers.is_failure(record.send, record.new_outcome),
+                -providers.is_replaced(record),
             )
             for record, is_stored in providers.stored[target]
         ]

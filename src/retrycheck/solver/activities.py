@@ -1,5 +1,6 @@
 """What the monitors see of an attempt: executed steps, work and observations."""
 
+from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
@@ -15,7 +16,8 @@ from retrycheck.symbolic.terms import FALSE, TRUE, Term
 _DECISION_KINDS = ("snapshot", "statement", "send", "lock", "branch")
 
 
-class Effect(NamedTuple):
+@dataclass(eq=False, frozen=True, slots=True)
+class Effect:
     """A write, publish or call that is not bookkeeping. `is_accepted` excludes a refused repeat."""
 
     step: syntax.Write | syntax.Publish | syntax.Call
@@ -27,11 +29,15 @@ class Effect(NamedTuple):
 
 
 class Entry(NamedTuple):
-    """The step with `step_index` adds `label` to the total if `condition` holds."""
+    """The step with `step_index` adds `label` to the total if `condition` holds.
+
+    `effect` is the work that it stands for.
+    """
 
     step_index: int
     label: Label
     condition: Term
+    effect: Effect | None = None
 
 
 def is_read_only(send: Send) -> bool:
@@ -122,7 +128,7 @@ class Activity:
     def _list_work(self, effect: Effect) -> list[Entry]:
         step = effect.step
         if not isinstance(step, syntax.Call):
-            return [Entry(step.index, labels.create_work_label(step), effect.is_work)]
+            return [Entry(step.index, labels.create_work_label(step), effect.is_work, effect)]
         sends = (*self.run.sends, *self.late_calls.values())
         send = next(each for each in sends if each.event is effect.event)
         new_outcome = self._world.providers.records[send].new_outcome
@@ -131,6 +137,7 @@ class Activity:
                 step.index,
                 labels.create_work_label(step, outcome),
                 self._has_outcome(effect.is_work, new_outcome, outcome),
+                effect,
             )
             for outcome in send.provider.outcomes
             if outcome not in send.provider.failed_outcomes

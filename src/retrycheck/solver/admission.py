@@ -18,6 +18,7 @@ def list_admission_constraints(executions: Executions, has_deliveries: bool = Tr
             admission.constrain_deliveries(index)
             admission.constrain_recovery(index)
             admission.constrain_order(index)
+            admission.constrain_retry_window(index)
     return admission.constraints
 
 
@@ -131,6 +132,21 @@ class _Admission:
             can_repeat = terms.conjoin(can_retry, -executions.is_exhausted(index, start))
             is_admitted = terms.imply(executions.has_started(index, start), can_repeat)
             self._require(start, -executions.is_settled(index, start), is_admitted)
+            self._require(start, -executions.order.has_preceded(executions.list_stops(), start))
+
+    def constrain_retry_window(self, index: int) -> None:
+        """What an input has stored for longer than its retry window expires after its last act."""
+        executions, terms, problem = self._executions, self._terms, self._problem
+        window = problem.environment.retry_windows.get(problem.operations[index].name)
+        activities = executions.faulty[index]
+        events = [each.run.start for each in activities]
+        events += (late.event for each in activities for late in each.late_calls.values())
+        for retention, marker in executions.expiries:
+            if retention.input_index == index and window is not None and window < retention.seconds:
+                is_over = [
+                    terms.imply(e.condition, executions.order.is_before(e, marker)) for e in events
+                ]
+                self._require(marker, executions.is_settled(index, marker), *is_over)
 
     def constrain_order(self, index: int) -> None:
         executions, terms = self._executions, self._terms

@@ -4,10 +4,11 @@ from collections import defaultdict
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from retrycheck.model.steps import Call, Step
+from retrycheck.model.steps import Call, Read, Step
 from retrycheck.solver.call_results import exclude_initial_result_rows
 from retrycheck.solver.calls import CallAnswerer, answer_lookup
 from retrycheck.solver.choices import Choice, Chooser, FaultPolicy, Mode
+from retrycheck.solver.lags import Lag, choose_lag
 from retrycheck.solver.prefix_reads import define_aggregate
 from retrycheck.solver.replaced_rows import can_miss_row
 from retrycheck.solver.timelines import Timeline, wrap_event
@@ -62,6 +63,7 @@ class Attempt:
         self.survivals: dict[Site, Term] = {}
         self.stored_outcomes: defaultdict[int, list[Choice]] = defaultdict(list)
         self.reads: list[tuple[Statement, str, SymbolicValue]] = []
+        self.lags: dict[Statement, Lag] = {}
         self._terms = world.terms
         self.chooser = chooser
         self.policy = FaultPolicy(world.problem, self.run.operation, mode)
@@ -117,9 +119,9 @@ class Attempt:
         """Exclude the transitions that the interpreter does not offer."""
         world = self.world
         for event in self.run.events:
-            alternatives = [event.choices.get(kind, FALSE) for kind in _ALTERNATIVES]
-            raises = event.choices.get("raises_after", FALSE)
-            world.exclude(event.condition, raises, self._terms.disjoin(*alternatives))
+            if (raises := event.choices.get("raises_after")) is not None:
+                alternatives = [event.choices.get(kind, FALSE) for kind in _ALTERNATIVES]
+                world.exclude(event.condition, raises, self._terms.disjoin(*alternatives))
         if self.policy.environment.has_alternatives:
             return
         for event in self.run.events:
@@ -186,12 +188,28 @@ class Attempt:
         return self.world.problem.slice.bounds.retries if self.mode == "faulty" else 0
 
     def survive_event(self, event: Event, is_up: Term) -> Term:
-        if self.mode == "recovery":
+        # Only must disables a reply.
+        can_stop = event.site.kind == "send" and not self.policy.environment.has_alternatives
+        if self.mode == "recovery" and not can_stop:
             return is_up
         self.survivals[event.site] = self.chooser.survive(event.site, is_up)
         return self.survivals[event.site]
 
     def read_cell(self, statement: Statement, column: str, moment: Moment) -> SymbolicValue:
+        if not (isinstance(statement.step, Read) and statement.step.lagging):
+            moment = wrap_event(statement.event) if self.timeline.is_atomic else moment
+            return self._read_committed_cell(statement, column, moment)
+        if statement not in self.lags:
+            self.lags[statement] = choose_lag(self, statement)
+        lag, terms = self.lags[statement], self._terms
+        value = self._read_committed_cell(statement, column, lag.moment)
+        if column == EXISTENCE:
+            return wrap_condition(terms.conjoin(terms.is_true(value), -lag.misses_creation))
+        return value
+
+    def _read_committed_cell(
+        self, statement: Statement, column: str, moment: Moment
+    ) -> SymbolicValue:
         world, table = self.world, statement.step.table
         shapes = world.problem.column_shapes
         shape = (
@@ -204,7 +222,6 @@ class Attempt:
         ):
             return value
         self._add_transactions()
-        moment = wrap_event(statement.event) if self.timeline.is_atomic else moment
         read = partial(world.database.read_cell, table, statement.key, column, moment)
         self.reads.append((statement, column, self.define_value(shape, read)))
         return self.reads[-1][2]

@@ -33,8 +33,8 @@ def add_returned_result(world: World, result: ReturnedResult) -> None:
 def exclude_initial_result_rows(attempt: Attempt) -> None:
     """By assumption, no initial row has a call's result as the key that is inserted."""
     world = attempt.world
-    for insert in attempt.run.statements if world.scenario.results else ():
-        if parts := world.problem.get_result_parts(attempt.input_index, insert.step.index):
+    for insert in attempt.run.statements:
+        if parts := world.problem.get_result_parts(attempt.run.operation, insert.step.index):
             existence = world.scenario.get_initial_cell(insert.step.table, insert.key, EXISTENCE)
             is_returned = attempt.define_condition(partial(_is_returned, world, insert, parts))
             exists = world.terms.is_true(existence)

@@ -47,7 +47,8 @@ class CallAnswerer:
     def _choose_outcome(self) -> Term:
         send, chooser = self._send, self._attempt.chooser
         outcome = chooser.choose(self._get_site(OUTCOME_MEMBER), send.provider.outcomes)
-        if send.has_key != TRUE or chooser.is_fixed or self._can_vary:
+        is_replaceable = self._can_vary or send.provider.retention is not None
+        if send.has_key != TRUE or chooser.is_fixed or is_replaceable:
             return outcome
         # Only one call with a key is applied, so calls with equal key terms share a variable.
         return self._providers.shared_outcomes.setdefault((send.step.target, send.key), outcome)

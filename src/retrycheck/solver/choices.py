@@ -4,8 +4,19 @@ from collections.abc import Sequence
 from typing import Literal, NamedTuple, Protocol, assert_never, cast
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.steps import Call, Lock, Lookup, Step, TableStatement, Transaction, iter_steps
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Lock,
+    Lookup,
+    Step,
+    TableStatement,
+    Transaction,
+    iter_steps,
+)
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.execution.providers import get_provider
+from retrycheck.semantics.properties.provider_keys import find_source_cell
 from retrycheck.solver.problems import Problem
 from retrycheck.symbolic.records import ChoiceKind, Site
 from retrycheck.symbolic.terms import FALSE, TRUE, Term, convert_bool
@@ -48,27 +59,38 @@ class FreeChooser:
         return terms.create_variable("Bool", lambda variable: terms.imply(variable, is_up))
 
 
+@memoize_by_identity(256)
+def _collect_error_sites(steps: tuple[Step, ...]) -> tuple[set[int], set[int]]:
+    """Return the indexes of the steps under an `unlimited` lock, and of those under `on_error`."""
+    locked = {
+        nested.index
+        for step in iter_steps(steps)
+        if isinstance(step, Lock) and step.lifetime == "unlimited"
+        for nested in iter_steps(step.steps)
+    }
+    guarded = {
+        each.index
+        for step in iter_steps(steps)
+        if getattr(step, "on_error", None) is not None
+        for each in (step, *iter_steps(step.steps if isinstance(step, Transaction) else ()))
+    }
+    return locked, guarded
+
+
 class FaultPolicy:
-    """Offers a fault only where the interpreter does, so that each execution has a trace."""
+    """Offers a fault only where the interpreter does, so that each execution has a trace.
+
+    An attempt that `has_errors` also meets lag.
+    """
 
     def __init__(self, problem: Problem, operation: Operation, mode: Mode) -> None:
         self._problem = problem
+        self._operation = operation
         self._mode = mode
         is_baseline = mode == "baseline"
         self.environment = problem.baseline_environment if is_baseline else problem.environment
-        self._has_errors = mode == "faulty" or (is_baseline and not problem.is_recoverability)
-        self.steps_under_unlimited_locks = {
-            nested.index
-            for step in iter_steps(operation.steps)
-            if isinstance(step, Lock) and step.lifetime == "unlimited"
-            for nested in iter_steps(step.steps)
-        }
-        self.guarded_steps = {
-            each.index
-            for step in iter_steps(operation.steps)
-            if getattr(step, "on_error", None) is not None
-            for each in (step, *iter_steps(step.steps if isinstance(step, Transaction) else ()))
-        }
+        self.has_errors = mode == "faulty" or (is_baseline and not problem.is_recoverability)
+        self.steps_under_unlimited_locks, self.guarded_steps = _collect_error_sites(operation.steps)
 
     def find_forced_flag(self, step: Step, site: Site) -> Term | None:
         """Return the only value that the choice at `site` can have, or `None` if it is free."""
@@ -92,7 +114,7 @@ class FaultPolicy:
                 assert isinstance(step, TableStatement)
                 is_free = has_alternatives and step.table in self._problem.replaceable_tables
             case "raises_before" | "raises_after":
-                is_offered = self._has_errors and (mode == "faulty" or kind == "raises_before")
+                is_offered = self.has_errors and (mode == "faulty" or kind == "raises_before")
                 is_guarded = step.index in self.guarded_steps
                 is_free = is_offered and (is_guarded or self._can_hold_unlimited_lock(step))
             case "disconnects":
@@ -102,13 +124,42 @@ class FaultPolicy:
                 is_other_lock = isinstance(step, Lock) and step.lifetime != "session"
                 is_free = is_offered and is_observable and not is_other_lock
             case "stops":
-                # Under race freedom, a step that waits for ever can follow a visible `if`.
-                is_race = self._problem.checks.monitor == "race_freedom"
-                is_needed = is_race and bool(self.steps_under_unlimited_locks)
-                is_free = mode == "faulty" and (is_needed or self._problem.checks_deadlock)
+                is_free = self.can_be_disabled(step) or (
+                    mode == "faulty"
+                    and self._problem.checks_deadlock
+                    and not isinstance(step, Call)
+                )
             case _:
                 assert_never(kind)
         return None if is_free else FALSE
+
+    def can_be_disabled(self, step: Step) -> bool:
+        """Return whether an attempt can reach `step` and then have no transition but a crash.
+
+        The formula has only attempts that end, so such an attempt must be able to stop there.
+        """
+        problem, is_must = self._problem, not self.environment.has_alternatives
+        if self._mode == "baseline":
+            return False
+        if isinstance(step, Insert):
+            return is_must or bool(problem.get_result_parts(self._operation, step.index))
+        if isinstance(step, Lock):
+            rivals = (each for each in problem.lock_steps if each.name == step.name)
+            can_wait_forever = any(
+                each.lifetime == "unlimited" or any(s is step for s in iter_steps(each.steps))
+                for each in rivals
+            )
+            return is_must or (can_wait_forever and self._mode == "faulty")
+        return isinstance(step, Call) and (is_must or self._can_collide_by_assumption(step))
+
+    def _can_collide_by_assumption(self, step: Call) -> bool:
+        """Return whether a key collision of `step` can be one that an assumption excludes."""
+        slice_, relations = self._problem.slice, self._problem.checks.key_relations
+        own = [each for pair, each in relations.items() if pair.step_index == step.index]
+        return bool(own) and (
+            any(each.is_unrelated for each in own)
+            or find_source_cell(slice_, self._operation, step)[0] is not None
+        )
 
     def _meets_call_fault(self, step: Call | Lookup, kind: ChoiceKind) -> bool:
         if self._mode != "baseline":
@@ -121,5 +172,7 @@ class FaultPolicy:
 
     def _can_hold_unlimited_lock(self, step: Step) -> bool:
         """A transaction commits under an inner lock if a `return` is within that lock."""
+        if not self.steps_under_unlimited_locks:
+            return False
         steps = iter_steps((step,)) if isinstance(step, Transaction) else (step,)
         return any(each.index in self.steps_under_unlimited_locks for each in steps)

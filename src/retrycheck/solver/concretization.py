@@ -13,16 +13,18 @@ from retrycheck.schema.traces import (
 )
 from retrycheck.semantics.bounds.initial_rows import create_table_domains
 from retrycheck.semantics.bounds.value_domains import ValueDomain
-from retrycheck.solver.scenarios import FreeScenario
-from retrycheck.symbolic.assignments import AbstractValue, Assignment, ConcreteValue
+from retrycheck.solver.scenarios import FreeScenario, find_integer
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import EXISTENCE
-from retrycheck.symbolic.solving import Solver
+from retrycheck.symbolic.smt.assignments import AbstractValue, Assignment, ConcreteValue
+from retrycheck.symbolic.smt.solver import LazySolver
 from retrycheck.symbolic.terms import TRUE, Term
 from retrycheck.symbolic.values import Key, SymbolicValue, list_value_terms
 
 _Row = dict[str, SampleValue] | None
 _MAX_READABLE_INTEGER = 1000
+_SIZE_LIMITS = (1000, 100, 10, 3, 2, 1, 0)
+_MAX_SIZE_TRIAL_COUNT = 30
 
 
 def _iter_variables(scenario: FreeScenario) -> Iterator[tuple[str, str, SymbolicValue]]:
@@ -44,15 +46,15 @@ def list_scenario_terms(scenario: FreeScenario) -> list[Term]:
     ranks = [term for pair in scenario.terms.ranks.items() for term in pair]
     values += [v for groups in scenario.other_rows.groups.values() for g in groups for v in g.key]
     value_terms = (term for value in values for term in list_value_terms(value))
-    return [*value_terms, *ranks, *_list_weights(scenario)]
+    return [*value_terms, *ranks, *scenario.other_rows.sizes]
 
 
-def prepare_concretization(solver: Solver, scenario: FreeScenario, condition: Term = TRUE) -> Term:
+def prepare_concretization(
+    solver: LazySolver, scenario: FreeScenario, condition: Term = TRUE
+) -> Term:
     """Return `condition`, which is satisfiable, restricted to what `Concretizer` can read."""
     if scenario.other_rows.groups:
-        condition = scenario.terms.conjoin(condition, scenario.other_rows.is_concrete)
-        if not solver.is_satisfiable(condition):
-            raise UndecidedError("the solver found no rows for the counts and sums under a prefix")
+        condition = _fix_group_sizes(solver, scenario, condition)
     # Declaring the keys of rows can name more cells.
     declared: list[Term] = []
     while declared != (declared := list_scenario_terms(scenario)):
@@ -60,14 +62,18 @@ def prepare_concretization(solver: Solver, scenario: FreeScenario, condition: Te
     return condition
 
 
-def _list_weights(scenario: FreeScenario) -> list[Term]:
-    groups = (each for groups in scenario.other_rows.groups.values() for each in groups)
-    return [condition for each in groups for condition in reversed(each.weights.values())]
-
-
-def list_row_preferences(scenario: FreeScenario) -> list[Term]:
-    """Return conditions for few other rows."""
-    return [-each for each in _list_weights(scenario)]
+def _fix_group_sizes(solver: LazySolver, scenario: FreeScenario, condition: Term) -> Term:
+    """Try small sizes first. Each trial makes the products with those sizes exact."""
+    terms, rows = scenario.terms, scenario.other_rows
+    preferences = [terms.is_in_range(size, None, n) for n in _SIZE_LIMITS for size in rows.sizes]
+    for _ in range(_MAX_SIZE_TRIAL_COUNT):
+        if not solver.solve_with_preferences([condition, rows.is_concrete], preferences):
+            break
+        assignment = solver.get_assignment(rows.sizes)
+        are_fixed = [rows.fix_size(size, assignment.get_number(size)) for size in rows.sizes]
+        if solver.is_satisfiable(fixed := terms.conjoin(condition, rows.is_concrete, *are_fixed)):
+            return fixed
+    raise UndecidedError("the solver found no rows for the counts and sums under a prefix")
 
 
 def is_admitted_in_must(scenario: FreeScenario) -> Term:
@@ -162,8 +168,8 @@ class Concretizer:
 
     def _iter_other_rows(self) -> Iterator[OtherRows]:
         for table, groups in self._scenario.other_rows.groups.items():
-            for key, cells, weights in groups:
-                if count := sum(n for n, term in weights.items() if self._assignment.is_true(term)):
+            for key, cells, size, _ in groups:
+                if count := self._assignment.get_number(size):
                     row = {name: self.get_sample(value) for name, value in cells.items()}
                     yield OtherRows(table, tuple(map(self.get_sample, key)), row, count)
 
@@ -201,7 +207,5 @@ class Concretizer:
     def _choose_default(self, name: str, domain: ValueDomain) -> SampleValue:
         if domain.has_strings:
             return self.convert_value(AbstractValue("Text", name))
-        if domain.has_integers:
-            candidates = (0, domain.minimum, domain.maximum)
-            return next(each for each in candidates if domain.contains_value(each))
-        return domain.literals[0]
+        integer = find_integer(domain)
+        return domain.literals[0] if integer is None else integer

@@ -7,11 +7,14 @@ from msgspec.structs import replace
 from retrycheck.schema.traces import Action, Scenario, Trace
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.interpreter import Interpreter
+from retrycheck.semantics.execution.notes import StatementNote
 from retrycheck.semantics.execution.program import Acquire, Point, Reply
-from retrycheck.semantics.execution.state import LateCall
+from retrycheck.semantics.execution.state import LateCall, Version
+from retrycheck.solver.attempts import Attempt
 from retrycheck.solver.executions import Executions
-from retrycheck.symbolic.assignments import Assignment
+from retrycheck.solver.retention import Retention
 from retrycheck.symbolic.records import AttemptRun, Event, Failure, Send
+from retrycheck.symbolic.smt.assignments import Assignment
 from retrycheck.symbolic.terms import FALSE, Term
 
 # The entries of `Event.choices` that select a kind of action.
@@ -36,6 +39,7 @@ def list_trace_terms(executions: Executions) -> list[Term]:
         roots += (send.is_transient, send.is_lost, send.is_timed_out, send.is_resent)
         roots += (send.is_applied, send.is_refused, send.answer.is_mismatch)
         roots += (record.new_outcome, record.is_varied, record.is_listed)
+    roots += (lag.misses_creation for each in executions.attempts for lag in each.lags.values())
     for run in (timeline.run for timeline in executions.order.timelines):
         roots += (run.is_crashed, *(each.condition for each in run.failures if each.is_error))
         roots += (each.condition for catch in run.catches for each in catch.failures)
@@ -60,6 +64,7 @@ class _Decoder:
         self._state = self._interpreter.get_initial_state()
         self._slots: dict[AttemptRun, int] = {}
         self._lost_calls: dict[Send, LateCall] = {}
+        self._versions: dict[Event | None, tuple[Version, ...]] = {}
         self._actions: list[Action] = []
         self._is_violated = False
 
@@ -117,7 +122,26 @@ class _Decoder:
             # A step that fails in its arguments, or for a lost connection, ignores its choice.
             is_chosen = len(offers) > 1 and event.site.kind not in ("end", "catch")
             action = Action(kind, None, slot, choice, self._find_result_index(event, kind, choice))
-            self._perform_action([action] if is_chosen else offers, event)
+            lags = self._list_lag_actions(attempt, event, slot) if kind == actions.STEP else []
+            self._perform_action(lags or ([action] if is_chosen else offers), event)
+
+    def _list_lag_actions(self, attempt: Attempt, event: Event, slot: int) -> list[Action]:
+        """Return the action by which the read at `event` misses commits, if it misses any."""
+        lag = next((each for read, each in attempt.lags.items() if read.event is event), None)
+        offers = [] if lag is None else self._list_offers([actions.LAG], slot=slot)
+        if lag is None or not offers:
+            return []
+        if self._assignment.is_true(lag.misses_creation):
+            return offers[-1:]
+        trial = self._interpreter.apply_action(self._state, offers[0])
+        assert trial is not None
+        row_id = next(each.row_id for each in trial.notes if isinstance(each, StatementNote))
+        seen = self._versions.get(lag.marker, self._state.versions)
+        earlier, current = (
+            sum(each.row_id == row_id for each in versions)
+            for versions in (seen, self._state.versions)
+        )
+        return offers[: current - earlier][-1:]
 
     def _find_result_index(self, event: Event, kind: str, choice: str | int | None) -> int | None:
         """Return the entry of `Scenario.call_results` that the call at `event` returns."""
@@ -127,15 +151,19 @@ class _Decoder:
         if not self._assignment.is_true(self._executions.providers.records[send].is_listed):
             return None
         input_index = self._executions.attempts_by_run[event.run].input_index
-        return self._interpreter.context.result_indexes[input_index, send.step.index][0]
+        return self._interpreter.context.list_result_indexes(input_index, send.step.index)[0]
 
     def _decode_marker(self, event: Event) -> None:
         executions = self._executions
+        self._versions[event] = self._state.versions
         if event is executions.deadlock:
             self._perform_action(self._list_offers([actions.DEADLOCK]), event)
         for index, drops in enumerate(executions.drops):
             if event in drops:
                 self._perform_action([Action(actions.DROP, index)], event)
+        for retention, marker in executions.expiries:
+            if event is marker:
+                self._decode_expiry(retention, event)
         for run, stale_event in executions.stale_events.items():
             if event is stale_event:
                 self._perform_action([Action(actions.STALE, None, self._slots.get(run))], event)
@@ -143,6 +171,15 @@ class _Decoder:
             for send, late in activity.late_calls.items():
                 if event is late.event:
                     self._decode_late_call(activity.input_index, send, late)
+
+    def _decode_expiry(self, retention: Retention, event: Event) -> None:
+        """An expiry of nothing is no action."""
+        kind = actions.FORGET_ROWS if retention.is_table else actions.FORGET_KEYS
+        action = Action(kind, retention.input_index, None, retention.target)
+        if retention.is_initial:
+            action = Action(actions.FORGET_TABLE, choice=retention.target)
+        if action in self._interpreter.iter_actions(self._state):
+            self._perform_action([action], event)
 
     def _decode_late_call(self, input_index: int, send: Send, late: Send) -> None:
         pending = self._state.deliveries[input_index].late_calls

@@ -4,17 +4,19 @@ import threading
 import time
 from collections.abc import Callable
 
+from retrycheck.model.linking.memo import pause_garbage_collection
 from retrycheck.plan.engines import SearchBudget, SearchEngine, TaskResult, create_task_result
 from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch, SearchTask
 from retrycheck.semantics.bounds.input_lists import InputList, list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
+from retrycheck.semantics.execution.ambiguous_reads import AmbiguousReads, find_ambiguous_reads
 from retrycheck.solver.executions import Executions
 from retrycheck.solver.problems import Problem
 from retrycheck.solver.queries import Queries
 from retrycheck.solver.summaries import extend_summary
 from retrycheck.solver.tasks import search_list
+from retrycheck.symbolic.budgets import Budget
 from retrycheck.symbolic.errors import StoppedError, UndecidedError
-from retrycheck.symbolic.solving import Budget
 
 
 def create_solver_engine(scenario_search: ScenarioSearch) -> SearchEngine:
@@ -39,9 +41,11 @@ class _SolverEngine:
             return stop_event.is_set() or time.monotonic() >= end_time
 
         try:
-            known = self._summarize_single_input(should_stop)
-            problem = self._create_problem(self._lists[task.list_index])
-            summary = search_list(problem, self._create_budget(should_stop), known)
+            # A formula is garbage only as a whole, so a collection would just traverse it.
+            with pause_garbage_collection():
+                known = self._summarize_single_input(should_stop)
+                problem = self._create_problem(self._lists[task.list_index])
+                summary = search_list(problem, self._create_budget(should_stop), known)
         except StoppedError:
             return None
         except UndecidedError as error:
@@ -51,6 +55,8 @@ class _SolverEngine:
         return create_task_result(task, summary)
 
     def _create_problem(self, inputs: InputList) -> Problem:
+        if find_ambiguous_reads(self._search.slice) != AmbiguousReads():
+            raise UndecidedError("databases differ on the version of a row that a statement sees")
         return Problem(self._search, self._domains.create_scenario_domain(inputs))
 
     def _create_budget(self, should_stop: Callable[[], bool]) -> Budget:

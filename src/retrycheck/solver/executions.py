@@ -3,14 +3,16 @@
 from collections.abc import Sequence
 from itertools import combinations, pairwise
 
-from retrycheck.model.steps import Write
+from retrycheck.model.steps import Call, Write, iter_steps
 from retrycheck.semantics.execution.runtime import Ordering
 from retrycheck.semantics.execution.state import FAILURE_LIMIT
-from retrycheck.solver.activities import Activity
+from retrycheck.solver.activities import Activity, Effect
 from retrycheck.solver.attempts import Attempt
 from retrycheck.solver.choices import FreeChooser, Mode
+from retrycheck.solver.compensations import is_reset_between
 from retrycheck.solver.late_calls import add_late_calls
 from retrycheck.solver.problems import Problem
+from retrycheck.solver.retention import Retention
 from retrycheck.solver.scenarios import FreeScenario
 from retrycheck.solver.worlds import World
 from retrycheck.symbolic.records import AttemptRun, Event
@@ -41,6 +43,9 @@ class Executions(World):
         super().__init__(FreeScenario(problem))
         inputs, terms = problem.inputs, self.terms
         writer_counts = writer_counts or faulty_counts
+        for retention in problem.retentions:
+            for _ in range(self._count_stores(retention, faulty_counts[retention.input_index])):
+                self.add_expiry(retention, terms.create_variable("Bool"))
         faulty = [
             [
                 self._add_attempt(i, "faulty", 0, n < writer_counts[i])
@@ -62,17 +67,38 @@ class Executions(World):
         self.counted = [each for each in self.activities if each.input_index in problem.counted]
         self.scenario.name_rows([each.run for each in self.attempts])
         self.constraints += self.database.list_wait_constraints()
+        self.constrain_expiries()
         for group in (*self.faulty, *self.recovering):
             for earlier, later in pairwise(each.attempt for each in group):
                 first, second = earlier.run.start, later.run.start
                 self.constraints.append(terms.imply(second.condition, first.condition))
                 if earlier.is_writer == later.is_writer:
                     self.constraints.append(self.order.is_before(first, second))
+        self._order_unstarted_runs([each.run for attempts in faulty for each in attempts])
         self.drops: list[list[Event]] = [[] for _ in inputs]
         self.stale_events: dict[AttemptRun, Event] = {}
         self.deadlock: Event | None = None
         self.end_of_faults = self.add_marker(0, 1)
         self.final = self.add_marker(0, _LAST_PHASE)
+
+    def _order_unstarted_runs(self, runs: list[AttemptRun]) -> None:
+        """Nothing depends on their clocks, and fixing them spares the solver many models."""
+        is_before = self.order.is_before
+        for first, second in combinations(runs, 2):
+            self.exclude(-second.is_started, -is_before(first.end, second.start))
+            self.exclude(second.is_started, -first.is_started, -is_before(second.end, first.start))
+
+    def _count_stores(self, retention: Retention, attempt_count: int) -> int:
+        """Return how often an input can store something: in each attempt, or by a late call."""
+        problem = self.problem
+        if retention.is_initial:
+            return 1
+        if retention.is_table or retention.target not in problem.environment.late_targets:
+            return attempt_count
+        steps = iter_steps(problem.operations[retention.input_index].steps)
+        calls = [s for s in steps if isinstance(s, Call) and s.target == retention.target]
+        resend_count = problem.slice.bounds.retries * any(each.retry for each in calls)
+        return attempt_count * len(calls) + resend_count
 
     def _add_attempt(self, index: int, mode: Mode, number: int, is_writer: bool = True) -> Attempt:
         is_started = self.terms.create_variable("Bool")
@@ -180,6 +206,18 @@ class Executions(World):
             ]
         )
 
+    def list_stops(self) -> list[tuple[Term, Event]]:
+        """Return whether each attempt after the end of faults stops at a step that may be disabled.
+
+        It cannot crash, so the execution ends there, in a state with a running attempt.
+        """
+        runs = (each.run for activities in self.recovering for each in activities)
+        return [(each.is_crashed, each.start) for each in runs if each.is_crashed != FALSE]
+
+    def is_idle(self) -> Term:
+        """Return whether no attempt is running in the final state."""
+        return self.terms.conjoin(*[-has_stopped for has_stopped, _ in self.list_stops()])
+
     def is_rejected(self, index: int) -> Term:
         return self.terms.disjoin(*[each.run.is_rejected for each in self.by_input[index]])
 
@@ -188,10 +226,19 @@ class Executions(World):
 
     def has_peer_duplicate(self) -> Term:
         """Return whether a write of an input that is not monitored does work twice."""
-        works: dict[tuple[int, int], list[Term]] = {}
-        for activity in self.activities:
-            for effect in () if activity.is_monitored else activity.effects:
-                if isinstance(effect.step, Write):
-                    step = (activity.input_index, effect.step.index)
-                    works.setdefault(step, []).append(effect.is_work)
-        return -self.terms.conjoin(*[self.terms.limit_count(each, 1) for each in works.values()])
+        terms, cases = self.terms, []
+        for activities in self.by_input:
+            works: dict[int, list[Effect]] = {}
+            for activity in (each for each in activities if not each.is_monitored):
+                for effect in (each for each in activity.effects if isinstance(each.step, Write)):
+                    works.setdefault(effect.step.index, []).append(effect)
+            for first, second in (
+                pair for each in works.values() for pair in combinations(each, 2)
+            ):
+                resets = [
+                    is_reset_between(each, *pair)
+                    for each in activities
+                    for pair in ((first, second), (second, first))
+                ]
+                cases.append(terms.conjoin(first.is_work, second.is_work, -terms.disjoin(*resets)))
+        return terms.disjoin(*cases)

@@ -14,7 +14,7 @@ _REDUCED_FEATURES = CORE_FEATURES | parse_features(
     late_calls=absent late_calls=possible late_calls=excluded
     early_inputs=absent early_inputs=possible early_inputs=excluded
     lock_wait=absent lock_wait=unbounded lock_wait=bounded
-    result_replay=absent result_replay=proven Callee.rejections
+    result_replay=absent result_replay=proven Callee.rejections Callee.has_shared_values
     External.failed_outcomes External.on_mismatch=fail External.on_mismatch=replay
     Binary.orders_strings Message.lists ListField ListField.key If.iteration Iteration
     Goal.property=race_freedom
@@ -24,11 +24,13 @@ _REDUCED_FEATURES = CORE_FEATURES | parse_features(
     Read.on_error Insert.on_error Update.on_error Delete.on_error
     Publish.on_error Transaction.on_error PrefixRead.on_error
     PrefixRead PrefixRead.where PrefixRead.summand PrefixRead.binding PrefixRead.bookkeeping
+    Insert.compensates Update.compensates Delete.compensates Publish.compensates Call.compensates
+    Read.lagging
     """
 )
 
-SOLVER_FEATURES = _REDUCED_FEATURES
+SOLVER_FEATURES = _REDUCED_FEATURES | parse_features("External.retention Table.retention")
 
 # docs/solver.md has the arguments.
 DELETION_FEATURES = _REDUCED_FEATURES - {"Lock.lifetime=unlimited"}
-SYMMETRY_FEATURES = _REDUCED_FEATURES
+SYMMETRY_FEATURES = SOLVER_FEATURES

@@ -3,7 +3,7 @@
 from collections.abc import Iterator, Mapping, Sequence
 
 from retrycheck.model.steps import Write
-from retrycheck.plan.features import list_missing_features
+from retrycheck.plan.features import list_missing_features, parse_features
 from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Scenario, Semantics, Trace
@@ -27,29 +27,38 @@ from retrycheck.solver.concretization import (
     prepare_concretization,
 )
 from retrycheck.solver.features import SOLVER_FEATURES
+from retrycheck.solver.mixed_values import search_mixed_values
 from retrycheck.solver.problems import Problem
 from retrycheck.solver.scenarios import FixedScenario, FreeScenario, ScenarioTerms
 from retrycheck.solver.timelines import wrap_event
 from retrycheck.solver.worlds import World
+from retrycheck.symbolic.budgets import Budget
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import EXISTENCE, Site, Statement
-from retrycheck.symbolic.solving import Budget, Solver
+from retrycheck.symbolic.smt.solver import LazySolver
 from retrycheck.symbolic.terms import FALSE, Term, convert_bool
 from retrycheck.symbolic.values import Formulas
 
+# Only the first attempts of two inputs of the scenario run, so no input arises, and no poller runs.
+_EARLY_INPUT_FEATURES = SOLVER_FEATURES | parse_features(
+    "Operation.poll Poll Poll.where Poll.abandoned Slice.continuations"
+)
+
 
 def find_first_attempt_violation(slice_: Slice, semantics: Semantics) -> ExplorationSummary:
-    """Return an `always-fails` or `early-input` trace whose finding is open, a limit, or neither.
+    """Return a trace of an open finding of a kind that no search looks for, a limit, or neither.
 
-    Z3 is loaded only if the steps of `slice_` do not exclude both.
+    A solver is loaded only if the steps of `slice_` do not exclude all of these kinds.
     """
     if slice_.goal.property != "recoverability" or slice_.goal.repeat_step is not None:
         return ExplorationSummary()
     search = ScenarioSearch(slice_, semantics, use_reductions=False)
     budget = Budget(search.limits.solver_resource_count)
     try:
-        trace = _find_failing_input(search, budget) or next(
-            _iter_early_inputs(search, budget), None
+        trace = (
+            _find_failing_input(search, budget)
+            or next(_iter_early_inputs(search, budget), None)
+            or search_mixed_values(search, budget)
         )
     except UndecidedError as error:
         return ExplorationSummary(limit=str(error))
@@ -66,7 +75,7 @@ def _find_failing_input(search: ScenarioSearch, budget: Budget) -> Trace | None:
     domain = SliceDomains(slice_, "must").create_scenario_domain(inputs)
     scenario = FreeScenario(Problem(ScenarioSearch(probe, "must", use_reductions=False), domain))
     (attempt,), is_feasible = _run_in_order(scenario, [0], FreeChooser(scenario.terms))
-    solver = Solver(scenario.terms, budget)
+    solver = LazySolver(scenario.terms, budget)
     solver.require(*scenario.constraints, is_feasible, attempt.run.is_failed)
     sample = _find_scenario(solver, scenario)
     return None if sample is None else _build_trace(search, sample, 0, returns=False)
@@ -80,7 +89,7 @@ def _iter_early_inputs(search: ScenarioSearch, budget: Budget) -> Iterator[Trace
     tables = {p.name: set(list_awaited_tables(slice_, p)) - closed for p in slice_.peers}
     if not any(tables.values()):
         return
-    if missing := list_missing_features(slice_, SOLVER_FEATURES):
+    if missing := list_missing_features(slice_, _EARLY_INPUT_FEATURES):
         raise UndecidedError(
             f"early inputs are not searched with {', '.join(missing)}; if an input cannot overtake "
             "that of a peer, declare `early_inputs: excluded`"
@@ -107,7 +116,7 @@ def _find_early_scenario(
     (peer, second), is_feasible = _run_in_order(scenario, [1 - own, own], FreeChooser(terms))
     conditions += (is_feasible, peer.run.is_returned, second.run.is_returned)
     conditions.append(terms.disjoin(*_iter_continued_writes(second, tables)))
-    solver = Solver(terms, budget)
+    solver = LazySolver(terms, budget)
     solver.require(*conditions, *scenario.constraints)
     while (sample := _find_scenario(solver, scenario)) is not None:
         if (choices := _find_handling_choices(problem, sample, own, budget)) is None:
@@ -123,7 +132,7 @@ def _find_handling_choices(
     scenario = FixedScenario(problem, sample)
     (attempt,), is_feasible = _run_in_order(scenario, [own], FreeChooser(scenario.terms))
     conditions = (is_feasible, attempt.run.is_returned, _is_handled(attempt))
-    solver = Solver(scenario.terms, budget)
+    solver = LazySolver(scenario.terms, budget)
     solver.require(*conditions, *scenario.list_rank_constraints())
     if not solver.is_satisfiable():
         return None
@@ -214,7 +223,7 @@ def _continues_row(activity: Activity, statement: Statement) -> Term:
     return terms.conjoin(exists, terms.disjoin(terms.conjoin(-existed, is_changed), moves_status))
 
 
-def _find_scenario(solver: Solver, scenario: FreeScenario) -> Scenario | None:
+def _find_scenario(solver: LazySolver, scenario: FreeScenario) -> Scenario | None:
     if not solver.is_satisfiable():
         return None
     prepare_concretization(solver, scenario)

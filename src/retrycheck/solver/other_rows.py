@@ -3,6 +3,7 @@
 from abc import ABC, abstractmethod
 from collections import defaultdict
 from collections.abc import Callable
+from functools import cache, partial
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Table
@@ -12,9 +13,9 @@ from retrycheck.plan.nullability import collect_null_tested_columns
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.domain_types import ValueDomain, create_type_domain
 from retrycheck.solver.row_conditions import add_key_columns, holds_for_row
-from retrycheck.symbolic.assignments import AbstractValue
 from retrycheck.symbolic.prefix_reads import add_aggregates, count_row, covers_key
 from retrycheck.symbolic.records import EXISTENCE, Aggregate, PrefixAccess, Row
+from retrycheck.symbolic.smt.assignments import AbstractValue
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 from retrycheck.symbolic.values import (
     Formulas,
@@ -25,15 +26,14 @@ from retrycheck.symbolic.values import (
     wrap_term,
 )
 
-_COUNT_BIT_COUNT = 14
-
 
 class RowGroup(NamedTuple):
-    """Equal rows. Their number is the sum of the `weights` whose condition holds."""
+    """`size` equal rows. `multiply` returns the product of an `Int` term and `size`."""
 
     key: Key
     cells: NamedValues
-    weights: dict[int, Term]
+    size: Term
+    multiply: Callable[[Term], Term]
 
     def get_row(self, table: Table) -> Row:
         cells = {**self.cells, EXISTENCE: wrap_condition(TRUE)}
@@ -54,13 +54,14 @@ class OtherRows(ABC):
 
     def aggregate_groups(self, access: PrefixAccess) -> Aggregate:
         terms, name = self.terms, access.step.table
-        result = Aggregate(terms.create_literal_term(0), terms.create_literal_term(0))
+        zero = terms.create_literal_term(0)
+        result = Aggregate(zero, zero)
         for group in self.groups[name]:
             row = group.get_row(self.slice.tables[name])
             is_covered = covers_key(terms, access.read, group.key)
-            for weight, condition in group.weights.items():
-                share = count_row(terms, access, terms.conjoin(is_covered, condition), row)
-                result = add_aggregates(terms, result, share, weight)
+            size, total = count_row(terms, access, is_covered, row)
+            size = terms.select(terms.equate(size, zero), zero, group.size)
+            result = add_aggregates(terms, result, Aggregate(size, group.multiply(total)))
         return result
 
 
@@ -73,6 +74,7 @@ class FreeOtherRows(OtherRows):
     """If `is_concrete` holds, the rows are those of `groups`, which a scenario can list.
 
     Otherwise each count and sum is arbitrary, but equal for equal reads. That covers all scenarios.
+    `is_concrete` needs `fix_size` for each key of `sizes`.
     """
 
     def __init__(
@@ -81,6 +83,8 @@ class FreeOtherRows(OtherRows):
         super().__init__(slice_, terms)
         self._declare_value = declare_value
         self.is_concrete = terms.create_variable("Bool")
+        self.sizes: dict[Term, set[int]] = {}
+        self._factors: dict[Term, list[tuple[Term, Term]]] = {}
         self._variables: defaultdict[object, dict[Key, Term]] = defaultdict(dict)
 
     def _get_domains(self, name: str) -> dict[str, ValueDomain]:
@@ -97,8 +101,10 @@ class FreeOtherRows(OtherRows):
         suffix = (AbstractValue("Text", f"{name} {number} {c}") for c in table.key[len(prefix) :])
         key = (*prefix, *(wrap_term("Text", terms.create_constant("Text", s)) for s in suffix))
         cells = {column: self._declare_value(d) for column, d in self._get_domains(name).items()}
-        weights = {2**bit: terms.create_variable("Bool") for bit in range(_COUNT_BIT_COUNT)}
-        self.groups[name].append(group := RowGroup(key, cells, weights))
+        size = terms.create_variable("Int", lambda term: terms.is_in_range(term, 0, None))
+        self.sizes[size], self._factors[size] = set(), []
+        multiply = cache(partial(self._declare_product, size))
+        self.groups[name].append(group := RowGroup(key, cells, size, multiply))
         is_generated = [part.guard for each in key for part in each if part.sort == "Fresh"]
         is_valid = terms.conjoin(
             access.read.has_key,
@@ -106,7 +112,26 @@ class FreeOtherRows(OtherRows):
             holds_for_row(terms, table.invariant, group.get_row(table)),
             *[-terms.equate_keys(key, each) for each in self.named_keys[name]],
         )
-        terms.axioms.append(terms.imply(terms.disjoin(*weights.values()), is_valid))
+        terms.axioms.append(terms.imply(terms.is_in_range(group.size, 1, None), is_valid))
+
+    def _declare_product(self, size: Term, factor: Term) -> Term:
+        """A product is not linear, so it is arbitrary but for the values of `size` in `sizes`."""
+        self._factors[size].append((factor, product := self.terms.create_variable("Int")))
+        for value in sorted(self.sizes[size]):
+            self._define_product(size, value, factor, product)
+        return product
+
+    def _define_product(self, size: Term, value: int, factor: Term, product: Term) -> None:
+        terms, create_term = self.terms, self.terms.create_literal_term
+        is_exact = terms.equate(product, terms.add(create_term(0), factor, value))
+        terms.axioms.append(terms.imply(terms.equate(size, create_term(value)), is_exact))
+
+    def fix_size(self, size: Term, value: int) -> Term:
+        """Return that `size` is `value`, under which its products are exact."""
+        for factor, product in () if value in self.sizes[size] else self._factors[size]:
+            self._define_product(size, value, factor, product)
+        self.sizes[size].add(value)
+        return self.terms.equate(size, self.terms.create_literal_term(value))
 
     def aggregate_rows(self, access: PrefixAccess) -> Aggregate:
         terms, step, zero = self.terms, access.step, self.terms.create_literal_term(0)
@@ -122,9 +147,13 @@ class FreeOtherRows(OtherRows):
             if domain and domain.has_integers and not any(domain.literals):
                 lower = 0 if domain.minimum is not None and domain.minimum >= 0 else None
                 is_possible = terms.conjoin(is_possible, terms.is_in_range(total, lower, None))
-        arbitrary = size, terms.select(is_possible, total, zero)
-        pairs = zip(self.aggregate_groups(access), arbitrary, strict=True)
-        return Aggregate(*(terms.select(self.is_concrete, *pair) for pair in pairs))
+                if domain.maximum is not None:
+                    upper = terms.add(zero, size, max(0, domain.maximum))
+                    is_possible = terms.conjoin(is_possible, terms.compare_at_most(total, upper))
+        result = Aggregate(size, terms.select(is_possible, total, zero))
+        is_listed = terms.conjoin(*map(terms.equate, result, self.aggregate_groups(access)))
+        terms.axioms.append(terms.imply(self.is_concrete, is_listed))
+        return result
 
     def _apply_function(self, access: PrefixAccess, summand: object) -> Term:
         """Return an integer that depends only on the rows that `access` selects, and `summand`."""

@@ -24,6 +24,7 @@ from retrycheck.semantics.execution.runtime import resolve_facts
 from retrycheck.semantics.properties.checks import build_checks
 from retrycheck.semantics.properties.findings import build_masks
 from retrycheck.solver.features import SYMMETRY_FEATURES
+from retrycheck.solver.retention import list_retentions
 from retrycheck.symbolic.records import EXISTENCE
 from retrycheck.symbolic.shapes import Cell, get_domain_shape, infer_column_shapes
 from retrycheck.symbolic.statements import SNAPSHOT_LEVELS
@@ -68,13 +69,16 @@ class Problem:
         self.replaceable_tables = frozenset[str]().union(
             *(find_replaceable_tables(slice_, each) for each in self._distinct_operations)
         )
+        self.retentions = list_retentions(slice_, self.checks, self.operations)
         self.deleted_tables = {s.table for s in self.steps if isinstance(s, syntax.Delete)}
+        self.deleted_tables.update(each.target for each in self.retentions if each.is_table)
         self.assigned_cells = {
             (step.table, column)
             for step in self.steps
             if isinstance(step, syntax.Write)
             for column in self._list_assigned_columns(step)
         }
+        self.assigned_cells.update((table, EXISTENCE) for table in self.checks.expiring_tables)
         # At these levels, even a write that changes no cell can abort another transaction.
         self.has_write_conflicts = any(
             isinstance(step, syntax.Transaction) and step.isolation in SNAPSHOT_LEVELS
@@ -152,11 +156,12 @@ class Problem:
         return frozenset(["Fresh", "Text"] if is_listed else ["Fresh"])
 
     @cached_property
-    def programs(self) -> list[Program]:
-        programs = build_programs(self.slice, self.checks)
-        return [programs[each.name] for each in self.operations]
+    def programs(self) -> dict[str, Program]:
+        return build_programs(self.slice)
 
-    def get_result_parts(self, input_index: int, step_index: int) -> tuple[int, ...]:
+    def get_result_parts(self, operation: Operation, step_index: int) -> tuple[int, ...]:
         """Return the positions at which the key of an insert is the result of a call."""
-        points = (each for each in self.programs[input_index].points if isinstance(each, Statement))
+        if not self.domain.results:
+            return ()
+        points = (p for p in self.programs[operation.name].points if isinstance(p, Statement))
         return next(each.result_parts for each in points if each.step.index == step_index)

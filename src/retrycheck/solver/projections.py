@@ -9,7 +9,8 @@ from retrycheck.solver.queries import Queries
 from retrycheck.solver.reductions import Visibility
 from retrycheck.symbolic.terms import FALSE, Term
 
-_MAX_WRITER_COUNT = 3
+# With more writers, or with one monitored input, the second formula costs more than it saves.
+_MAX_WRITER_COUNT = 2
 
 
 def _prove_lemma(queries: Queries, premise: Term, lemma: Term) -> bool:
@@ -52,13 +53,15 @@ def project_single_attempts(
         else terms.imply(each.run.is_started, projected.is_active(each))
         for each in projection.activities
     ]
-    return Queries(projection, queries.solver.budget, "projected")
+    return Queries(projection, queries.solver.budget, has_deliveries=False)
 
 
 def project_writers(queries: Queries, visibility: Visibility, premise: Term) -> Queries | None:
     """List first the attempts that change a cell, so that no read has to consider the others."""
-    terms, writer_counts, counts = queries.terms, [], []
-    for activities in queries.executions.by_input:
+    terms, problem, writer_counts, counts = queries.terms, queries.problem, [], []
+    if len(problem.monitored) < 2:
+        return None
+    for index, activities in enumerate(queries.executions.by_input):
         changes = [visibility.changes_cell(each) for each in activities]
         limits = range(1, min(len(activities), 1 + _MAX_WRITER_COUNT))
         bounded = (
@@ -66,13 +69,13 @@ def project_writers(queries: Queries, visibility: Visibility, premise: Term) -> 
         )
         writer_counts.append(next(bounded, len(activities)))
         counts.append(len(activities))
-    if writer_counts == counts:
-        return None
-    projection = Executions(queries.problem, counts, [0] * len(counts), writer_counts)
+        if index in problem.monitored and writer_counts[-1] == counts[-1]:
+            return None
+    projection = Executions(problem, counts, [0] * len(counts), writer_counts)
     projected = Visibility(projection)
     projection.constraints += [
         -projected.changes_cell(each)
         for each in projection.activities
         if not each.attempt.is_writer
     ]
-    return Queries(projection, queries.solver.budget, "projected")
+    return Queries(projection, queries.solver.budget, has_deliveries=False)

@@ -6,6 +6,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
+from retrycheck.solver.retention import Expiry
 from retrycheck.solver.timelines import EventOrder, TimedValue
 from retrycheck.symbolic.records import Send
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
@@ -43,12 +44,17 @@ class Providers:
     """
 
     def __init__(
-        self, terms: Formulas, order: EventOrder, stateful_targets: frozenset[str]
+        self,
+        terms: Formulas,
+        order: EventOrder,
+        stateful_targets: frozenset[str],
+        expiries: list[Expiry],
     ) -> None:
         self._stateful_targets = stateful_targets
         self.stored: defaultdict[str, list[tuple[CallRecord, Term]]] = defaultdict(list)
         self._terms = terms
         self._order = order
+        self._expiries = expiries
         self.records: dict[Send, CallRecord] = {}
         # The send of an attempt, for each late application of it.
         self.lost_sends: dict[Send, Send] = {}
@@ -67,13 +73,38 @@ class Providers:
             other = record.send
             if (is_equal := terms.equate_keys(send.key, other.key)) != FALSE:
                 is_before = self._order.is_before(other.event, send.event)
-                if (condition := terms.conjoin(is_equal, other.has_key, is_before)) != FALSE:
+                is_kept = -self._is_forgotten(other, send)
+                if (
+                    condition := terms.conjoin(is_equal, other.has_key, is_before, is_kept)
+                ) != FALSE:
                     earlier.append((record, condition))
         return earlier
 
+    def _is_forgotten(self, earlier: Send, send: Send) -> Term:
+        """Return whether the keys of the input of `earlier` expire between the two calls."""
+        terms, order = self._terms, self._order
+        owner = (order.get_timeline(earlier.event).input_index, send.step.target, False)
+        return terms.disjoin(
+            *[
+                terms.conjoin(
+                    marker.condition,
+                    order.is_before(earlier.event, marker),
+                    order.is_before(marker, send.event),
+                )
+                for retention, marker in self._expiries
+                if retention[:3] == owner
+            ]
+        )
+
     def has_application(self, send: Send) -> Term:
-        terms, earlier = self._terms, self.list_earlier_calls(send)
-        return terms.disjoin(*[terms.conjoin(each.send.is_delivered, c) for each, c in earlier])
+        """Without a retention, an earlier repeat shows an application too, in a smaller formula."""
+        terms, can_expire = self._terms, send.provider.retention is not None
+        return terms.disjoin(
+            *[
+                terms.conjoin(each.send.is_applied if can_expire else each.send.is_delivered, c)
+                for each, c in self.list_earlier_calls(send)
+            ]
+        )
 
     def is_mismatch(self, send: Send) -> Term:
         """Return whether the key of `send` is stored with other values."""
@@ -130,6 +161,21 @@ class Providers:
             if condition != FALSE:
                 stores.append(TimedValue(other.event, condition, get_value(record)))
         return self._order.select_latest(stores, NULL)
+
+    def is_replaced(self, record: CallRecord) -> Term:
+        """Return whether a later call stores the key of `record`, after that has expired."""
+        terms, send = self._terms, record.send
+        return terms.disjoin(
+            *[
+                terms.conjoin(
+                    is_stored,
+                    terms.equate_keys(send.key, other.send.key),
+                    self._order.is_before(send.event, other.send.event),
+                )
+                for other, is_stored in self.stored[send.step.target]
+                if send.provider.retention is not None
+            ]
+        )
 
     def holds_values(self, send: Send) -> Term:
         """Return whether `send` would overwrite its key with the values that it holds."""

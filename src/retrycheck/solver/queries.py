@@ -2,14 +2,13 @@
 
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from retrycheck.schema.traces import Scenario, Trace
 from retrycheck.solver.admission import list_admission_constraints
 from retrycheck.solver.concretization import (
     Concretizer,
     is_admitted_in_must,
-    list_row_preferences,
     list_scenario_terms,
     list_value_preferences,
     prepare_concretization,
@@ -17,12 +16,15 @@ from retrycheck.solver.concretization import (
 from retrycheck.solver.decoding import decode_trace, list_trace_terms
 from retrycheck.solver.executions import Executions
 from retrycheck.solver.properties.key_collisions import iter_collisions
-from retrycheck.symbolic.assignments import Assignment
+from retrycheck.symbolic.budgets import Budget
 from retrycheck.symbolic.errors import UndecidedError
-from retrycheck.symbolic.solving import Budget, Solver
+from retrycheck.symbolic.smt.assignments import Assignment
+from retrycheck.symbolic.smt.solver import LazySolver
 from retrycheck.symbolic.terms import TRUE, Term
 
 _SIMPLIFICATION_UNITS = 15_000_000
+_SMALL_QUERY_UNITS = 3_000_000
+_CASE_UNITS = 5_000_000
 # The choices that the must semantics can lack if they are true, and if they are used at all.
 _MAY_ONLY_FLAGS = ("disconnects", "varies", "takes_snapshot", "misses_row", "ignores_conflict")
 _MAY_ONLY_CHOICES = ("fails_mismatch", "fails_null_insert", "ignores_null_key")
@@ -34,31 +36,32 @@ class Witness(NamedTuple):
 
 
 class Queries:
-    """`extent` tells which executions the formula has.
+    """Without `has_deliveries`, no fact about delivery or order constrains the attempts."""
 
-    A `partial` one lacks some, and so only finds violations. In a `projected` one, no fact about
-    delivery or order constrains the attempts.
-    """
-
-    def __init__(
-        self,
-        executions: Executions,
-        budget: Budget,
-        extent: Literal["complete", "partial", "projected"] = "complete",
-    ) -> None:
-        self.is_partial = extent == "partial"
+    def __init__(self, executions: Executions, budget: Budget, has_deliveries: bool = True) -> None:
         self.executions = executions
         self.problem = executions.problem
         self.terms = executions.terms
         self.collisions = list(iter_collisions(executions))
-        self.solver = Solver(self.terms, budget)
+        self.solver = LazySolver(self.terms, budget)
         self.solver.require(
-            *list_admission_constraints(executions, extent != "projected"),
+            *list_admission_constraints(executions, has_deliveries),
             *executions.scenario.constraints,
             *executions.constraints,
             *(-self.terms.conjoin(each.condition, each.is_void) for each in self.collisions),
         )
         self._is_simplifying = False
+
+    def check_consistency(self) -> None:
+        """Raise `UndecidedError` if a scenario exists, but not even its empty execution.
+
+        A definition without a solution has that effect, and makes every query unsatisfiable.
+        """
+        if self.solver.is_satisfiable(*[-each.run.is_started for each in self.executions.attempts]):
+            return
+        solver = LazySolver(self.terms, self.solver.budget)
+        if solver.is_satisfiable(*self.executions.scenario.constraints):
+            raise UndecidedError("the formula of the solver has no execution")
 
     def find_witness(self, condition: Term, roots: Sequence[Term] = ()) -> Witness | None:
         """Return an execution that meets `condition`, with values for `roots`, or `None`."""
@@ -75,24 +78,50 @@ class Queries:
         assignment = solver.get_assignment(list_scenario_terms(scenario))
         return Witness(assignment, Concretizer(scenario, assignment).build_scenario())
 
+    def _list_restrictions(self) -> list[Term]:
+        """Return that each input has one attempt, and then two, before faults stop.
+
+        The clocks of the others are then fixed, so a solution takes far fewer models.
+        """
+        faulty = self.executions.faulty
+        counts = [each for each in (1, 2) if each < len(faulty[0]) and len(faulty) > 1]
+        return [self.terms.conjoin(*[-each[n].run.is_started for each in faulty]) for n in counts]
+
     def find_any_witness(self, cases: Sequence[Term]) -> Witness | None:
         """Like `find_witness` for a disjunction. Each refuted case is a lemma for the next."""
-        self.solver.declare_terms(cases)
+        solver, terms = self.solver, self.terms
+        solver.declare_terms(cases)
+        has_findings = self.problem.slice.goal.closed_findings
+        for restriction in self._list_restrictions() if has_findings else ():
+            condition = terms.conjoin(restriction, terms.disjoin(*cases))
+            if solver.try_solving(_SMALL_QUERY_UNITS, condition):
+                return self.find_witness(condition)
         for case in cases:
             if witness := self.find_witness(case):
                 return witness
-            self.solver.require(-case)
+            solver.require(-case)
         return None
 
-    def collect_satisfiable(self, cases: Iterable[Term]) -> set[Term]:
-        """Return those of `cases` that hold in some execution."""
-        remaining, found = list(dict.fromkeys(cases)), set[Term]()
-        while self.solver.is_satisfiable(self.terms.disjoin(*remaining)):
-            assignment = self.solver.get_assignment(remaining)
-            found.update(filter(assignment.is_true, remaining))
-            remaining = [each for each in remaining if each not in found]
-        self.solver.require(*[-each for each in remaining])
-        return found
+    def decide_cases(self, cases: Iterable[Term]) -> dict[Term, bool | None]:
+        """Return whether each of `cases` holds in some execution, or `None` if that is too hard."""
+        solver, answers = self.solver, dict[Term, bool | None]()
+        remaining = list(dict.fromkeys(cases))
+
+        def add_true_cases() -> None:
+            assignment = solver.get_assignment(remaining)
+            answers.update((each, True) for each in remaining if assignment.is_true(each))
+            remaining[:] = [each for each in remaining if each not in answers]
+
+        while answer := solver.try_solving(_SMALL_QUERY_UNITS, self.terms.disjoin(*remaining)):
+            add_true_cases()
+        while remaining:
+            case = remaining[0]
+            answers[case] = False if answer is False else solver.try_solving(_CASE_UNITS, case)
+            if answers[case]:
+                add_true_cases()
+            else:
+                solver.require(TRUE if answers[remaining.pop(0)] is None else -case)
+        return answers
 
     def find_trace(self, find_violation: Callable[[], Witness | None]) -> Trace | None:
         """Call `find_violation`, and after a success again with preferences for a short trace."""
@@ -124,7 +153,6 @@ class Queries:
             -terms.disjoin(*[each.is_transient for each in sends]),
             -terms.disjoin(*[each.is_timed_out for each in sends]),
             *(-executions.providers.records[each].is_listed for each in sends),
-            *list_row_preferences(executions.scenario),
         ]
 
     def _list_step_preferences(self) -> list[Term]:

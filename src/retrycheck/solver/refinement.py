@@ -1,7 +1,7 @@
 """Exact questions about the baseline of one concrete scenario, and the strategies they yield."""
 
 from collections.abc import Sequence
-from itertools import combinations, groupby
+from itertools import combinations, groupby, pairwise
 
 from retrycheck.schema.traces import Scenario
 from retrycheck.solver.attempts import Attempt
@@ -17,9 +17,10 @@ from retrycheck.solver.strategies import (
     list_copied_choices,
     list_sources,
 )
-from retrycheck.symbolic.assignments import Assignment
+from retrycheck.symbolic.budgets import Budget
 from retrycheck.symbolic.records import Event, Site
-from retrycheck.symbolic.solving import Budget, Solver
+from retrycheck.symbolic.smt.assignments import Assignment
+from retrycheck.symbolic.smt.solver import LazySolver
 from retrycheck.symbolic.terms import FALSE, Term
 
 
@@ -34,7 +35,7 @@ class ConcreteBaseline:
         constants = FixedScenario(executions.problem, scenario)
         self.world = FreeBaseline(constants)
         self.terms = self.world.terms
-        self.solver = Solver(self.terms, budget)
+        self.solver = LazySolver(self.terms, budget)
         self.solver.require(self.world.is_feasible, *constants.list_rank_constraints())
 
     def is_skipped(self) -> bool:
@@ -55,10 +56,13 @@ class ConcreteBaseline:
                     is_before(first.end, second.start), is_before(second.end, first.start)
                 )
                 for first, second in combinations(runs, 2)
-            ]
+            ],
+            *[-e.condition for a in world.attempts for lag in a.lags.values() if (e := lag.marker)],
+            *[-each.marker.condition for each in world.expiries],
         )
         roles = [_RoleTerms(self._executions, self._assignment, world, a) for a in world.attempts]
         preferences = [
+            *(each.has_reproducible_crash() for each in roles),
             *preferences,
             is_serial,
             *(term for each in roles for term in (-each.run.is_crashed, each.copies_rejection)),
@@ -72,12 +76,13 @@ class ConcreteBaseline:
             return None
         found = self.solver.get_assignment()
         order = world.order.sort_events(found)
-        numbers = dict.fromkeys(event.run.number for event in order)
+        by_run = {each.run: each for each in roles}
+        ordered = dict.fromkeys(by_run[event.run] for event in order if event.run in by_run)
         # Successive events of one attempt share a position, as a failure and the end must.
         groups = enumerate(groupby(order, lambda event: event.run))
         positions = {event: position for position, (_, events) in groups for event in events}
         positions = {} if found.is_true(is_serial) else positions
-        return tuple(roles[number].build_role(found, positions) for number in numbers)
+        return tuple(each.build_role(found, positions) for each in ordered)
 
 
 class _RoleTerms:
@@ -120,6 +125,18 @@ class _RoleTerms:
             if len(choice.outcomes) != 1
         }
 
+    def has_reproducible_crash(self) -> Term:
+        """Return whether a crash, if any, directly follows an event that takes place.
+
+        The formula of a strategy can lack the other events, and would then crash too late.
+        """
+        terms, survivals = self.run.terms, self._attempt.survivals
+        conditions = {each.site: each.condition for each in self.run.events}
+        steps = zip(survivals, pairwise((self.run.is_started, *survivals.values())), strict=True)
+        return terms.conjoin(
+            *[terms.disjoin(-was_up, is_up, conditions[site]) for site, (was_up, is_up) in steps]
+        )
+
     def list_terms(self) -> list[Term]:
         return [
             self.run.is_started,
@@ -128,6 +145,7 @@ class _RoleTerms:
             *self.selectors.values(),
             *self.copies.values(),
             *self._attempt.survivals.values(),
+            *(each.marker.condition for each in self._attempt.world.expiries),
             *(choice.term for choice in self._attempt.choices.values()),
         ]
 
@@ -141,6 +159,16 @@ class _RoleTerms:
                 assert isinstance(value, bool | str)
                 constants[site] = value
         survivals = attempt.survivals if found.is_true(self.run.is_crashed) else {}
+        events = {each.site: each for each in self.run.events} | {
+            Site(read.step.index, "lags"): lag.marker
+            for read, lag in attempt.lags.items()
+            if lag.marker is not None
+        }
+        events |= {
+            retention.site: marker
+            for retention, marker in attempt.world.expiries
+            if retention.input_index == attempt.input_index and found.is_true(marker.condition)
+        }
         return Role(
             input_index=attempt.input_index,
             is_started=found.is_true(self.run.is_started) or is_skipped,
@@ -148,5 +176,5 @@ class _RoleTerms:
             source=next(s for s, selector in self.selectors.items() if found.is_true(selector)),
             constants=constants,
             survivals={site: found.is_true(term) for site, term in survivals.items()},
-            positions={e.site: positions[e] for e in self.run.events} if positions else None,
+            positions={site: positions[e] for site, e in events.items()} if positions else None,
         )

@@ -6,6 +6,8 @@ from collections.abc import Sequence
 from functools import partial
 from itertools import combinations, product
 
+from msgspec.structs import replace
+
 from retrycheck.model.expressions import (
     BindingMember,
     Constant,
@@ -21,9 +23,9 @@ from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.solver.other_rows import FixedOtherRows, FreeOtherRows, OtherRows, RowGroup
 from retrycheck.solver.problems import Problem
 from retrycheck.solver.row_conditions import add_key_columns, holds_for_row
-from retrycheck.symbolic.assignments import AbstractValue
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import EXISTENCE, AttemptRun
+from retrycheck.symbolic.smt.assignments import AbstractValue
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 from retrycheck.symbolic.values import (
     NULL,
@@ -35,6 +37,13 @@ from retrycheck.symbolic.values import (
     wrap_condition,
     wrap_term,
 )
+
+
+def find_integer(domain: ValueDomain) -> int | None:
+    """Return 0 or a bound of the integer range of `domain`, or `None` if that range is empty."""
+    integers = replace(domain, literals=())
+    candidates = (0, domain.minimum, domain.maximum)
+    return next((each for each in candidates if integers.contains_value(each)), None)
 
 
 class ScenarioTerms(ABC):
@@ -196,7 +205,8 @@ class FreeScenario(ScenarioTerms):
             options.append(wrap_term(sort, terms.create_member(members)))
         if domain.has_strings:
             options.append(wrap_term("Text", terms.create_variable("Text")))
-        if domain.has_integers:
+        # The definition of a variable with an empty range would exclude every execution.
+        if find_integer(domain) is not None:
             variable = terms.create_variable(
                 "Int", lambda term: terms.is_in_range(term, domain.minimum, domain.maximum)
             )
@@ -278,7 +288,9 @@ class FixedScenario(ScenarioTerms):
         }
         for each in scenario.other_rows:
             cells = {name: self.convert_sample(value) for name, value in each.row.items()}
-            group = RowGroup(tuple(map(self.convert_sample, each.key)), cells, {each.count: TRUE})
+            zero, size = map(self.terms.create_literal_term, (0, each.count))
+            multiply = partial(self.terms.add, zero, sign=each.count)
+            group = RowGroup(tuple(map(self.convert_sample, each.key)), cells, size, multiply)
             self.other_rows.groups[each.table].append(group)
 
     def name_rows(self, runs: Sequence[AttemptRun]) -> None:

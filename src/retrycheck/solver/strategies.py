@@ -15,8 +15,9 @@ from retrycheck.solver.executions import Executions
 from retrycheck.symbolic.records import Site
 from retrycheck.symbolic.terms import FALSE, Term
 
+_CALL_FAULT_KINDS = ("is_transient", "is_lost", "is_reply_lost")
 _FAULT_KINDS = frozenset(
-    ("is_transient", "is_lost", "is_reply_lost", "raises_before", "raises_after", "disconnects")
+    (*_CALL_FAULT_KINDS, "raises_before", "raises_after", "disconnects", "lags", "misses_creation")
 )
 # How many commits of each rank can make an attempt the worker.
 _MAX_RANK_SIZE = 2

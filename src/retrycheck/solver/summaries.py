@@ -12,16 +12,19 @@ from retrycheck.symbolic.terms import Term
 def extend_summary(queries: Queries, known: ExplorationSummary) -> ExplorationSummary:
     """Return `known` with the reached steps and the repeats of the executions of `queries`.
 
-    Repeats are searched only for the properties whose proofs depend on them.
+    Repeats are searched only for the properties whose proofs depend on them. In doubt, a step
+    is unreached and a message is repeated, as either only makes a proof need more.
     """
     executions = queries.executions
     steps = {i: t for i, t in _collect_steps(executions).items() if i not in known.reached_steps}
     repeats = {}
     if queries.problem.checks.monitor in ("idempotency", "ordering"):
         repeats = {r: t for r, t in collect_repeats(executions).items() if r not in known.repeats}
-    possible = queries.collect_satisfiable([*steps.values(), *repeats.values()])
-    reached_steps = (index for index, term in steps.items() if term in possible)
-    repeated_steps = (reference for reference, term in repeats.items() if term in possible)
+    answers = queries.decide_cases([*steps.values(), *repeats.values()])
+    reached_steps = (index for index, term in steps.items() if answers[term])
+    repeated_steps = (
+        reference for reference, term in repeats.items() if answers[term] is not False
+    )
     return ExplorationSummary(
         reached_steps=tuple(sorted((*known.reached_steps, *reached_steps))),
         repeats=tuple(sorted((*known.repeats, *repeated_steps))),

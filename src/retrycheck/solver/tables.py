@@ -4,12 +4,13 @@ from collections import defaultdict
 from functools import partial
 
 from retrycheck.model.steps import Insert
+from retrycheck.solver.retention import Expiry, Retention
 from retrycheck.solver.scenarios import ScenarioTerms
 from retrycheck.solver.timelines import EventOrder, TimedValue, wrap_event
 from retrycheck.symbolic.prefix_reads import covers_key
-from retrycheck.symbolic.records import Event, Moment, Statement, Transaction
-from retrycheck.symbolic.terms import FALSE, TRUE, Term
-from retrycheck.symbolic.values import Key, SymbolicValue
+from retrycheck.symbolic.records import EXISTENCE, Event, Moment, Statement, Transaction
+from retrycheck.symbolic.terms import FALSE, TRUE, Term, convert_bool
+from retrycheck.symbolic.values import Key, SymbolicValue, wrap_condition
 
 
 class Database:
@@ -18,10 +19,11 @@ class Database:
     `ends` is when each of them releases its row locks.
     """
 
-    def __init__(self, scenario: ScenarioTerms, order: EventOrder) -> None:
+    def __init__(self, scenario: ScenarioTerms, order: EventOrder, expiries: list[Expiry]) -> None:
         self._scenario = scenario
         self._terms = scenario.terms
         self._order = order
+        self._expiries = expiries
         self.transactions: defaultdict[str, list[Transaction]] = defaultdict(list)
         self.ends: dict[Transaction, Moment] = {}
         self._supersessions: dict[tuple[Transaction, str, Key], Term] = {}
@@ -111,17 +113,46 @@ class Database:
 
     def read_cell(self, table: str, key: Key, column: str, moment: Moment) -> SymbolicValue:
         """Return the value of the last commit before `moment`, or else the initial one."""
-        commits = [
-            each._replace(
-                condition=self._terms.conjoin(
-                    each.condition, self._order.precedes(wrap_event(each.event), moment)
-                )
-            )
-            for each in self.list_commits(table, key, column)
-        ]
-        return self._order.select_latest(
-            commits, self._scenario.get_initial_cell(table, key, column)
+        stores = self.list_commits(table, key, column)
+        if column == EXISTENCE:
+            stores = stores + [
+                TimedValue(marker, self._is_expired(retention, marker, key), wrap_condition(FALSE))
+                for retention, marker in self._expiries
+                if retention.is_table and retention.target == table
+            ]
+        return self._select_earlier(
+            stores, moment, self._scenario.get_initial_cell(table, key, column)
         )
+
+    def _select_earlier(
+        self, stores: list[TimedValue], moment: Moment, default: SymbolicValue
+    ) -> SymbolicValue:
+        conjoin, precedes = self._terms.conjoin, self._order.precedes
+        earlier = [
+            TimedValue(event, conjoin(condition, precedes(wrap_event(event), moment)), value)
+            for event, condition, value in stores
+        ]
+        return self._order.select_latest(earlier, default)
+
+    def _is_expired(self, retention: Retention, marker: Event, key: Key) -> Term:
+        """Return whether `marker` takes place, and `retention` covers the row's last insert."""
+        terms, table, inserts = self._terms, retention.target, []
+        for transaction in self.transactions[table]:
+            has_inserted = [
+                terms.conjoin(each.is_stored, each.is_inserted, terms.equate_keys(key, each.key))
+                for each in transaction.writes.get(table, ())
+            ]
+            is_effective = self.is_effective(transaction, table, key)
+            input_index = self._order.get_timeline(transaction.commit).input_index
+            is_own = wrap_condition(
+                convert_bool(input_index == retention.input_index and not retention.is_initial)
+            )
+            condition = terms.conjoin(is_effective, terms.disjoin(*has_inserted))
+            inserts.append(TimedValue(transaction.commit, condition, is_own))
+        is_inserter = self._select_earlier(
+            inserts, wrap_event(marker), wrap_condition(convert_bool(retention.is_initial))
+        )
+        return terms.conjoin(marker.condition, terms.is_true(is_inserter))
 
     def _list_concurrent_commits(
         self, statement: Statement, event: Event
@@ -165,7 +196,7 @@ class Database:
         With `is_mutual`, it must also have named a row that this one writes.
         """
         terms, cases = self._terms, []
-        for statement, is_named in self._list_named_rows(transaction):
+        for statement, is_named in self._list_named_rows(transaction, is_mutual):
             for other, condition in self._list_concurrent_commits(statement, transaction.commit):
                 if other.isolation == "serializable":
                     is_named_back = (
@@ -174,23 +205,47 @@ class Database:
                     cases.append(terms.conjoin(is_named, condition, is_named_back))
         return terms.disjoin(*cases)
 
-    def _list_named_rows(self, transaction: Transaction) -> list[tuple[Statement, Term]]:
-        """An append, and an insert that ignores a conflict, name no row."""
-        tables, named = self._scenario.problem.slice.tables, []
-        for each in (*transaction.statements, *transaction.prefix_reads):
-            step, is_named = each.step, each.is_reached
-            if isinstance(step, Insert) and not tables[step.table].unique:
-                continue
-            if isinstance(step, Insert) and step.on_conflict == "ignore":
-                is_named = each.is_match
-            named.append((each, self._terms.conjoin(is_named, each.has_key)))
-        return named
+    def _list_named_rows(
+        self, transaction: Transaction, is_mutual: bool
+    ) -> list[tuple[Statement, Term]]:
+        """An insert names no row. In a mutual conflict, nor does a statement that lost its lock."""
+        return [
+            (
+                each,
+                self._terms.conjoin(
+                    each.is_reached, each.has_key, -self._loses_lock(each) if is_mutual else TRUE
+                ),
+            )
+            for each in (*transaction.statements, *transaction.prefix_reads)
+            if not isinstance(each.step, Insert)
+        ]
+
+    def _loses_lock(self, statement: Statement) -> Term:
+        """Return whether a weaker transaction is the first to overwrite a row of `statement`."""
+        terms, table, cases = self._terms, statement.step.table, []
+        commits = self._list_concurrent_commits(statement, statement.transaction.commit)
+        for weak, is_concurrent in (
+            each for each in commits if each[0].isolation != "serializable"
+        ):
+            for write in weak.writes[table]:
+                is_preceded = [
+                    terms.conjoin(
+                        condition,
+                        other.has_written(table, write.key),
+                        self._order.is_before(other.commit, weak.commit),
+                    )
+                    for other, condition in commits
+                    if other.isolation == "serializable"
+                ]
+                is_named = terms.conjoin(write.is_stored, covers_key(terms, statement, write.key))
+                cases.append(terms.conjoin(is_concurrent, is_named, -terms.disjoin(*is_preceded)))
+        return terms.disjoin(*cases)
 
     def _names_written_row(self, reader: Transaction, writer: Transaction) -> Term:
         return self._terms.disjoin(
             *[
                 self._terms.conjoin(is_named, self._has_written(writer, each))
-                for each, is_named in self._list_named_rows(reader)
+                for each, is_named in self._list_named_rows(reader, is_mutual=True)
             ]
         )
 
@@ -216,21 +271,24 @@ class Database:
         """
         terms, order, end = self._terms, self._order, self.ends[holder]
         held = [each for each in holder.statements if each.step.table == table]
-        conflicts = []
-        for statement in waiter.statements:
-            if statement.step.table != table:
-                continue
-            is_unreleased = -order.precedes(end, wrap_event(statement.event))
-            if statement.locks_row != FALSE and waiter.step is not None:
-                has_locked = holder.has_locked(table, statement.key)
-                ends_first = order.precedes(end, self.ends[waiter])
-                conflicts.append((statement.locks_row, has_locked, ends_first, is_unreleased))
-            for other in held:
-                is_locked = FALSE if waiter.step is not None else statement.locks_row
-                is_awaited = terms.conjoin(statement.awaits_writers, other.is_done, other.is_stored)
-                is_blocked = terms.disjoin(terms.conjoin(is_locked, other.locks_row), is_awaited)
-                if is_blocked != FALSE:
-                    is_same = terms.equate_keys(statement.key, other.key)
+        is_in_transaction, conflicts = waiter.step is not None, []
+        ends_first = order.precedes(end, self.ends[waiter]) if is_in_transaction else FALSE
+        for statement in [each for each in waiter.statements if each.step.table == table]:
+            key, blockers = statement.key, []
+            if statement.locks_row != FALSE and is_in_transaction:
+                blockers.append((statement.locks_row, holder.has_locked(table, key), ends_first))
+            is_locking = FALSE if is_in_transaction else statement.locks_row
+            for other in held if (is_locking, statement.awaits_writers) != (FALSE, FALSE) else ():
+                if (is_same := terms.equate_keys(key, other.key)) != FALSE:
+                    is_awaited = terms.conjoin(
+                        statement.awaits_writers, other.is_done, other.is_stored
+                    )
+                    is_blocked = terms.disjoin(
+                        terms.conjoin(is_locking, other.locks_row), is_awaited
+                    )
                     is_earlier = order.is_before(other.event, statement.event)
-                    conflicts.append((is_blocked, is_same, is_earlier, is_unreleased))
-        return [-terms.conjoin(*each) for each in conflicts]
+                    blockers.append((is_blocked, is_same, is_earlier))
+            if blockers := [each for each in blockers if FALSE not in each]:
+                is_unreleased = -order.precedes(end, wrap_event(statement.event))
+                conflicts += [-terms.conjoin(*each, is_unreleased) for each in blockers]
+        return conflicts

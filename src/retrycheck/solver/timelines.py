@@ -1,13 +1,10 @@
 """The clocks of events, and the total order that they define."""
 
-from bisect import bisect_left
-from collections import defaultdict
 from collections.abc import Iterable, Mapping
-from functools import partial
 from typing import NamedTuple, Protocol
 
-from retrycheck.symbolic.assignments import Assignment
-from retrycheck.symbolic.records import AttemptRun, Event, Moment, Site
+from retrycheck.symbolic.records import START_SITE, AttemptRun, Event, Moment, Site
+from retrycheck.symbolic.smt.assignments import Assignment
 from retrycheck.symbolic.terms import FALSE, TRUE, Term, Terms, convert_bool
 from retrycheck.symbolic.values import Formulas, SymbolicValue
 
@@ -20,16 +17,11 @@ class TimedValue(NamedTuple):
     value: SymbolicValue
 
 
-class _OrderAtom(NamedTuple):
-    """`term`: one attempt's event precedes another's. It implies those that are larger in both."""
-
-    negated_first_index: int
-    second_index: int
-    term: Term
-
-
 class Clocks(Protocol):
     def create_clock(self, event: Event) -> Term: ...
+
+    def create_marker_clocks(self, site: Site) -> "Clocks":
+        """Return the clocks of the marker that the choice at `site` of the attempt places."""
 
 
 class FreeClocks:
@@ -37,18 +29,13 @@ class FreeClocks:
 
     def __init__(self, terms: Terms) -> None:
         self._terms = terms
-        self._emitted: list[tuple[int, Term]] = []
+        self._chain = terms.create_variable("Clock")
 
     def create_clock(self, event: Event) -> Term:
-        terms = self._terms
+        return self._terms.create_clock(self._chain, event.index)
 
-        def order_between_neighbors(clock: Term) -> Term:
-            position = bisect_left(self._emitted, (event.index, clock))
-            self._emitted.insert(position, (event.index, clock))
-            clocks = [each for _, each in self._emitted[max(0, position - 1) : position + 2]]
-            return terms.conjoin(*map(terms.compare_at_most, clocks, clocks[1:]))
-
-        return terms.create_variable("Clock", order_between_neighbors)
+    def create_marker_clocks(self, site: Site) -> Clocks:
+        return FreeClocks(self._terms)
 
 
 class FixedClocks:
@@ -63,33 +50,44 @@ class FixedClocks:
         position = next((self._positions[each] for each in sites if each in self._positions), 0)
         return self._terms.create_constant("Clock", position)
 
+    def create_marker_clocks(self, site: Site) -> Clocks:
+        return FixedClocks(self._terms, {START_SITE: self._positions.get(site, 0)})
+
 
 class Timeline:
     """The events of `run` in time. Those of a smaller `phase` precede them all.
 
     `is_atomic`: no other event falls between them. `is_alone`: the phase has no other timeline.
+    With `can_pause`, only the events between two of `run.pauses` are atomic.
     """
 
     def __init__(
         self,
         run: AttemptRun,
+        input_index: int,
         clocks: Clocks,
         phase: int = 0,
         is_atomic: bool = False,
         is_alone: bool = False,
+        can_pause: bool = False,
     ) -> None:
         self.run = run
+        self.input_index = input_index
         self.phase = phase
         self.is_atomic = is_atomic or is_alone
         self.is_alone = is_alone
-        self._clocks = clocks
+        self.can_pause = can_pause
+        self.clocks = clocks
         self.created_clocks: dict[int, Term] = {}
 
     def get_clock(self, event: Event) -> Term:
-        index = 0 if self.is_atomic else event.index
+        index = event.index
+        if self.is_atomic:
+            starts = [each.event_index for each in self.run.pauses] if self.can_pause else []
+            index = max((each for each in starts if each <= index), default=0)
         clock = self.created_clocks.get(index)
         if clock is None:
-            clock = self.created_clocks[index] = self._clocks.create_clock(self.run.events[index])
+            clock = self.created_clocks[index] = self.clocks.create_clock(self.run.events[index])
         return clock
 
 
@@ -102,7 +100,7 @@ class EventOrder:
     def __init__(self, terms: Formulas) -> None:
         self._terms = terms
         self.timelines: list[Timeline] = []
-        self._emitted_atoms: defaultdict[tuple[int, int], list[_OrderAtom]] = defaultdict(list)
+        self._comparisons: dict[tuple[Event, Event], Term] = {}
 
     def get_timeline(self, event: Event) -> Timeline:
         return self.timelines[event.run.number]
@@ -112,36 +110,19 @@ class EventOrder:
 
     def is_before(self, first: Event, second: Event) -> Term:
         if first.run is second.run:
-            return convert_bool(first.index < second.index)
+            return TRUE if first.index < second.index else FALSE
+        if (term := self._comparisons.get((first, second))) is None:
+            term = self._comparisons[first, second] = self._compare_events(first, second)
+        return term
+
+    def _compare_events(self, first: Event, second: Event) -> Term:
         left, right = self.timelines[first.run.number], self.timelines[second.run.number]
         if left.phase != right.phase:
             return convert_bool(left.phase < right.phase)
+        clock, other_clock = left.get_clock(first), right.get_clock(second)
         if first.run.number > second.run.number:
-            return -self.is_before(second, first)
-        terms = self._terms
-        atom = terms.compare_at_most(left.get_clock(first), right.get_clock(second))
-        if atom not in (TRUE, FALSE) and atom not in terms.definitions:
-            emitted = self._emitted_atoms[first.run.number, second.run.number]
-            indexes = (0 if t.is_atomic else e.index for t, e in ((left, first), (right, second)))
-            terms.definitions[atom] = partial(self._relate_atom, emitted, *indexes)
-        return atom
-
-    def _relate_atom(self, emitted: list[_OrderAtom], first: int, second: int, term: Term) -> Term:
-        """Return the implications between `term` and the nearest atoms on the same two attempts.
-
-        Program order implies them, but Z3's arithmetic would find each only through a conflict.
-        """
-        atom, implications = _OrderAtom(-first, second, term), []
-        position = bisect_left(emitted, atom)
-        for sign, others in ((1, emitted[position:]), (-1, emitted[:position][::-1])):
-            nearest = None
-            for other in others:
-                distance = sign * (other.second_index - second)
-                if distance >= 0 and (nearest is None or distance < nearest):
-                    nearest = distance
-                    implications.append(self._terms.imply(sign * term, sign * other.term))
-        emitted.insert(position, atom)
-        return self._terms.conjoin(*implications)
+            return -self._terms.compare_at_most(other_clock, clock)
+        return self._terms.compare_at_most(clock, other_clock)
 
     def precedes(self, first: Moment, second: Moment) -> Term:
         """Compare two moments. The result is arbitrary unless each has a condition that holds."""

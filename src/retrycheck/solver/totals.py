@@ -1,28 +1,43 @@
 """Totals as formulas, and their comparison."""
 
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterator, Mapping, Sequence
+
+from msgspec.structs import replace
 
 from retrycheck.semantics.properties.labels import Label, create_rejection_label
-from retrycheck.solver.activities import Activity
+from retrycheck.solver.activities import Activity, Entry
+from retrycheck.solver.compensations import list_undoings
 from retrycheck.solver.scenarios import ScenarioTerms
-from retrycheck.symbolic.assignments import Assignment
+from retrycheck.symbolic.smt.assignments import Assignment
 from retrycheck.symbolic.terms import FALSE, TRUE, Term, Terms
 
 # For each step and input, whether it counts. A class counts under its first input that has it.
 Count = dict[Hashable, dict[int, Term]]
 Total = dict[Label, Count]
 
-_MAX_UNARY_COUNT = 8
+
+def _iter_entries(activity: Activity, activities: list[Activity]) -> Iterator[Entry]:
+    """For recoverability, work that `activities` undo has a label of its own."""
+    terms, problem = activity.run.terms, activity.attempt.world.problem
+    siblings = [each for each in activities if each.input_index == activity.input_index]
+    can_undo = problem.is_recoverability and activity.is_monitored
+    for entry in activity.entries:
+        undoings = list_undoings(siblings, entry.effect) if can_undo and entry.effect else []
+        is_undone = terms.disjoin(*[condition for condition, _ in undoings])
+        undone_label = replace(entry.label, is_undone=True)
+        for label, guard in ((entry.label, -is_undone), (undone_label, is_undone)):
+            if (condition := terms.conjoin(entry.condition, guard)) != FALSE:
+                yield Entry(entry.step_index, label, condition)
 
 
 def build_total(
-    scenario: ScenarioTerms, activities: Iterable[Activity], rejections: Mapping[int, Term]
+    scenario: ScenarioTerms, activities: list[Activity], rejections: Mapping[int, Term]
 ) -> Total:
     terms = scenario.terms
     entries: dict[tuple[Label, Hashable], defaultdict[int, list[Term]]] = {}
     for activity in activities:
-        for step_index, label, condition in activity.entries:
+        for step_index, label, condition, _ in _iter_entries(activity, activities):
             reference = (activity.run.operation.name, step_index)
             by_input = entries.setdefault((label, reference), defaultdict(list))
             by_input[activity.input_index].append(condition)
@@ -44,6 +59,25 @@ def build_total(
         if condition != FALSE:
             total[create_rejection_label(index)] = {None: {index: condition}}
     return total
+
+
+def group_labels(scenario: ScenarioTerms, total: Total) -> dict[int, dict[Label, Term]]:
+    """Return whether each monitored input, or a peer for its message, has each label."""
+    messages = scenario.problem.domain.inputs.message_indexes
+    return {
+        index: {
+            label: scenario.terms.disjoin(
+                *[
+                    c
+                    for each in count.values()
+                    for i, c in each.items()
+                    if messages[i] == messages[index]
+                ]
+            )
+            for label, count in total.items()
+        }
+        for index in scenario.problem.monitored
+    }
 
 
 def filter_total(total: Total, is_kept: Callable[[Label], bool]) -> Total:
@@ -70,15 +104,9 @@ def evaluate_total(total: Total, assignment: Assignment) -> Total:
 
 
 def _compare_lists(terms: Terms, smaller: Sequence[Term], larger: Sequence[Term]) -> Term:
-    if len(smaller) <= _MAX_UNARY_COUNT:
-        counts = (terms.count_unary(each, len(smaller)) for each in (smaller, larger))
-        return terms.conjoin(*map(terms.imply, *counts))
-    difference = zero = terms.create_constant("Int", 0)
-    one = terms.create_constant("Int", 1)
-    for conditions, sign in ((smaller, 1), (larger, -1)):
-        for each in conditions:
-            difference = terms.add(difference, terms.select(each, one, zero), sign)
-    return terms.compare_at_most(difference, zero)
+    limit = min(len(smaller), len(larger) + 1)
+    counts = (terms.count_unary(each, limit) for each in (smaller, larger))
+    return terms.conjoin(*map(terms.imply, *counts))
 
 
 def compare_counts(terms: Terms, smaller: Count, larger: Count) -> Term:

@@ -1,6 +1,6 @@
 """The search of one formula for the violations of its property whose findings are open."""
 
-from functools import partial
+from functools import cached_property, partial
 from typing import assert_never
 
 from retrycheck.schema.traces import Trace
@@ -13,11 +13,11 @@ from retrycheck.solver.properties.lost_work import find_lost_work
 from retrycheck.solver.properties.recoverability import (
     IncompletionSearch,
     list_applied_abandonments,
-    list_false_rejections,
 )
+from retrycheck.solver.properties.rejections import list_false_rejections
 from retrycheck.solver.properties.serialization import list_interleavings
 from retrycheck.solver.queries import Queries
-from retrycheck.solver.races.violations import list_races
+from retrycheck.solver.races.violations import RaceSearch
 from retrycheck.symbolic.terms import Term
 
 
@@ -27,18 +27,16 @@ class ViolationSearch:
     def __init__(self, queries: Queries) -> None:
         self.queries = queries
         self._strategies = KnownStrategies(queries)
-        self._has_direct_violation = True
 
-    def find_violation(self) -> Trace | None:
-        return self.find_direct_violation() or self.compare_totals()
+    @cached_property
+    def _races(self) -> RaceSearch:
+        return RaceSearch(self.queries.executions)
 
     def find_direct_violation(self) -> Trace | None:
-        queries, trace = self.queries, None
-        if self._has_direct_violation:
-            trace = queries.find_trace(partial(queries.find_any_witness, self._list_cases()))
-            if trace is None and queries.problem.is_recoverability:
-                trace = queries.find_trace(IncompletionSearch(queries).find_violation)
-        self._has_direct_violation = trace is not None
+        queries = self.queries
+        trace = queries.find_trace(partial(queries.find_any_witness, self._list_cases()))
+        if trace is None and queries.problem.is_recoverability:
+            trace = queries.find_trace(IncompletionSearch(queries).find_violation)
         return trace
 
     def compare_totals(self) -> Trace | None:
@@ -71,7 +69,7 @@ class ViolationSearch:
             case "serialization":
                 return list_interleavings(executions)
             case "race_freedom":
-                return list_races(executions)
+                return self._races.list_cases()
             case "keeps_identity":
                 return direct.list_reused_identities(executions)
             case "repeat":

@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING
 
 from retrycheck.solver.call_results import ReturnedResult
 from retrycheck.solver.providers import Providers
+from retrycheck.solver.retention import Expiry, Retention
 from retrycheck.solver.scenarios import ScenarioTerms
 from retrycheck.solver.tables import Database
 from retrycheck.solver.timelines import Clocks, EventOrder, FreeClocks, Timeline
@@ -29,10 +30,13 @@ class World:
         self.problem = scenario.problem
         self.terms = scenario.terms
         self.order = EventOrder(self.terms)
-        self.database = Database(scenario, self.order)
+        self.expiries: list[Expiry] = []
+        self.database = Database(scenario, self.order, self.expiries)
         self.attempts: list[Attempt] = []
         self.constraints: list[Term] = []
-        self.providers = Providers(self.terms, self.order, self.problem.checks.stateful_targets)
+        self.providers = Providers(
+            self.terms, self.order, self.problem.checks.stateful_targets, self.expiries
+        )
         self.returned_results: list[ReturnedResult] = []
         self.publishes: defaultdict[str, list[Publish]] = defaultdict(list)
         self.acquisitions: defaultdict[str, list[Acquisition]] = defaultdict(list)
@@ -50,13 +54,22 @@ class World:
         phase: int = 0,
         is_atomic: bool = False,
         is_alone: bool = False,
+        can_pause: bool = False,
     ) -> Timeline:
         timelines = self.order.timelines
         run = AttemptRun(
             self.terms, self.problem.operations[input_index], len(timelines), is_started
         )
         timelines.append(
-            Timeline(run, clocks or FreeClocks(self.terms), phase, is_atomic, is_alone)
+            Timeline(
+                run,
+                input_index,
+                clocks or FreeClocks(self.terms),
+                phase,
+                is_atomic,
+                is_alone,
+                can_pause,
+            )
         )
         return timelines[-1]
 
@@ -64,6 +77,18 @@ class World:
         """Return an event of no attempt, which may take place at any time of `phase`."""
         is_present = self.terms.create_variable("Bool")
         return self.add_timeline(input_index, is_present, phase=phase).run.start
+
+    def add_expiry(
+        self, retention: Retention, is_present: Term, clocks: Clocks | None = None
+    ) -> None:
+        """Add it before any attempt, and then call `constrain_expiries`."""
+        marker = self.add_timeline(retention.input_index, is_present, clocks).run.start
+        self.expiries.append(Expiry(retention, marker))
+
+    def constrain_expiries(self) -> None:
+        for _, marker in self.expiries:
+            for attempt in self.attempts:
+                self.exclude(marker.condition, self.order.is_running(attempt.run, marker))
 
     def is_lock_held(self, lock: Acquisition, is_ttl: bool) -> Term:
         """Return whether `lock` finds its key held with, or without, a time to live."""

@@ -4,8 +4,10 @@ from functools import partial
 from typing import assert_never
 
 from retrycheck.model import steps as syntax
-from retrycheck.model.expressions import Binding, Expired, iter_subexpressions
+from retrycheck.model.expressions import Binding, Expired, Expression, iter_subexpressions
 from retrycheck.plan.slices import Slice
+from retrycheck.schema.identity_memo import memoize_by_identity
+from retrycheck.semantics.execution.flatten import is_compensating
 from retrycheck.semantics.execution.program import IMPLICIT_RETURN_INDEX
 from retrycheck.symbolic.calls import is_key_used, run_call
 from retrycheck.symbolic.control import Control, ErrorScope
@@ -16,6 +18,7 @@ from retrycheck.symbolic.records import (
     Acquisition,
     AttemptRun,
     Catch,
+    Pause,
     Publish,
     Return,
     Site,
@@ -33,6 +36,11 @@ from retrycheck.symbolic.terms import FALSE, TRUE, Term
 def evaluate_attempt(slice_: Slice, run: AttemptRun, environment: Environment) -> None:
     """Fill `run`, which is new, with the events and records of its operation."""
     _AttemptEvaluator(Control(slice_, run, environment)).run_operation()
+
+
+@memoize_by_identity(4096)
+def _has_expiration(condition: Expression) -> bool:
+    return any(isinstance(node, Expired) for node in iter_subexpressions(condition))
 
 
 class _AttemptEvaluator:
@@ -66,7 +74,8 @@ class _AttemptEvaluator:
         ]
         run.is_rejected = terms.disjoin(*[r.condition for r in run.returns if r.step.rejected])
         run.is_failed = terms.disjoin(*[each.condition for each in run.failures])
-        run.is_crashed = terms.conjoin(run.is_started, -run.is_returned, -run.is_failed)
+        if control.is_up != run.is_started:
+            run.is_crashed = terms.conjoin(run.is_started, -run.is_returned, -run.is_failed)
         run.add_event(Site(-1, "end"), run.is_started)
 
     def _run_block(self, steps: tuple[syntax.Step, ...] | None) -> None:
@@ -74,6 +83,10 @@ class _AttemptEvaluator:
         for step in steps or ():
             if FALSE in (control.path, control.is_flowing):
                 return
+            if control.transaction is None and is_compensating(step):
+                has_lock = self._terms.disjoin(*[each.is_taken for each in control.held_locks])
+                is_idle = self._terms.conjoin(control.is_reached(), -has_lock)
+                control.run.pauses.append(Pause(len(control.run.events), is_idle))
             if (handler := getattr(step, "on_error", None)) is None:
                 self._run_step(step)
             else:
@@ -143,7 +156,7 @@ class _AttemptEvaluator:
 
     def _run_if(self, step: syntax.If) -> None:
         control, event = self._control, None
-        if any(isinstance(node, Expired) for node in iter_subexpressions(step.condition)):
+        if _has_expiration(step.condition):
             event = control.add_event(step, "branch")
         evaluator = StepEvaluator(control, step, event)
         condition = evaluator.evaluate_condition(step.condition)
@@ -151,12 +164,14 @@ class _AttemptEvaluator:
         control.add_visit(step, control.is_reached(), condition, evaluator.has_error())
         if event is not None:
             control.offer_crash(event)
+        elif control.slice.goal.property == "race_freedom" and control.transaction is None:
+            # Other inputs observe that the attempt relies on the cells of the condition.
+            control.offer_crash(control.run.events[-1])
+        is_reached = control.is_reached()
         for value, guard in ((True, condition), (False, -condition)):
-            control.run.branches[step.index, value] = self._terms.conjoin(
-                control.is_reached(), guard
-            )
-        run_then, run_else = (partial(self._run_block, each) for each in syntax.get_blocks(step))
-        control.run_branches(condition, run_then, run_else)
+            control.run.branches[step.index, value] = self._terms.conjoin(is_reached, guard)
+        run_then = partial(self._run_block, step.then_steps)
+        control.run_branches(condition, run_then, partial(self._run_block, step.else_steps))
 
     def _run_return(self, step: syntax.Return) -> None:
         control, terms = self._control, self._terms

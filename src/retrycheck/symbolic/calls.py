@@ -106,7 +106,7 @@ def _send_call(
     has_key = convert_bool(is_keyed_call(control.slice, step) and not is_lookup)
     if has_key == TRUE and not step.calls_operation:
         has_key = is_key_used(control, step, key, round_index)
-    event = control.add_event(step, "send", round_index=round_index)
+    event = control.add_waiting_event(step, "send", round_index)
     control.add_visit(step, event.condition)
     choose_flag = partial(control.choose_flag, source, round_index=round_index)
     is_transient, transient_outcome = FALSE, NULL

@@ -1,6 +1,5 @@
 """The control state of an attempt during its evaluation: paths, failures, crashes and bindings."""
 
-from collections import defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -9,10 +8,11 @@ from retrycheck.model.expressions import (
     BindingMember,
     Exists,
     Expression,
-    iter_subexpressions,
+    iter_nodes,
 )
 from retrycheck.model.steps import Step, get_expressions, iter_steps
 from retrycheck.plan.slices import Slice
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.races.analysis import get_binding_name
 from retrycheck.symbolic.environment import Environment
 from retrycheck.symbolic.records import (
@@ -45,6 +45,15 @@ class ErrorScope:
     is_caught: Term = FALSE
 
 
+@memoize_by_identity(256)
+def _collect_members(steps: tuple[Step, ...]) -> dict[str | None, dict[str, BindingMember]]:
+    members: dict[str | None, dict[str, BindingMember]] = {}
+    for node in iter_nodes(each for step in iter_steps(steps) for each in get_expressions(step)):
+        if isinstance(node, BindingMember):
+            members.setdefault(node.binding, {})[node.member] = node
+    return members
+
+
 class Control:
     """A step is reached if `path`, `is_flowing` and `is_up` all hold.
 
@@ -65,16 +74,11 @@ class Control:
         self.transaction: Transaction | None = None
         self.held_locks: list[Acquisition] = []
         self.scope: ErrorScope | None = None
-        self._members: defaultdict[str | None, dict[str, BindingMember]] = defaultdict(dict)
-        for step in iter_steps(run.operation.steps):
-            for expression in get_expressions(step):
-                for node in iter_subexpressions(expression):
-                    if isinstance(node, BindingMember):
-                        self._members[node.binding][node.member] = node
+        self._members = _collect_members(run.operation.steps)
 
     def get_members(self, binding: str | None) -> dict[str, BindingMember]:
         """Return the members of `binding` that some expression of the operation reads."""
-        return self._members[binding]
+        return self._members.get(binding, {})
 
     def is_reached(self) -> Term:
         return self.terms.conjoin(self.path, self.terms.conjoin(self.is_flowing, self.is_up))
@@ -90,16 +94,20 @@ class Control:
     ) -> None:
         """Record `step` after its first event, if it has one."""
         event, transaction = self.run.events[-1], self.transaction
-        visit = Visit(is_reached, event, transaction, self.bindings, condition)
-        visit = self.run.visits.get(step.index, visit)
-        self.run.visits[step.index] = visit._replace(has_error=has_error)
+        visit = Visit(is_reached, event, transaction, self.bindings, condition, has_error)
+        if step.index in self.run.visits:
+            visit = self.run.visits[step.index]._replace(has_error=has_error)
+        self.run.visits[step.index] = visit
 
-    def add_waiting_event(self, step: Step, kind: EventKind) -> Event:
-        """Add the event of a step that can wait for a lock."""
+    def add_waiting_event(self, step: Step, kind: EventKind, round_index: int = 0) -> Event:
+        """Add the event of a step that can wait for a lock, or be disabled."""
         is_reached = self.is_reached()
-        stops = self.terms.conjoin(is_reached, self.choose_flag(step, "stops", is_reached))
+        is_chosen = self.choose_flag(step, "stops", is_reached, round_index)
+        if is_chosen == FALSE:
+            return self.run.add_event(Site(step.index, kind, round_index), is_reached)
+        stops = self.terms.conjoin(is_reached, is_chosen)
         self.is_up = self.terms.conjoin(self.is_up, -stops)
-        event = self.add_event(step, kind)
+        event = self.add_event(step, kind, round_index=round_index)
         event.choices["stops"] = stops
         return event
 
@@ -115,7 +123,8 @@ class Control:
 
     def fail_if(self, condition: Term, event: Event | None = None) -> None:
         """Fail on the current path: within `event`, or else in a transition of its own."""
-        self.abort(self.terms.conjoin(self.path, condition), self.is_flowing, event)
+        if condition != FALSE:
+            self.abort(self.terms.conjoin(self.path, condition), self.is_flowing, event)
 
     def abort(
         self, condition: Term, is_active: Term, event: Event | None, is_error: bool = False
@@ -142,6 +151,8 @@ class Control:
 
         `is_active` is as for `abort`, and defaults to `is_flowing`.
         """
+        if condition == FALSE:
+            return
         terms, scope, is_active = self.terms, self.scope, is_active or self.is_flowing
         condition = terms.conjoin(self.path, condition)
         if scope is None:
@@ -185,7 +196,7 @@ class Control:
         """
         terms, is_active = self.terms, is_active or self.is_flowing
         kind: ChoiceKind = "raises_before" if after is None else "raises_after"
-        is_used = terms.conjoin(self.path, is_active, self.is_up)
+        is_used = terms.conjoin(self.path, terms.conjoin(is_active, self.is_up))
         is_raised = terms.conjoin(self.path, self.choose_flag(step, kind, is_used))
         if after is not None and is_raised != FALSE:
             after.choices[kind] = terms.conjoin(is_raised, is_active)
@@ -236,7 +247,8 @@ class Control:
         for run, guard in ((run_first, condition), (run_second, -condition)):
             self.bindings = dict(bindings)
             if guard != FALSE:
-                self.path, self.inner_path = (terms.conjoin(p, guard) for p in (path, inner_path))
+                self.path = terms.conjoin(path, guard)
+                self.inner_path = terms.conjoin(inner_path, guard)
                 run()
             results.append(self.bindings)
         self.path, self.inner_path = path, inner_path
@@ -248,7 +260,9 @@ class Control:
         first: dict[Expression, SymbolicValue],
         second: dict[Expression, SymbolicValue],
     ) -> None:
-        self.bindings = {
-            name: self.terms.select_value(condition, first.get(name, NULL), second.get(name, NULL))
-            for name in first | second
-        }
+        merged, select_value = first | second, self.terms.select_value
+        for name, value in merged.items():
+            first_value = first.get(name, NULL)
+            if first_value is not value or name not in second:
+                merged[name] = select_value(condition, first_value, second.get(name, NULL))
+        self.bindings = merged

@@ -65,7 +65,11 @@ class ExpressionEvaluator:
 
     def evaluate_condition(self, expression: Expression | None, guard: Term = TRUE) -> Term:
         """Return whether `expression` is absent or true. `null` is not true."""
-        return TRUE if expression is None else self._terms.is_true(self.evaluate(expression, guard))
+        if expression is None:
+            return TRUE
+        if isinstance(expression, Binary) and expression.operator in ("and", "or", "==", "!="):
+            return self._evaluate_connective(expression, guard)
+        return self._terms.is_true(self.evaluate(expression, guard))
 
     def evaluate(self, expression: Expression, guard: Term = TRUE) -> SymbolicValue:
         match expression:
@@ -80,17 +84,22 @@ class ExpressionEvaluator:
             case _:
                 return self._evaluate_leaf(expression, guard)
 
+    def _evaluate_connective(self, expression: Binary, guard: Term) -> Term:
+        """Evaluate `and`, `or`, `==` or `!=`."""
+        terms, operator = self._terms, expression.operator
+        sign = 1 if operator in ("and", "==") else -1
+        if operator in ("==", "!="):
+            left = self.evaluate(expression.left, guard)
+            return sign * terms.equate_values(left, self.evaluate(expression.right, guard))
+        first = sign * self.evaluate_condition(expression.left, guard)
+        second = sign * self.evaluate_condition(expression.right, terms.conjoin(guard, first))
+        return sign * terms.conjoin(first, second)
+
     def _evaluate_binary(self, expression: Binary, guard: Term) -> SymbolicValue:
         terms, operator = self._terms, expression.operator
-        if operator in ("and", "or"):
-            sign = 1 if operator == "and" else -1
-            first = sign * self.evaluate_condition(expression.left, guard)
-            second = sign * self.evaluate_condition(expression.right, terms.conjoin(guard, first))
-            return wrap_condition(sign * terms.conjoin(first, second))
+        if operator in ("and", "or", "==", "!="):
+            return wrap_condition(self._evaluate_connective(expression, guard))
         left, right = self.evaluate(expression.left, guard), self.evaluate(expression.right, guard)
-        if operator in ("==", "!="):
-            is_equal = terms.equate_values(left, right)
-            return wrap_condition(is_equal if operator == "==" else -is_equal)
         sort: Sort = "Text" if expression.orders_strings else "Int"
         _, has_left, left_term = self._get_operand(left, sort)
         _, has_right, right_term = self._get_operand(right, sort)

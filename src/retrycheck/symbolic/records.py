@@ -49,7 +49,7 @@ ChoiceKind = Literal[
     "raises_before",
     "raises_after",
     "disconnects",
-    "stops",  # The attempt crashes just before a step that can wait.
+    "stops",  # The attempt crashes just before a step that can wait or be disabled.
 ]
 
 
@@ -62,6 +62,9 @@ class Site(NamedTuple):
     step_index: int
     kind: str
     round: int = 0
+
+
+START_SITE = Site(-1, "start")
 
 
 @dataclass(eq=False, slots=True)
@@ -101,7 +104,7 @@ class Statement:
 
     `get_cell` returns a column, or `EXISTENCE`, as the statement sees it; `moment` is when. A
     column of a row that does not exist is arbitrary. `key` is arbitrary unless `has_key`, which is
-    false for a `null` part. `locks_row` is absolute.
+    false for a `null` part. `nullable_key` keeps such parts. `locks_row` is absolute.
     """
 
     step: syntax.TableStatement
@@ -112,6 +115,7 @@ class Statement:
     is_reached: Term
     moment: Moment
     get_cell: Callable[[str], SymbolicValue] = lambda column: NULL
+    nullable_key: Key = ()
     is_inserted: Term = FALSE
     is_updated: Term = FALSE
     is_done: Term = FALSE
@@ -328,6 +332,16 @@ class Catch(NamedTuple):
     failures: list[Failure]
 
 
+class Pause(NamedTuple):
+    """The event at `event_index` is the first of a compensation, or of its transaction.
+
+    `is_idle`: the attempt reaches it, and holds no lock.
+    """
+
+    event_index: int
+    is_idle: Term
+
+
 @dataclass(eq=False, slots=True)
 class AttemptRun:
     """All paths of one attempt, with every crash and fault. `number` is the caller's label."""
@@ -349,13 +363,14 @@ class AttemptRun:
     returns: list[Return] = field(default_factory=list)
     failures: list[Failure] = field(default_factory=list)
     catches: list[Catch] = field(default_factory=list)
+    pauses: list[Pause] = field(default_factory=list)
     is_returned: Term = FALSE
     is_rejected: Term = FALSE
     is_failed: Term = FALSE
     is_crashed: Term = FALSE
 
     def __post_init__(self) -> None:
-        self.add_event(Site(-1, "start"), self.is_started)
+        self.add_event(START_SITE, self.is_started)
 
     @property
     def start(self) -> Event:

@@ -6,7 +6,6 @@ from retrycheck.symbolic.terms import FALSE, TRUE, Sort, Term, Terms
 
 _SORT_NAMES: dict[Sort, str] = {
     "Bool": "Bool",
-    "Clock": "Real",
     "Fresh": "Fresh",
     "Int": "Int",
     "Text": "Text",
@@ -51,6 +50,7 @@ class CommandWriter:
             if term in texts:
                 stack.pop()
                 continue
+            assert term not in terms.aliases, "only a Boolean alias has a definition"
             operands = terms.list_operands(term)
             if missing := [abs(each) for each in operands if each not in texts]:
                 stack += missing
@@ -86,8 +86,6 @@ class CommandWriter:
             text = f"(+ {text} {' '.join(parts)})" if parts else text
         elif operator in ("=", "<="):
             text = f"({operator} {self._join_texts(operands)})"
-        elif operator == "constant" and sort == "Clock":
-            text = f"{node[2]}.0"
         else:
             text = f"t{term}"
             self._commands.append(f"(declare-fun {text} () {_SORT_NAMES[sort]})")
@@ -98,7 +96,7 @@ class CommandWriter:
             self._add_gate(term, sort, operator, operands)
         elif operator == "apply" and operands:
             self._add_application(term, node[1], operands)
-        elif operator == "constant" and sort != "Clock":
+        elif operator == "constant":
             self.constants[sort].append(term)
 
     def _add_application(self, term: Term, function: int, arguments: tuple[Term, ...]) -> None:

@@ -5,6 +5,8 @@ from typing import assert_never
 from retrycheck.model import steps as syntax
 from retrycheck.model.expressions import Binding, Exists
 from retrycheck.plan.slices import Slice
+from retrycheck.schema.identity_memo import memoize_by_identity
+from retrycheck.semantics.execution.ambiguous_reads import waits_for_row_lock
 from retrycheck.symbolic.control import Control
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.expressions import StepEvaluator
@@ -22,7 +24,6 @@ from retrycheck.symbolic.values import (
     NULL,
     Key,
     NamedValues,
-    Part,
     SymbolicValue,
     wrap_condition,
 )
@@ -51,14 +52,18 @@ def commit_transaction(transaction: Transaction, event: Event, is_committed: Ter
 
 
 def run_statement(control: Control, step: syntax.TableStatement) -> None:
-    if _waits_for_row_lock(step) and _is_appended_to(control.slice, step.table):
+    if waits_for_row_lock(step) and _is_appended_to(control.slice, step.table):
         raise UndecidedError(
             f"step {step.index + 1} of {control.run.operation.name} locks a row of {step.table}, "
             "which is not unique and has inserts"
         )
-    control.use_connection(step)
+    is_lagging = isinstance(step, syntax.Read) and step.lagging
+    if not is_lagging:
+        control.use_connection(step)
     control.offer_error(step)
-    transaction = control.transaction or Transaction(control.run, None, "read_committed")
+    transaction = control.transaction
+    if transaction is None or is_lagging:
+        transaction = Transaction(control.run, None, "read_committed")
     is_plain_read = isinstance(step, syntax.Read) and not step.for_update
     is_mysql = transaction.isolation == "mysql_repeatable_read"
     uses_snapshot = transaction.isolation in SNAPSHOT_LEVELS or (is_mysql and is_plain_read)
@@ -68,12 +73,14 @@ def run_statement(control: Control, step: syntax.TableStatement) -> None:
     evaluator = StepEvaluator(control, step, event)
     access = _RowAccess(control, step, transaction, event, evaluator, uses_snapshot)
     statement = access.run()
-    control.run.visits[step.index] = Visit(statement.is_done, event, transaction, control.bindings)
+    control.run.visits[step.index] = Visit(
+        statement.is_done, event, control.transaction or transaction, control.bindings
+    )
     if control.scope is not None:
         control.raise_error(step, access.is_refused, event)
     control.fail_if(evaluator.has_error(), event)
     is_commit = control.transaction is None and not isinstance(step, syntax.Read)
-    if control.transaction is None:
+    if transaction.step is None:
         commit_transaction(transaction, event, statement.is_done)
     if is_commit:
         control.offer_error(step, event)
@@ -81,21 +88,22 @@ def run_statement(control: Control, step: syntax.TableStatement) -> None:
         control.offer_crash(event)
 
 
-def _waits_for_row_lock(step: syntax.TableStatement) -> bool:
-    return step.for_update if isinstance(step, syntax.Read) else not isinstance(step, syntax.Insert)
-
-
 def _is_appended_to(slice_: Slice, table: str) -> bool:
-    return not slice_.tables[table].unique and any(
-        isinstance(step, syntax.Insert) and step.table == table
-        for operation in (slice_.operation, *slice_.peers)
-        for step in syntax.iter_steps(operation.steps)
-    )
+    return not slice_.tables[table].unique and table in _collect_inserted_tables(slice_)
+
+
+@memoize_by_identity(16)
+def _collect_inserted_tables(slice_: Slice) -> set[str]:
+    operations = (slice_.operation, *slice_.peers)
+    steps = (step for each in operations for step in syntax.iter_steps(each.steps))
+    return {step.table for step in steps if isinstance(step, syntax.Insert)}
 
 
 def _remove_guards(key: Key) -> Key:
     """Return a key that equals `key` unless that has a `null`, and whose comparisons are atoms."""
-    return tuple((Part(v[0].sort, TRUE, v[0].term),) if len(v) == 1 else v for v in key)
+    return tuple(
+        [(v[0]._replace(guard=TRUE),) if len(v) == 1 and v[0].guard != TRUE else v for v in key]
+    )
 
 
 class _RowAccess:
@@ -114,15 +122,15 @@ class _RowAccess:
         self._terms = terms = control.terms
         self._evaluator = evaluator
         self._table = control.slice.tables[step.table]
-        key = evaluator.evaluate_key(step.key)
-        has_key, key = -terms.has_null(key), _remove_guards(key)
+        nullable_key = evaluator.evaluate_key(step.key)
+        has_key, key = -terms.has_null(nullable_key), _remove_guards(nullable_key)
         is_reached = TRUE
         if transaction.step is not None:
             is_reached = terms.conjoin(control.inner_path, transaction.is_flowing)
         self._now: Moment = ((TRUE, event),)
         moment = transaction.snapshots if uses_snapshot else self._now
         self._statement = Statement(
-            step, transaction, event, key, has_key, is_reached, moment, self._get_cell
+            step, transaction, event, key, has_key, is_reached, moment, self._get_cell, nullable_key
         )
         evaluator.get_cell = self._get_cell
         self._cells = dict(zip(self._table.key, key, strict=True))
@@ -139,7 +147,7 @@ class _RowAccess:
             is_overwritten = control.environment.is_overwritten(self._statement)
             is_owner = transaction.is_owner(step.table, key)
             self._is_overwritten = terms.conjoin(has_key, is_overwritten, -is_owner)
-        elif transaction.isolation == "read_committed" and _waits_for_row_lock(step):
+        elif transaction.isolation == "read_committed" and waits_for_row_lock(step):
             is_possible = terms.conjoin(has_key, -transaction.has_locked(step.table, key))
             is_used = terms.conjoin(event.condition, is_possible)
             is_missed = control.choose_flag(step, "misses_row", is_used)

@@ -9,10 +9,11 @@ from typing import Any, Literal
 Term = int
 # `Text` holds literals and every string that can equal one. `Fresh` holds `fresh()` values.
 Sort = Literal["Bool", "Clock", "Fresh", "Int", "Text"]
-# (operator, operand, ...), apart from ("constant", sort, value), ("apply", function, argument, ...)
-# and ("sum", constant, ((term, factor), ...)).
+# (operator, operand, ...), apart from ("constant", sort, value), ("clock", chain, position),
+# ("apply", function, argument, ...) and ("sum", constant, ((term, factor), ...)).
 Node = tuple[Any, ...]
-_LinearSum = tuple[int, tuple[tuple[Term, int], ...]]
+Summands = tuple[tuple[Term, int], ...]
+LinearSum = tuple[int, Summands]
 
 TRUE, FALSE = 1, -1
 # The depth to which an equality with a constant is pushed into the branches of `select`.
@@ -23,12 +24,21 @@ def convert_bool(value: object) -> Term:
     return TRUE if value else FALSE
 
 
+def add_sums(left: LinearSum, right: LinearSum, factor: int) -> LinearSum:
+    """Return `left + factor * right`."""
+    factors = dict(left[1])
+    for term, own_factor in right[1]:
+        factors[term] = factors.get(term, 0) + factor * own_factor
+    return left[0] + factor * right[0], tuple(sorted([e for e in factors.items() if e[1]]))
+
+
 class Terms:
     """The terms of one formula.
 
     `definitions` maps a variable to a function that returns its defining constraint. A solver calls
     the function when a query first mentions the variable, so the other variables cost nothing. A
     definition must have a solution for all values of the rest, or it excludes executions.
+    `aliases` is the same for the variables of other sorts than `Bool` that stand for a term.
     Every query assumes `axioms`, which can grow while a definition is built.
     """
 
@@ -36,7 +46,9 @@ class Terms:
         self.nodes: list[Node] = [(), ("true",)]
         self.sorts: list[Sort] = ["Bool", "Bool"]
         self.definitions: dict[Term, Callable[[Term], Term]] = {}
+        self.aliases: dict[Term, Callable[[], tuple[Term, Term]]] = {}
         self.axioms: list[Term] = []
+        self._branches: dict[Term, tuple[Term, ...]] = {}
         self._indexes: dict[Node, Term] = {}
         self._equalities: dict[tuple[Term, Term], Term] = {}
         self._functions: dict[tuple[Hashable, Sort, tuple[Sort, ...]], int] = {}
@@ -59,7 +71,33 @@ class Terms:
 
     def create_alias(self, sort: Sort, build_term: Callable[[], Term]) -> Term:
         """Return a variable that equals `build_term()`, which may mention later terms."""
-        return self.create_variable(sort, lambda variable: self.equate(variable, build_term()))
+        return self.create_guarded_alias(sort, lambda: (TRUE, build_term()))
+
+    def create_guarded_alias(self, sort: Sort, build: Callable[[], tuple[Term, Term]]) -> Term:
+        """`build` returns a guard, and the term that the variable equals if the guard holds."""
+
+        def define_condition(variable: Term) -> Term:
+            guard, term = build()
+            return self.imply(guard, self.equate(variable, term))
+
+        if sort == "Bool":
+            return self.create_variable(sort, define_condition)
+        variable = self.create_variable(sort)
+        self.aliases[variable] = build
+        return variable
+
+    def get_branches(self, term: Term) -> tuple[Term, ...]:
+        """Return the condition and the two values of a `select` or an alias, or else nothing."""
+        node = self.nodes[term]
+        if node[0] == "ite":
+            return node[1:]
+        if term not in self.aliases:
+            return ()
+        if term not in self._branches:
+            guard, value = self.aliases[term]()
+            other = value if guard == TRUE else self.create_variable(self.sorts[term])
+            self._branches[term] = guard, value if guard != FALSE else other, other
+        return self._branches[term]
 
     def create_constant(self, sort: Sort, value: Hashable) -> Term:
         """Return a term that differs from the other constants of `sort`, which is not `Bool`."""
@@ -76,19 +114,47 @@ class Terms:
         function = self._functions.setdefault(signature, len(self._functions))
         return self._intern_node(("apply", function, *arguments), sort)
 
+    def create_clock(self, chain: Term, position: int) -> Term:
+        """The clocks of `chain`, which is any variable, never decrease with their position."""
+        return self._intern_node(("clock", chain, position), "Clock")
+
     def conjoin(self, *operands: Term) -> Term:
-        kept = set(operands)
-        kept.discard(TRUE)
-        if len(kept) < 2:
-            return kept.pop() if kept else TRUE
-        if FALSE in kept:
-            return FALSE
-        for operand in kept:
-            if -operand in kept:
+        node: Node
+        if len(operands) == 2:
+            first, second = operands
+            if first == TRUE:
+                return second
+            if second == TRUE:
+                return first
+            if first == FALSE or second == FALSE or first == -second:
                 return FALSE
-        return self._intern_node(("and", *sorted(kept)), "Bool")
+            if first == second:
+                return first
+            node = ("and", first, second) if first < second else ("and", second, first)
+        elif FALSE in operands:
+            return FALSE
+        else:
+            kept = {*operands}
+            kept.discard(TRUE)
+            if len(kept) < 2:
+                return kept.pop() if kept else TRUE
+            for operand in kept:
+                if -operand in kept:
+                    return FALSE
+            node = ("and", *sorted(kept))
+        # This is `_intern_node`, without the call: half of all terms are conjunctions.
+        term = self._indexes.get(node)
+        if term is None:
+            term = self._indexes[node] = len(self.nodes)
+            self.nodes.append(node)
+            self.sorts.append("Bool")
+        return term
 
     def disjoin(self, *operands: Term) -> Term:
+        if len(operands) == 2:
+            return -self.conjoin(-operands[0], -operands[1])
+        if len(operands) < 2:
+            return operands[0] if operands else FALSE
         return -self.conjoin(*[-operand for operand in operands])
 
     def imply(self, premise: Term, conclusion: Term) -> Term:
@@ -109,7 +175,7 @@ class Terms:
         return self._intern_node(("ite", condition, first, second), self.sorts[abs(first)])
 
     def equate(self, left: Term, right: Term, depth: int = 0) -> Term:
-        """Return whether two terms of one sort are equal."""
+        """Return whether two terms of one sort, which is not `Clock`, are equal."""
         if left == right:
             return TRUE
         pair = (left, right) if left < right else (right, left)
@@ -127,12 +193,12 @@ class Terms:
         if sort == "Bool":
             return FALSE if left == -right else self.select(left, right, -right)
         if sort == "Int":
-            constant, summands = self._combine_sums(left, right, -1)
+            constant, summands = self.combine_sums(left, right, -1)
             if not summands:
                 return convert_bool(constant == 0)
-            if len(summands) < len(self._get_sum(left)[1]) + len(self._get_sum(right)[1]):
+            if len(summands) < len(self.get_sum(left)[1]) + len(self.get_sum(right)[1]):
                 left, right = self.add(left, right, -1), self.create_constant("Int", 0)
-        elif sort != "Clock":
+        else:
             for constant, other in ((left, self.nodes[right]), (right, self.nodes[left])):
                 if self.nodes[constant][0] != "constant":
                     continue
@@ -143,36 +209,35 @@ class Terms:
                     return self.select(other[1], first, second)
         return self._intern_node(("=", left, right), "Bool")
 
-    def _get_sum(self, term: Term) -> _LinearSum:
+    def get_sum(self, term: Term) -> LinearSum:
         node = self.nodes[term]
         return (node[1], node[2]) if node[0] == "sum" else (0, ((term, 1),))
 
-    def _combine_sums(self, left: Term, right: Term, sign: int) -> _LinearSum:
-        left_constant, summands = self._get_sum(left)
-        right_constant, others = self._get_sum(right)
-        factors = dict(summands)
-        for term, factor in others:
-            factors[term] = factors.get(term, 0) + sign * factor
-        kept = sorted(item for item in factors.items() if item[1])
-        return left_constant + sign * right_constant, tuple(kept)
+    def combine_sums(self, left: Term, right: Term, sign: int) -> LinearSum:
+        return add_sums(self.get_sum(left), self.get_sum(right), sign)
 
     def add(self, left: Term, right: Term, sign: int = 1) -> Term:
         """Return `left + sign * right`, of two `Int` terms."""
-        constant, summands = self._combine_sums(left, right, sign)
+        constant, summands = self.combine_sums(left, right, sign)
         if not constant and len(summands) == 1 and summands[0][1] == 1:
             return summands[0][0]
         return self._intern_node(("sum", constant, summands), "Int")
 
     def compare_at_most(self, left: Term, right: Term) -> Term:
-        """Return whether `left <= right`, of two `Int` or two `Clock` terms."""
+        """Return whether `left <= right`, of two `Int` terms, two clocks or two constant clocks."""
         if left == right:
             return TRUE
         if self.sorts[left] == "Int":
-            constant, summands = self._combine_sums(left, right, -1)
+            constant, summands = self.combine_sums(left, right, -1)
             if not summands:
                 return convert_bool(constant <= 0)
-        elif self.nodes[left][0] == self.nodes[right][0] == "constant":
-            return convert_bool(self.nodes[left][2] <= self.nodes[right][2])
+        else:
+            (kind, chain, position), (_, other_chain, other_position) = (
+                self.nodes[left],
+                self.nodes[right],
+            )
+            if kind == "constant" or (chain == other_chain and position <= other_position):
+                return convert_bool(position <= other_position)
         return self._intern_node(("<=", left, right), "Bool")
 
     def count_unary(self, conditions: Iterable[Term], limit: int) -> list[Term]:
@@ -193,4 +258,6 @@ class Terms:
         node = self.nodes[term]
         if node[0] == "sum":
             return tuple(each for each, _ in node[2])
-        return () if node[0] == "constant" else node[2:] if node[0] == "apply" else node[1:]
+        if node[0] in ("constant", "clock"):
+            return ()
+        return node[2:] if node[0] == "apply" else node[1:]

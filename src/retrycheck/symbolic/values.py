@@ -1,7 +1,7 @@
 """The values of the model language, as guarded terms."""
 
 from collections.abc import Callable, Mapping, Sequence
-from functools import cache, partial
+from functools import partial
 from typing import NamedTuple
 
 from retrycheck.schema.values import Scalar
@@ -52,6 +52,8 @@ class Formulas(Terms):
     def __init__(self) -> None:
         super().__init__()
         self.ranks: dict[Term, Term] = {}
+        self._literals: dict[tuple[type, Scalar], SymbolicValue] = {}
+        self._key_equalities: dict[tuple[Key, Key], Term] = {}
         self._string_orders: dict[tuple[Term, Term], Term] = {}
         self._value_equalities: dict[tuple[SymbolicValue, SymbolicValue], Term] = {}
 
@@ -62,7 +64,10 @@ class Formulas(Terms):
     def create_literal(self, literal: Scalar) -> SymbolicValue:
         if literal is None:
             return NULL
-        return wrap_term(get_sort(literal), self.create_literal_term(literal))
+        if (value := self._literals.get((type(literal), literal))) is None:
+            value = wrap_term(get_sort(literal), self.create_literal_term(literal))
+            self._literals[type(literal), literal] = value
+        return value
 
     def is_true(self, value: SymbolicValue) -> Term:
         if not value or value[0].sort != "Bool":
@@ -70,6 +75,8 @@ class Formulas(Terms):
         return self.conjoin(value[0].guard, value[0].term)
 
     def is_null(self, value: SymbolicValue) -> Term:
+        if len(value) == 1:
+            return -value[0].guard
         return self.conjoin(*[-part.guard for part in value])
 
     def has_null(self, key: Key) -> Term:
@@ -82,6 +89,13 @@ class Formulas(Terms):
             return first
         if condition == FALSE:
             return second
+        if len(first) == 1 == len(second) and first[0].sort == second[0].sort:
+            ((sort, first_guard, first_term),), ((_, second_guard, second_term),) = first, second
+            guard = self.select(condition, first_guard, second_guard)
+            return (Part(sort, guard, self.select(condition, first_term, second_term)),)
+        if not first or not second:
+            is_kept = condition if first else -condition
+            return tuple([Part(s, self.conjoin(is_kept, g), t) for s, g, t in first or second])
         firsts, seconds = ({part.sort: part for part in each} for each in (first, second))
         parts = []
         for sort in sorted(firsts.keys() | seconds.keys()):
@@ -112,7 +126,9 @@ class Formulas(Terms):
             return FALSE
         if len(left) == 1:
             return self.equate_values(left[0], right[0])
-        return self.conjoin(*map(self.equate_values, left, right))
+        if (term := self._key_equalities.get(pair := (tuple(left), tuple(right)))) is None:
+            term = self._key_equalities[pair] = self.conjoin(*map(self.equate_values, left, right))
+        return term
 
     def equate_named(self, left: NamedValues, right: NamedValues) -> Term:
         if list(left) != list(right):
@@ -156,28 +172,27 @@ class Formulas(Terms):
         self, shape: Shape, build_value: Callable[[], SymbolicValue]
     ) -> SymbolicValue:
         """Return variables that equal `build_value()`, which must have no sort outside `shape`."""
-        get_value = cache(build_value)
+        values: list[SymbolicValue] = []
+
+        def get_value() -> SymbolicValue:
+            if not values:
+                values.append(build_value())
+            return values[0]
 
         def build_guard(sort: Sort) -> Term:
             part = find_part(get_value(), sort)
             return FALSE if part is None else part.guard
 
-        def define_term(variable: Term) -> Term:
-            # Without its guard, the term may come from a later event that depends on `variable`.
-            part = find_part(get_value(), self.sorts[variable])
-            if part is None:
-                return TRUE
-            return self.imply(part.guard, self.equate(variable, part.term))
+        def build_term(sort: Sort) -> tuple[Term, Term]:
+            # Without its guard, the term may come from a later event that depends on the alias.
+            part = find_part(get_value(), sort)
+            return (FALSE, FALSE) if part is None else (part.guard, part.term)
 
         return tuple(
             Part(
                 sort,
                 TRUE if len(shape) == 1 else self.create_alias("Bool", partial(build_guard, sort)),
-                self.create_variable(sort, define_term),
+                self.create_guarded_alias(sort, partial(build_term, sort)),
             )
             for sort in sorted(filter(None, shape))
         )
-
-    def compute_shape(self, value: SymbolicValue) -> Shape:
-        sorts: set[Sort | None] = {part.sort for part in value if part.guard != FALSE}
-        return frozenset(sorts if self.is_null(value) == FALSE else sorts | {None})

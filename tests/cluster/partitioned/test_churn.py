@@ -1,14 +1,18 @@
 """Progress under deaths and slow machines. All durations are in simulated time."""
 
 import functools
+import itertools
 
 import pytest
 
+from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.cluster.partitioned import placement
 from retrycheck.cluster.partitioned.messages import Assignment
-from retrycheck.cluster.partitioned.routing import list_peer_addresses
+from retrycheck.cluster.partitioned.routing import Routes, list_peer_addresses
+from retrycheck.cluster.partitioned.settings import Settings
 from tests.support.partitioned.grid_space import Grid
 from tests.support.partitioned.oracle import verify_records
+from tests.support.partitioned.simulated_nodes import SimulatedDisk
 from tests.support.partitioned.simulator import AMPLE_MEMORY_BYTES, Simulation
 
 GRID = Grid((24, 24, 24), budget=1)
@@ -58,22 +62,20 @@ def list_machine_workers(simulation, *machines):
 
 @pytest.mark.parametrize("grid", [GRID, VIOLATING_GRID], ids=["proven", "disproven"])
 def test_a_search_ends_although_a_worker_dies_in_every_checkpoint_interval(grid):
-    simulation = create_simulation(0, grid)
-    simulation.faults.start_churn(SETTINGS["checkpoint_interval_seconds"])
-    finish_search(simulation)
-    assert simulation.statistics["death"] > 5 and simulation.statistics["CheckpointReport"] > 30
-    assert not simulation.statistics["restart"]
+    simulations = [create_simulation(seed, grid) for seed in range(3)]
+    for simulation in simulations:
+        simulation.faults.start_churn(SETTINGS["checkpoint_interval_seconds"])
+        finish_search(simulation)
+        assert simulation.statistics["SaveReport"] > 30 and not simulation.statistics["restart"]
+    assert sum(each.statistics["death"] for each in simulations) > 5 * len(simulations)
 
 
-def test_after_an_epoch_without_a_commit_the_next_one_begins_with_a_checkpoint():
+def test_a_search_ends_although_a_worker_dies_in_every_half_of_a_checkpoint_interval():
     simulation = create_simulation(0)
-    simulation.run_until(lambda: simulation.statistics["RequestCheckpoint"])
-    request_count = simulation.statistics["RequestCheckpoint"]
-    simulation.faults._kill_worker(list_machine_workers(simulation, 0)[0], may_stay_dead=True)
-    simulation.run_until(lambda: simulation.statistics["ResumeSearch"])
-    assert simulation.stored_checkpoint.partitions
-    assert simulation.statistics["RequestCheckpoint"] == request_count
-    finish_search(simulation)
+    simulation.faults.start_churn(SETTINGS["checkpoint_interval_seconds"] / 2)
+    finish_search(simulation, max_factor=6)
+    assert simulation.statistics["death"] > 15
+    assert not simulation.statistics["restart"] + simulation.statistics["slow_machine"]
 
 
 def test_a_search_without_any_checkpoint_keeps_the_work_of_the_survivors():
@@ -103,7 +105,7 @@ def test_a_search_that_loses_everything_reports_its_restart():
     assert simulation.statistics["restart"] == 1
 
 
-@pytest.mark.parametrize("resource", ["link", "disk"])
+@pytest.mark.parametrize("resource", ["link", "disk", "processor"])
 def test_a_slow_machine_is_excluded_and_reported(resource):
     simulation = create_simulation(0)
     slow_nodes = list_machine_workers(simulation, 3)
@@ -111,6 +113,8 @@ def test_a_slow_machine_is_excluded_and_reported(resource):
     simulation.faults.slow_machine_id = "machine-3" if resource == "link" else None
     for node in slow_nodes if resource == "disk" else ():
         node.disk.extra_job_seconds = 0.3
+    for node in slow_nodes if resource == "processor" else ():
+        node.step_seconds *= 30
     simulation.run_until(lambda: simulation.statistics["slow_machine"] or simulation.records)
     excluded = simulation.server.coordinator.membership.get_slow_workers()
     assert excluded == {node.info for node in slow_nodes}
@@ -137,7 +141,7 @@ def test_a_death_moves_only_its_own_partitions_copies_and_routes(monkeypatch):
     before, after = epochs[-2:]
     lost = tuple(owned.index for owned in before[victim].partitions)
     restorers = [n for n, each in after.items() for o in each.partitions if not o.is_kept]
-    assert {each.lost_partitions for each in after.values()} == {lost}
+    assert {each.replay_targets for each in after.values()} == {lost}
     assert len(set(restorers)) == len(restorers) == len(lost)
     replicas = [
         {o.index: o.replica for e in each.values() for o in e.partitions}
@@ -149,6 +153,57 @@ def test_a_death_moves_only_its_own_partitions_copies_and_routes(monkeypatch):
     for node in list_machine_workers(simulation, 3, 4, 5):
         added = list_peer_addresses(after[node]) - list_peer_addresses(before[node])
         assert added <= row_mates | {replicas[1][index] for index in moved}
+
+
+def test_large_partitions_are_restored_and_moved_without_a_download(monkeypatch):
+    simulation = create_simulation(0, restore_state_count=1)
+    observe_message, sources, owners = simulation.observe_message, [], set()
+
+    def record_assignment(node, body):
+        if isinstance(body, Assignment) and body.round_number:
+            moved = (each for each in body.partitions if not each.is_kept)
+            sources.extend(each.source == node.info.peer_address for each in moved)
+            owners.add(node)
+        observe_message(node, body)
+
+    monkeypatch.setattr(simulation, "observe_message", record_assignment)
+    first_nodes, coordinator = set(simulation.workers.values()), simulation.server.coordinator
+    simulation.run_until(lambda: coordinator._running and coordinator._running.is_settled)
+    simulation.start_worker(SimulatedDisk(simulation, "spare"))
+    (spare,) = set(simulation.workers.values()) - first_nodes
+    simulation.run_until(lambda: spare.grant and spare.grant.worker)
+    for machine in (0, 3):
+        running = coordinator._running
+        simulation.faults._kill_worker(list_machine_workers(simulation, machine)[0], False, True)
+        simulation.run_until(
+            lambda old=running: (
+                coordinator._running not in (None, old) and coordinator._running.is_settled
+            )
+        )
+    assert len(sources) > 8 and all(sources) and spare in owners
+    finish_search(simulation)
+
+
+def list_workers(machine_sizes):
+    return [
+        WorkerInfo(f"{machine}.{index}", f"{machine:03}", f"address {machine}.{index}", 2**30)
+        for machine, size in enumerate(machine_sizes)
+        for index in range(size)
+    ]
+
+
+@pytest.mark.parametrize("machine_sizes", [[8, 7, 1, *[8] * 120, 6], [1] * 300, [50, 3, 49]])
+def test_the_routes_of_uneven_machines_deliver_every_partition(machine_sizes):
+    workers = list_workers(machine_sizes)
+    topology = placement.create_topology(workers, [*range(len(workers))] * 2, False, Settings())
+    routes = [Routes(topology, index) for index in range(len(workers))]
+    for each in routes:
+        assert each.sources and each.targets
+        assert set(each.row) <= set(each.machine) or max(machine_sizes) == 1
+        sizes = [stop - start for start, stop in itertools.pairwise(each.target_bounds)]
+        assert sizes == [routes[target].owner_bounds[-1] for target in each.targets]
+    sent = {(each.worker_index, target) for each in routes for target in each.targets}
+    assert sent == {(source, each.worker_index) for each in routes for source in each.sources}
 
 
 def test_a_small_imbalance_moves_nothing():

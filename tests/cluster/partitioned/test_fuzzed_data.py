@@ -81,14 +81,14 @@ def test_a_damaged_segment_counts_as_absent(tmp_path):
         for _ in range(3):
             header = SegmentHeader(chain[-1], 0, 1, round_number)
             chain.append(directory.write_segment(encode_segment(header, [], create_states(rng, 9))))
-        assert chain[-1] in directory.list_heads(1, round_number)
+        assert chain[-1] in directory.list_heads(round_number)
         digest = rng.choice(chain[1:])
         path = tmp_path / digest.hex()
         path.write_bytes(damage_bytes(flip_bit(path.read_bytes(), rng), rng))
         with pytest.raises(SegmentError, match="missing or corrupt"):
             directory.read_segment(digest)
         for reader in (directory, SegmentDirectory(SearchDirectory(tmp_path))):
-            assert chain[-1] not in reader.list_heads(1, round_number)
+            assert chain[-1] not in reader.list_heads(round_number)
 
 
 def test_a_damaged_checkpoint_decodes_or_raises_a_value_error():

@@ -120,7 +120,7 @@ def test_a_draining_worker_hands_its_partitions_over(tmp_path):
         wait_for_checkpoint(cluster)
         cluster.signal_worker(0, signal.SIGTERM)
 
-        wait_until(lambda: "workers have joined or been recalled" in cluster.read_log())
+        wait_until(lambda: "the scheduler recalled workers" in cluster.read_log())
         cluster.end_pacing()
         verify_records(LONG_GRID, cluster.wait_for_records())
         assert "on 2 workers from round 0" not in cluster.read_log()
@@ -133,13 +133,13 @@ def test_another_server_resumes_from_the_disks_after_every_process_was_killed(tm
         wait_until(lambda: wait_for_checkpoint(cluster).search_seconds > 0.5)
         for process in (cluster.servers[0], *cluster.workers.values()):
             cluster.kill_process(process)
-        round_number = cluster.read_row()[1].round_number
+        round_number = cluster.read_row()[1].last_round
         cluster.end_pacing()
         cluster.start_workers(range(3))
         cluster.start_search(server_index=1)
 
         verify_records(LONG_GRID, cluster.wait_for_records(1))
-        assert f"workers from round {round_number}: 0 lost" in cluster.read_log(1)
+        assert f"workers from round {round_number}: 6 restored, 0 empty" in cluster.read_log(1)
 
 
 def test_two_servers_share_one_search(tmp_path):

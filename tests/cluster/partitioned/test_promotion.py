@@ -11,9 +11,9 @@ from retrycheck.cluster.partitioned.store import LocalStore
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.report.reading import decode_report
 from retrycheck.schema.options import RunOptions
+from tests.support.executors import PoolExecutor, TaskExecutor
 from tests.support.models import REPOSITORY_ROOT, load_path, read_expected_verdicts
 from tests.support.partitioned.processes import FAST_SETTINGS
 from tests.support.runs import get_obligations, get_verdicts, run_command, run_model
@@ -39,7 +39,7 @@ async def run_with_promotion(directory, loaded, options):
     async with open_pool(record_search, EAGER_PROMOTION) as (pool, address):
         with start_worker_command([address], WORKER_COUNT, directory, module=EAGER_WORKER):
             await wait_until(lambda: pool.count_workers() == WORKER_COUNT, 600)
-            executor = TaskExecutor(pool.create_executor("test"))
+            executor = TaskExecutor(PoolExecutor(pool, "test"))
             report = await Pipeline().run(loaded, options, MemoryCache(), executor)
     return report.join_chunks(), results
 

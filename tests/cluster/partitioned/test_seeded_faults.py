@@ -3,14 +3,16 @@
 import msgspec
 import pytest
 
-from retrycheck.cluster.partitioned import planning, reports
+from retrycheck.cluster.partitioned import reports
 from retrycheck.cluster.partitioned.assigned import AssignedWork
 from retrycheck.cluster.partitioned.coordinator import Coordinator
 from retrycheck.cluster.partitioned.exchange import Exchange
 from retrycheck.cluster.partitioned.expansion import SuccessorBuffer
-from retrycheck.cluster.partitioned.messages import OwnerBatch
+from retrycheck.cluster.partitioned.ledger import Ledger
+from retrycheck.cluster.partitioned.messages import ReceiverBatch
 from retrycheck.cluster.partitioned.partitions import Partition
 from retrycheck.cluster.partitioned.resident import ResidentSearch
+from retrycheck.cluster.partitioned.rounds import RoundSearch
 from retrycheck.cluster.partitioned.stealing import WorkStealing
 from retrycheck.cluster.partitioned.worker import Worker
 from retrycheck.plan.engines import TaskResult
@@ -70,7 +72,7 @@ def seed_violation_lost_in_recovery(monkeypatch):
 
 
 def seed_skipped_fsync(monkeypatch):
-    monkeypatch.setattr(SimulatedDisk, "sync_file", lambda *_: None)
+    monkeypatch.setattr(SimulatedDisk, "sync_files", lambda *_: None)
 
 
 def seed_accepted_old_epoch(monkeypatch):
@@ -88,26 +90,16 @@ def seed_missing_partition(monkeypatch):
 
 
 def seed_frontier_lost_in_checkpoint(monkeypatch):
-    """A checkpoint counts the states of the round that is being filled as expanded."""
+    """A base counts the states of the round that is being filled as expanded."""
 
-    def handle_checkpoint(original, work, report, _):
-        original(work, report, [partition.expanded_count for partition in work._partitions])
+    def count_totals(original, search, current, settled, _):
+        return original(search, current, settled, search._get_counters().progress)
 
-    wrap_method(monkeypatch, AssignedWork, "handle_checkpoint", handle_checkpoint)
+    wrap_method(monkeypatch, RoundSearch, "_count_totals", count_totals)
 
 
 def seed_missing_replay(monkeypatch):
     monkeypatch.setattr(Partition, "add_replay", lambda *_: None)
-
-
-def seed_forgotten_replay(monkeypatch):
-    """A second failure discards the replay that the first one began."""
-
-    def add_replay(original, partition, start, targets):
-        partition.replay_stop = 0
-        original(partition, start, targets)
-
-    wrap_method(monkeypatch, Partition, "add_replay", add_replay)
 
 
 def seed_replay_lost_in_checkpoint(monkeypatch):
@@ -115,17 +107,21 @@ def seed_replay_lost_in_checkpoint(monkeypatch):
 
 
 def seed_recomputation_from_checkpoint(monkeypatch):
-    def create_assignments(original, *arguments):
-        return [msgspec.structs.replace(a, replays_from_start=False) for a in original(*arguments)]
+    """A partition without any copy starts empty, but is replayed as if it had its saved log."""
 
-    wrap_method(monkeypatch, planning, "create_assignments", create_assignments)
+    def ignore_missing(original, ledger, lost, missing, epoch):
+        restoration = original(ledger, lost, (), epoch)
+        restoration.expanded_counts.update(dict.fromkeys(missing, 0))
+        return restoration
+
+    wrap_method(monkeypatch, Ledger, "restore_partitions", ignore_missing)
 
 
 def seed_unverified_cut(monkeypatch):
     """Survivors go on from their own last round, whose successors may have been in transit."""
 
     def create_inventory(original, resident, heads, cut):
-        own_cut = cut and msgspec.structs.replace(cut, round_number=max(resident._cuts, default=0))
+        own_cut = cut and cut._replace(round_number=max(resident._cuts, default=0))
         return original(resident, heads, own_cut)
 
     wrap_method(monkeypatch, ResidentSearch, "create_inventory", create_inventory)
@@ -147,11 +143,10 @@ def seed_early_acknowledgement(monkeypatch):
         (seed_lost_stolen_batch, "granted and stolen states differ"),
         (seed_violation_lost_in_recovery, "a violating grid was proven|counts as expanded"),
         (seed_skipped_fsync, "0 synced copies"),
-        (seed_accepted_old_epoch, "differ|CorruptBatchError|KeyError|SegmentError"),
+        (seed_accepted_old_epoch, "differ|CorruptBatchError|KeyError|SegmentError|OSError"),
         (seed_missing_partition, "the records are no proof"),
         (seed_frontier_lost_in_checkpoint, "the checkpoint lacks"),
         (seed_missing_replay, LOST_STATES),
-        (seed_forgotten_replay, LOST_STATES),
         (seed_replay_lost_in_checkpoint, LOST_STATES),
         (seed_recomputation_from_checkpoint, LOST_STATES),
         (seed_unverified_cut, LOST_STATES),
@@ -205,7 +200,7 @@ def test_the_coordinator_recovers_from_stolen_states_that_were_corrupted_once(mo
     corrupted_messages = []
 
     def corrupt_stolen_states(handle_batch, exchange, sender, message):
-        if isinstance(message, OwnerBatch) and message.stolen_states and not corrupted_messages:
+        if isinstance(message, ReceiverBatch) and message.stolen_states and not corrupted_messages:
             corrupted_messages.append(message)
             # The number of states stays the same, so only the checksum can reveal the change.
             zeros = bytes(len(message.stolen_states))

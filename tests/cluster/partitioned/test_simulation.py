@@ -82,9 +82,14 @@ def test_disks_keep_only_the_two_copies_of_the_committed_checkpoint(seed):
     simulation.run_until(lambda: simulation.statistics["RemoveOldSegments"])
     for _ in range(2):
         simulation.start_worker(SimulatedDisk(simulation, "new"))
-    simulation.run_until(lambda: len(simulation.server.coordinator.membership.members) == 6)
-    epoch = simulation.stored_epoch
-    simulation.run_until(lambda: simulation.stored_checkpoint.epoch > epoch)
+    coordinator = simulation.server.coordinator
+    simulation.run_until(
+        lambda: (
+            (running := coordinator._running)
+            and running.is_settled
+            and len(running.plan.workers) == 6
+        )
+    )
     committed_names = simulation.list_committed_segments()
 
     verify_records(LARGE_GRID, simulation.run())

@@ -12,7 +12,15 @@ import signal
 import time
 
 from retrycheck.cluster import transport
-from retrycheck.cluster.partitioned import assigned, disk, exchange, peers, rounds, stealing
+from retrycheck.cluster.partitioned import (
+    assigned,
+    disk,
+    exchange,
+    peers,
+    persistence,
+    rounds,
+    stealing,
+)
 from retrycheck.cluster.partitioned.predecessors import PredecessorScan
 from tests.support.partitioned.grid_space import POINT, GridSpace, pack_point
 
@@ -67,7 +75,9 @@ def install_trigger(directory, worker_index, phase):
     def delay_expansion(_):
         if phase == PACED:
             time.sleep(0 if (directory / "injected").exists() else PACING_SECONDS)
-        elif not is_armed() and not (directory / "victim").exists():
+        elif (phase == "checkpoint_commit" or not is_armed()) and not (
+            directory / "victim"
+        ).exists():
             time.sleep(PACING_SECONDS)
         elif phase == "steal" and worker_index == SLOW_WORKER_INDEX:
             time.sleep(SLOW_WORKER_SECONDS)
@@ -75,7 +85,7 @@ def install_trigger(directory, worker_index, phase):
     def holds_predecessor(space, states, *_):
         return (states[:, POINT] == pack_point(space.grid.violating_point)).any()
 
-    call_before(assigned.AssignedWork, "handle_checkpoint", count_checkpoint)
+    call_before(persistence.LogWriter, "save_partitions", count_checkpoint)
     call_before(rounds.RoundSearch, "_expand_chunk", delay_expansion)
     triggers = {
         "expansion": (rounds.RoundSearch, "_expand_chunk", lambda _: True),
@@ -89,7 +99,7 @@ def install_trigger(directory, worker_index, phase):
             "pop_stolen_states",
             lambda self, round_number: round_number in self._stolen_states,
         ),
-        "checkpoint_write": (disk.SearchDirectory, "sync_file", lambda *_: True),
+        "checkpoint_write": (disk.SearchDirectory, "sync_files", lambda *_: True),
         "last_round": (assigned.AssignedWork, "handle_termination", lambda *_: True),
         "violation_predecessor": (GridSpace, "expand_states", holds_predecessor),
         "trace_rebuilding": (PredecessorScan, "run_step", lambda self: self._request.position > 3),

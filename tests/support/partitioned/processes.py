@@ -40,6 +40,7 @@ READ_MESSAGE = "read the row of the search"
 # Small rounds and constant checkpoints take a small search through every phase.
 FAST_SETTINGS = Settings(
     partitions_per_worker=2,
+    two_hop_row_limit=8,
     batch_bytes=256,
     minimum_round_bytes=4096,
     chunk_state_count=64,

@@ -17,12 +17,13 @@ TRIGGERS = {
     "replay": 6,
     "recomputation": 6,
     "RelayBatch": 100,
-    "OwnerBatch": 400,
+    "ReceiverBatch": 400,
+    "OwnerBatch": 20,
     "StealRequest": 5,
     "stolen states": 3,
     "ReplicateChain": 20,
     "SegmentData": 20,
-    "CheckpointReport": 8,
+    "SaveReport": 8,
     "Checkpoint": 6,
     "RemoveOldSegments": 4,
     "FinalReport": 3,
@@ -50,7 +51,7 @@ class FaultInjector:
 
     def observe_message(self, node, kind):
         simulation = self._simulation
-        if kind == "CheckpointReport":
+        if kind == "SaveReport":
             self._old_files.setdefault(node.disk, dict(node.disk.files))
         if fault := self._pending.pop((kind, simulation.statistics[kind]), None):
             simulation.schedule(simulation.draw_delay(), lambda: self._strike(fault, node, kind))

@@ -37,9 +37,10 @@ class SimulatedDisk:
         self.files[name] = self._simulation.written_files[name] = data
         self.synced_names.discard(name)
 
-    def sync_file(self, name):
-        self.synced_names.add(name)
-        self._simulation.synced_copies[name].add(self)
+    def sync_files(self, names):
+        self.synced_names.update(names)
+        for name in names:
+            self._simulation.synced_copies[name].add(self)
 
     def remove_file(self, name):
         self.files.pop(name, None)
@@ -202,6 +203,10 @@ class ServerNode(Node):
     def receive_report(self, grant, payload):
         if grant.is_open:
             report = messages.REPORT_DECODER.decode(payload)
+            running = self.coordinator._running
+            is_current = running is not None and running.get_cut().epoch == report.epoch
+            if is_current and isinstance(report.body, messages.SaveReport):
+                self.simulation.verify_durability(report.body.logs.values(), running.plan.workers)
             self.coordinator.handle_report(grant.node.info.worker_id, report, self.simulation.now)
 
     def _run_tick(self):
@@ -216,13 +221,11 @@ class ServerNode(Node):
 
     def write_search(self, expected_epoch, epoch, checkpoint):
         def write_row():
-            is_accepted = simulation.write_row(expected_epoch, epoch, data, plan)
+            is_accepted = simulation.write_row(expected_epoch, epoch, data)
             self.schedule(simulation.draw_delay(), lambda: self._confirm_write(is_accepted))
 
         simulation = self.simulation
         data = None if checkpoint is None else encode_checkpoint(checkpoint)
-        running = getattr(getattr(self, "coordinator", None), "_running", None)
-        plan = running.plan if running else None
         if checkpoint is not None:
             simulation.observe_message(self, checkpoint)
         # The write is on its way, so it can commit after this server has died.

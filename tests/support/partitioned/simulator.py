@@ -71,6 +71,8 @@ def draw_settings(source):
         recovery_timeout_seconds=1.0,
         memory_timeout_seconds=MAX_SECONDS,
         renewal_seconds=0.2,
+        churn_round_divisor=2,
+        churn_seconds=0.4,
     )
 
 
@@ -87,13 +89,16 @@ class Simulation:
         self.now = 0.0
         self._events, self._sequence = [], itertools.count()
         self.grid = grid or draw_grid(source)
-        self.settings = msgspec.structs.replace(draw_settings(source), **settings)
+        self.settings = msgspec.structs.replace(
+            draw_settings(source), **{"two_hop_row_limit": 32 * (seed % 2 == 0)} | settings
+        )
         self.busy_worker_count = 0
         self._grant_probability = 1.0 if machine_count else 0.8
         self.step_factors = [1] if machine_count else [1, 1, 1, 2, 8]
         self.opening = messages.OpenSearch(b"key", create_grid_task(self.grid), self.settings)
         self.statistics = Counter()
         self.written_files, self.synced_copies = {}, defaultdict(set)
+        self._verified_heads = set()
         self.stored_epoch, self.stored_checkpoint = NO_EPOCH, Checkpoint()
         self.records, self._committed_results = None, []
         self.workers, self._worker_numbers = {}, itertools.count()
@@ -155,10 +160,11 @@ class Simulation:
 
     def observe_message(self, node, body):
         kind = type(body).__name__
-        if isinstance(body, messages.OwnerBatch) and body.stolen_states:
+        if isinstance(body, messages.ReceiverBatch) and body.stolen_states:
             kind = "stolen states"
-        elif isinstance(body, messages.Assignment) and body.lost_partitions:
-            kind = "recomputation" if body.replays_from_start else "replay"
+        elif isinstance(body, messages.Assignment) and body.replay_targets:
+            is_empty = any(not (each.is_kept or each.source) for each in body.partitions)
+            kind = "recomputation" if is_empty else "replay"
         elif isinstance(body, messages.Assignment) and body.round_number:
             kind = "resumed assignment"
         elif isinstance(body, messages.Failure):
@@ -185,7 +191,7 @@ class Simulation:
         for delay_seconds in self.faults.draw_deliveries(grant.node, recipient, len(frame)):
             recipient.schedule(delay_seconds, receive_frame)
 
-    def write_row(self, expected_epoch, epoch, data, plan):
+    def write_row(self, expected_epoch, epoch, data):
         if expected_epoch != self.stored_epoch:
             return False
         self.stored_epoch = epoch
@@ -193,18 +199,19 @@ class Simulation:
             self.stored_checkpoint = checkpoint = decode_checkpoint(data)
             self._committed_results.append(checkpoint.result)
             if checkpoint.partitions:
-                self._verify_durability(checkpoint, plan)
+                assert self._verified_heads >= {each.head for each in checkpoint.partitions}
                 oracle.verify_checkpoint(self.grid, checkpoint, self.written_files)
         return True
 
-    def _verify_durability(self, checkpoint, plan):
+    def verify_durability(self, logs, workers):
         """Each segment was synced on two disks, and on two machines if the epoch has two."""
-        workers = plan.workers if plan and checkpoint.epoch == self.stored_epoch else [None]
-        machine_count = len({worker and worker.machine_id for worker in workers})
-        for name in self.list_committed_segments():
-            disks = self.synced_copies[name]
-            assert len(disks) >= min(2, len(workers)), f"{len(disks)} synced copies"
-            assert len({disk.machine_id for disk in disks}) >= min(2, machine_count)
+        machine_count = len({worker.machine_id for worker in workers})
+        for log in logs:
+            for name in oracle.list_chain(log.head, self.written_files):
+                disks = self.synced_copies[name]
+                assert len(disks) >= min(2, len(workers)), f"{len(disks)} synced copies"
+                assert len({disk.machine_id for disk in disks}) >= min(2, machine_count)
+            self._verified_heads.add(log.head)
 
     def _grant_workers(self):
         for node in self.workers.values():

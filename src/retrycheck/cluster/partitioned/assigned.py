@@ -3,12 +3,15 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from msgspec.structs import replace
+
 from retrycheck.cluster.partitioned import messages
 from retrycheck.cluster.partitioned.batches import unpack_states
-from retrycheck.cluster.partitioned.checkpoints import PartitionCheckpoint
-from retrycheck.cluster.partitioned.messages import Assignment, OwnedPartition, RoundReport, Totals
+from retrycheck.cluster.partitioned.checkpoints import merge_leaf_summaries
+from retrycheck.cluster.partitioned.exchange import BatchBody
+from retrycheck.cluster.partitioned.messages import Assignment, OwnedPartition, Status, Totals
 from retrycheck.cluster.partitioned.partitions import Partition, Progress
-from retrycheck.cluster.partitioned.persistence import CheckpointWriter, PartitionLoader
+from retrycheck.cluster.partitioned.persistence import LogWriter, PartitionLoader
 from retrycheck.cluster.partitioned.ports import EpochPort
 from retrycheck.cluster.partitioned.predecessors import PredecessorScan, create_path_report
 from retrycheck.cluster.partitioned.replication import Replication
@@ -17,18 +20,15 @@ from retrycheck.cluster.partitioned.rounds import RoundSearch
 from retrycheck.search.interfaces import Expansion, States, StateSpace
 from retrycheck.search.native.records import WORD_BYTES
 
-ExchangeBody = messages.RelayBatch | messages.OwnerBatch | messages.StealRequest
-WorkRequest = (
-    messages.RequestCheckpoint
-    | messages.ResumeSearch
-    | messages.FindPredecessor
-    | messages.BuildTrace
-)
-
+ExchangeBody = BatchBody | messages.StealRequest
+WorkRequest = messages.FindPredecessor | messages.BuildTrace
 
 # A worker reports the totals of its last rounds and of every such multiple, so that all workers
 # report some rounds in common however short the rounds are.
 _REPORTED_ROUND_COUNT = 16
+# A failure discards the rounds after the last verified cut. Up to this many workers report
+# each full round at once. More would occupy the server, and wait for their next tick.
+_MAX_PROMPT_WORKER_COUNT = 128
 
 
 class AssignedWork:
@@ -56,7 +56,9 @@ class AssignedWork:
         self._early_messages: list[tuple[str, ExchangeBody]] = []
         self._early_requests: list[WorkRequest] = []
         self._round_totals: dict[int, Totals] = {}
+        self._reported_summary_count = 0
         self._search: RoundSearch | None = None
+        self._writer: LogWriter | None = None
         # The activity that `run_step` advances: the search, a predecessor scan, or none.
         self._run_step: Callable[[], bool] | None = None
         self._is_searching = self._is_idle = False
@@ -64,9 +66,6 @@ class AssignedWork:
 
     def start_restoring(self) -> None:
         resident, assignment = self._resident, self._assignment
-        self._port.run_in_background(
-            partial(resident.directory.remove_later_segments, assignment.checkpoint_round)
-        )
         if assignment.context is not None:
             resident.replace_context(assignment.context)
         if resident.space is not None:
@@ -88,7 +87,9 @@ class AssignedWork:
     def release_memory(self) -> None:
         """Break the reference cycle with the search, which would outlive the epoch."""
         self.stop_search()
-        self._search, self._partitions = None, []
+        if self._writer is not None and self._writer.saving_indexes:
+            self._resident.ticks_until_save = 0
+        self._search, self._writer, self._partitions = None, None, []
 
     def handle_message(self, sender: str, body: ExchangeBody) -> None:
         if self._search is None:
@@ -101,11 +102,9 @@ class AssignedWork:
     def handle_request(self, request: WorkRequest) -> None:
         if self._search is None:
             self._early_requests.append(request)
-        elif isinstance(request, messages.RequestCheckpoint):
-            self._search.request_checkpoint(request.is_last)
-        elif isinstance(request, messages.ResumeSearch):
-            self._search.resume_search()
         elif isinstance(request, messages.FindPredecessor):
+            if self._is_searching:  # A log that loses its end now may break the path.
+                self._save_logs()
             self.stop_search()
             chunk_state_count = self._resident.settings.chunk_state_count
             self._run_step = PredecessorScan(
@@ -125,78 +124,78 @@ class AssignedWork:
         """Tell whether all workers have restored their partitions."""
         return self._search is not None and self._search.has_started()
 
-    def get_blocking_peers(self) -> set[str]:
-        """Return the relays that the next round waits for, if the worker has nothing else to do."""
-        if self._search and self._is_searching and self._is_idle and self.has_started():
-            return self._search.exchange.get_awaited_sources()
-        return set()
+    def handle_tick(self) -> None:
+        resident, tick_count = self._resident, self._resident.settings.save_tick_count
+        if resident.ticks_until_save is None:
+            # The workers take turns, so that their segments are no burst on the network.
+            resident.ticks_until_save = tick_count - self._assignment.worker_index % tick_count
+        resident.ticks_until_save -= 1
+        self._report_cuts()
+        if self._writer is not None:
+            self._writer.report_saved_logs()
+            if resident.ticks_until_save <= 0:
+                self._save_logs()
 
-    def get_status(self) -> tuple[int, int]:
-        """Return the numbers of logged states and of frontier states."""
+    def complete_status(self, status: Status) -> Status:
+        """Add what the search knows."""
         state_count = sum(len(partition.states) for partition in self._partitions)
-        return state_count, len(self._search.frontier) if self._search else 0
+        if (search := self._search) is None:
+            return replace(status, state_count=state_count)
+        is_stalled = self._is_searching and self._is_idle and self.has_started()
+        inbox = search.exchange.receiver_inbox
+        return replace(
+            status,
+            state_count=state_count,
+            frontier_count=len(search.frontier),
+            is_stalled=is_stalled,
+            received_round=inbox.round_number,
+            relayed_round=search.exchange.relay_inbox.round_number,
+            awaited_sources=tuple(inbox.list_awaited_senders() if is_stalled else ()),
+        )
 
-    def take_round_totals(self) -> dict[int, Totals]:
+    def _save_logs(self) -> None:
+        if self._writer is not None and self._search is not None:
+            self._resident.ticks_until_save = self._resident.settings.save_tick_count
+            self._writer.save_partitions(self._partitions, self._search.completed_round)
+
+    def _report_cuts(self) -> None:
         totals, self._round_totals = self._round_totals, {}
-        oldest = max(totals, default=0) - _REPORTED_ROUND_COUNT
-        return {
-            number: each
-            for number, each in totals.items()
-            if number > oldest or number % _REPORTED_ROUND_COUNT == 0
-        }
+        if not totals:
+            return
+        oldest, summaries = max(totals) - _REPORTED_ROUND_COUNT, self._resident.summaries
+        reported = {n: x for n, x in totals.items() if n > oldest or n % _REPORTED_ROUND_COUNT == 0}
+        has_changed = len(summaries) > self._reported_summary_count
+        self._reported_summary_count = len(summaries)
+        summary = merge_leaf_summaries(summaries) if has_changed else None
+        self._port.send_report(messages.CutReport(reported, summary))
 
     def _restore_partitions(self, space: StateSpace) -> None:
         resident, assignment = self._resident, self._assignment
         self._space = resident.space = space
-        reusable = resident.begin_assignment(self._port.epoch, assignment)
+        resident.begin_assignment(self._port.epoch, assignment)
         self._partitions = [
-            reusable.get(owned.index)
+            resident.partitions.get(owned.index)
             or Partition(owned.index, space.create_state_set(self._set_memory_bytes))
             for owned in assignment.partitions
         ]
         for partition, owned in zip(self._partitions, assignment.partitions, strict=True):
-            if owned.is_kept:
-                self._keep_partition(partition, owned)
-            elif owned.checkpoint is None or owned.source is None:
-                self._finish_restoring(partition, 0)
+            add = partial(self._add_partition, partition, owned)
+            if owned.is_kept or owned.source is None:
+                add()
             else:
-                load = partial(self._load_partition, partition, owned.checkpoint)
-                self._replication.download_chain(owned.checkpoint.head, owned.source, load)
+                loader = PartitionLoader(
+                    self._port, resident.directory, space.word_count, partition, owned.head, add
+                )
+                self._replication.download_chain(owned.head, owned.source, loader.start_loading)
 
-    def _keep_partition(self, partition: Partition, owned: OwnedPartition) -> None:
-        """A log that does not extend the checkpoint, or lacks its segments, is saved anew."""
-        checkpoint, head, replay_start = owned.checkpoint, b"", 0
-        if checkpoint is not None and checkpoint.head in partition.head_lengths:
-            own_address = self._assignment.topology.addresses[self._assignment.worker_index]
-            head = checkpoint.head if owned.source == own_address else b""
-            replay_start = checkpoint.expanded_count
-        partition.reset_head(head)
-        self._add_partition(partition, replay_start)
-
-    def _load_partition(self, partition: Partition, checkpoint: PartitionCheckpoint) -> None:
-        finish = partial(self._finish_restoring, partition, checkpoint.expanded_count)
-        if checkpoint.head in partition.head_lengths:
-            partition.roll_back(checkpoint.head)
-            finish()
-        else:
-            directory, word_count = self._resident.directory, self._space.word_count
-            PartitionLoader(
-                self._port, directory, word_count, partition, checkpoint.head, finish
-            ).start_loading()
-
-    def _finish_restoring(self, partition: Partition, expanded_count: int) -> None:
-        partition.start_frontier(expanded_count)
-        self._add_partition(partition, expanded_count)
-
-    def _add_partition(self, partition: Partition, checkpoint_count: int) -> None:
-        """The checkpoint holds the successors of the first `checkpoint_count` states."""
-        assignment = self._assignment
+    def _add_partition(self, partition: Partition, owned: OwnedPartition) -> None:
         self.step_count += 1
         self.check_memory()
-        if assignment.lost_partitions:
-            start = 0 if assignment.replays_from_start else checkpoint_count
-            partition.add_replay(start, frozenset(assignment.lost_partitions))
-        self._resident.add_partition(partition, assignment.round_number)
+        if not owned.is_kept:
+            partition.expanded_count = owned.expanded_count
+        if owned.replay_start is not None:
+            partition.add_replay(owned.replay_start)
+        self._resident.add_partition(partition, self._assignment.round_number)
         self._restored_indexes.add(partition.index)
         if len(self._restored_indexes) == len(self._partitions):
             self._start_search()
@@ -212,6 +211,14 @@ class AssignedWork:
             resident.summaries,
             resident.settings.chunk_state_count,
         )
+        if assignment.is_durable:
+            self._writer = LogWriter(
+                self._port,
+                resident.directory,
+                self._replication,
+                {owned.index: owned.replica for owned in assignment.partitions},
+                max(1, resident.settings.segment_bytes // (self._space.word_count * WORD_BYTES)),
+            )
         self._run_step, self._is_searching = search.run_step, True
         search.start_search()
         while self._early_messages:
@@ -226,40 +233,31 @@ class AssignedWork:
         if used_bytes > self._set_memory_bytes:
             raise MemoryError(f"the visited sets exceed {self._set_memory_bytes} bytes")
 
-    def handle_cut(self, round_number: int, totals: Totals, progress: Sequence[Progress]) -> None:
+    def handle_cut(
+        self, round_number: int, totals: Totals, progress: Sequence[Progress], is_full: bool
+    ) -> None:
         self._round_totals[round_number] = totals
         indexes = (partition.index for partition in self._partitions)
         self._resident.record_cut(round_number, dict(zip(indexes, progress, strict=True)))
+        if is_full and len(self._worker_indexes) <= _MAX_PROMPT_WORKER_COUNT:
+            self._report_cuts()
 
-    def handle_checkpoint(self, report: RoundReport, expanded_counts: Sequence[int]) -> None:
-        resident, state_bytes = self._resident, self._space.word_count * WORD_BYTES
-        CheckpointWriter(
-            self._port,
-            resident.directory,
-            self._replication,
-            {owned.index: owned.replica for owned in self._assignment.partitions},
-            max(1, resident.settings.segment_bytes // state_bytes),
-            report,
-        ).save_partitions(self._partitions, expanded_counts)
-
-    def handle_termination(self, report: RoundReport) -> None:
+    def handle_termination(self, round_number: int, totals: Totals) -> None:
         self.stop_search()
+        self._writer, summary = None, merge_leaf_summaries(self._resident.summaries)
         remaining = list(self._partitions)
         coverage: dict[int, messages.PartitionCoverage] = {}
 
         def cover_next_partition() -> bool:
             partition = remaining.pop()
+            settled_count = partition.count_settled_states(partition.get_progress())
             coverage[partition.index] = messages.PartitionCoverage(
-                *partition.states.compute_coverage(),
-                is_frontier_empty=partition.count_settled_states(partition.get_progress())
-                == len(partition.states),
+                *partition.states.compute_coverage(), settled_count == len(partition.states)
             )
             if not remaining:
                 self.stop_search()
                 self._port.send_report(
-                    messages.FinalReport(
-                        report.round_number, report.totals, report.summary, coverage
-                    )
+                    messages.FinalReport(round_number, totals, summary, coverage)
                 )
             return True
 

@@ -33,23 +33,22 @@ class PartitionCheckpoint(Value, frozen=True, array_like=True):
 
 
 class Checkpoint(Value, frozen=True):
-    """The search after round `round_number`, which `epoch` completed.
+    """The saved logs, whose heads are of the rounds from `first_round` to `last_round`.
 
     A checkpoint without `partitions` is the start of the search, or its end if it has a `result`.
     `search_seconds` is the time that it would take to recompute. The search key includes the
-    checker version, so no other release reads this format. With `needs_rollback`, a failure takes
-    all partitions back to the checkpoint, so that each state keeps an earlier predecessor.
+    checker version, so no other release reads this format.
     """
 
     context: SearchContext | None = None
     epoch: int = 0
-    round_number: int = 0
+    first_round: int = 0
+    last_round: int = 0
     partitions: tuple[PartitionCheckpoint, ...] = ()
     summary: ExplorationSummary = ExplorationSummary()
     state_count: int = 0
     search_seconds: float = 0.0
     result: TaskResult | None = None
-    needs_rollback: bool = False
 
 
 _DECODER = msgspec.msgpack.Decoder(Checkpoint)

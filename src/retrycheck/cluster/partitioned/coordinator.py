@@ -11,13 +11,13 @@ from typing import Protocol
 from msgspec.structs import replace
 
 from retrycheck.cluster.interfaces import IncidentKind, WorkerInfo
-from retrycheck.cluster.partitioned import messages, planning, recovery
+from retrycheck.cluster.partitioned import messages, planning
 from retrycheck.cluster.partitioned.checkpoints import Checkpoint, SearchContext
 from retrycheck.cluster.partitioned.commits import CommitPort, CommitQueue
 from retrycheck.cluster.partitioned.inventories import InventoryRound
+from retrycheck.cluster.partitioned.ledger import Ledger
 from retrycheck.cluster.partitioned.membership import Member, Membership
 from retrycheck.cluster.partitioned.placement import Holders, is_unbalanced
-from retrycheck.cluster.partitioned.recovery import Recovery
 from retrycheck.cluster.partitioned.reports import InconsistentReportsError, create_partial_result
 from retrycheck.cluster.partitioned.supervision import RunningEpoch
 from retrycheck.cluster.partitioned.tracing import BrokenPathError, PathSearch
@@ -34,8 +34,8 @@ _MAX_TIMEOUT_FACTOR = 8
 # the first checkpoint, the search starts again if they grow by the second.
 _GROWTH_FACTOR = 1.125
 _EARLY_GROWTH_FACTOR = 2
-# An epoch takes no checkpoint in this part of an interval, in which its replay usually ends.
-_SETTLING_DIVISOR = 4
+# Of this many broken paths in a row, the last starts the search again.
+_BROKEN_PATH_CYCLE = 3
 # Once one in this many workers is excluded as slow, no further one is.
 _SLOW_WORKER_DIVISOR = 4
 
@@ -92,14 +92,18 @@ class Coordinator:
         self.membership = Membership(self._settings)
         self.result: TaskResult | None = None
         self._exhausted_capacity = 0.0
-        self._loss_time = -math.inf
+        # The time of the last loss of a worker, and of the last one before the previous epoch.
+        self._loss_time = self._previous_loss_time = -math.inf
         self._error_count = 0
         self._timeout_factor = 1
-        self._recovery = Recovery()
+        self._ledger = Ledger(checkpoint)
+        # The last verified cut, or `None` if all partitions must go back to their saved logs.
+        self._cut: messages.Cut | None = None
+        self._state_count = checkpoint.state_count
         self._path = PathSearch(self._send_command)
         self._broken_path_count = 0
         self._participant_ids: set[str] = set()
-        self._should_balance = self._is_balancing_due = self._is_overdue = False
+        self._should_balance = self._is_settling = self._is_overdue = False
         # The time of the last commit of a checkpoint, or of the first assignment.
         self._checkpoint_time = math.inf
         self._running = None
@@ -108,7 +112,7 @@ class Coordinator:
     def get_progress(self) -> tuple[int, int]:
         """Return the numbers of logged states and of frontier states."""
         if self._running is None:
-            return max(self._commits.checkpoint.state_count, self._recovery.state_count), 0
+            return self._state_count, 0
         return self._running.get_progress()
 
     def add_worker(self, worker: WorkerInfo, now: float) -> None:
@@ -177,15 +181,16 @@ class Coordinator:
                 self._handle_broken_path(str(error))
 
     def _begin_epoch(self, reason: str, keeps_progress: bool = True) -> None:
-        """Without `keeps_progress`, all partitions go back to the checkpoint."""
+        """Without `keeps_progress`, all partitions go back to their saved logs."""
         if self._running is not None:
-            self._recovery.cut = self._running.get_cut()
-            self._recovery.state_count = self._running.get_progress()[0]
-        if not keeps_progress or self._commits.checkpoint.needs_rollback:
-            self._recovery.cut = None
+            self._cut = self._running.get_cut()
+            self._state_count = self._running.get_progress()[0]
+        if not keeps_progress:
+            self._cut = None
         self.phase = Phase.FENCING
         self._running = None
         self._round = InventoryRound(self._send_command)
+        self._first_round = self._ledger.find_first_round()
         self._is_durable = True
         self._commits.begin_epoch()
         _LOGGER.info("epoch %d begins: %s", self._commits.epoch, reason)
@@ -199,15 +204,12 @@ class Coordinator:
             self.phase = Phase.INVENTORY if checkpoint.context else Phase.PREPARING
             self._advance_phase()
         elif self._running is not None:
-            _LOGGER.debug("committed round %d", checkpoint.round_number)
-            self._checkpoint_time, self._is_overdue = self._now, False
+            _LOGGER.debug("committed %d states", checkpoint.state_count)
             self._timeout_factor = max(1, self._timeout_factor // 2)
-            if self._running.confirm_checkpoint():
+            if self._is_settling and not self._running.is_settled:
+                self._running.is_settled = True
                 for worker_id in self.membership.members:
                     self._send_command(worker_id, messages.RemoveOldSegments())
-            if self._running.is_stopping and not self._path:
-                self._should_balance = self._is_balancing_due
-                self._begin_epoch("workers have joined or been recalled")
 
     def _advance_phase(self) -> None:
         if self.phase is Phase.PREPARING:
@@ -220,46 +222,48 @@ class Coordinator:
 
         After a failure, nobody waits for a worker that took no part and has no only copy.
         """
-        checkpoint = self._commits.checkpoint
         ticks = self._settings.peer_timeout_ticks * self._timeout_factor
-        command = messages.BeginEpoch(
-            checkpoint.epoch, checkpoint.round_number, self._recovery.cut, ticks
-        )
+        command = messages.BeginEpoch(self._first_round, self._cut, ticks)
         awaited_ids = self._round.request_inventories(
             self.membership, command, self._get_stall_timeout(), self._now
         )
         if not awaited_ids:
             return True
-        is_urgent = self._recovery.cut is not None and not self._should_balance
+        is_urgent = self._cut is not None and not self._should_balance
         if not is_urgent or self._exhausted_capacity or awaited_ids & self._participant_ids:
             return False
-        return not recovery.count_missing_partitions(checkpoint, self._find_holders())
+        heads = self._ledger.list_heads()
+        return not planning.count_missing_partitions(heads, self._find_holders())
 
     def _find_holders(self) -> list[Holders]:
         slow_workers = self.membership.get_slow_workers()
-        return self._recovery.find_holders(
-            self._commits.checkpoint, self._round.inventories, slow_workers
+        return planning.find_holders(
+            self._ledger.list_heads(), self._round.inventories, slow_workers
         )
 
     def _start_search(self) -> None:
         workers, self._is_durable = self.membership.choose_participants()
         if not (workers := [worker for worker in workers if worker in self._round.inventories]):
             return
-        checkpoint, settings = self._commits.checkpoint, self._settings
+        context, ledger, settings = self._commits.checkpoint.context, self._ledger, self._settings
+        assert context is not None, "the inventory follows the first context"
         wait_seconds = self._round.measure_wait_seconds(self._now)
         holders = self._find_holders() if self._is_durable else []
-        if wait_seconds < recovery.compute_wait_seconds(checkpoint, holders, settings):
+        missing_count = planning.count_missing_partitions(ledger.list_heads(), holders)
+        if wait_seconds < min(
+            planning.compute_wait_seconds(missing_count, len(holders), ledger.search_seconds),
+            settings.recovery_timeout_seconds,
+        ):
             return
+        last_rounds = (inventory.last_round for inventory in self._round.inventories.values())
         request = planning.PlanRequest(
-            checkpoint,
+            context,
             holders,
             workers,
-            max(inventory.last_round for inventory in self._round.inventories.values()),
-            self._recovery.incomplete,
-            self._recovery.state_count,
+            max(ledger.last_round, *last_rounds),
+            self._state_count,
             self._exhausted_capacity,
             self._should_balance,
-            self._recovery.should_save_first(self._now - self._checkpoint_time, settings),
         )
         if (plan := planning.plan_epoch(request, settings)) is not None:
             self._run_plan(plan)
@@ -274,44 +278,43 @@ class Coordinator:
             self._stop_search(ExplorationSummary(fault=fault))
 
     def _run_plan(self, plan: planning.EpochPlan) -> None:
-        context, settings = plan.checkpoint.context, self._settings
+        context, settings, epoch = plan.context, self._settings, self._commits.epoch
         if plan.is_new_start:
-            self._path = PathSearch(self._send_command)
             if state_count := self._commits.checkpoint.state_count:
                 self._report_incident(
                     "restart", f"it starts again and discards {state_count:,} states"
                 )
-        self._commits.checkpoint = plan.checkpoint
-        unsaved_epoch_count = self._recovery.unsaved_epoch_count + 1
-        self._recovery = Recovery(None, len(plan.owners), 0, plan.incomplete, unsaved_epoch_count)
-        self._participant_ids, self._should_balance = set(plan.capacities), False
+            self._discard_progress(len(plan.owners))
+        if plan.is_new_start or self._checkpoint_time == math.inf:
+            self._checkpoint_time = self._now
+        lost = plan.find_lost_partitions()
+        missing = {index for index in lost if not plan.holders[index].stored}
+        restoration = self._ledger.restore_partitions(lost, missing, epoch)
+        self._should_balance = self._is_settling = False
         _LOGGER.info(
-            "epoch %d runs %d partitions on %d workers from round %d: %d lost, %d incomplete",
-            *(self._commits.epoch, len(plan.owners), len(plan.workers), plan.round_number),
-            *(len(plan.lost), len(plan.incomplete)),
+            "epoch %d runs %d partitions on %d workers from round %d: %d restored, %d empty",
+            *(epoch, len(plan.owners), len(plan.workers), plan.round_number),
+            *(len(lost), len(missing)),
         )
         members = [self.membership.members[worker.worker_id] for worker in plan.workers]
         contexts = [None if member.context is context else context for member in members]
-        assignments = planning.create_assignments(plan, contexts, settings)
+        has_churn = self._now - self._previous_loss_time < settings.churn_seconds
+        assignments = planning.create_assignments(
+            plan, restoration, contexts, self._is_durable, has_churn, settings
+        )
         for member, assignment in zip(members, assignments, strict=True):
             member.context = context
             self._send_command(member.info.worker_id, assignment)
-        self.phase = Phase.RUNNING
-        if plan.is_new_start or self._checkpoint_time == math.inf:
-            self._checkpoint_time = self._now
-        # Epochs can be shorter than the interval, so it counts from the last checkpoint.
-        interval = settings.checkpoint_interval_seconds
-        due_time = max(self._checkpoint_time + interval, self._now + interval / _SETTLING_DIVISOR)
-        self._running = RunningEpoch(
-            plan,
-            self._commits.epoch,
-            self._opening.task.search_task,
-            settings,
-            self._send_command,
-            due_time,
-            self._now,
-        )
-        self._path.begin_epoch([worker.worker_id for worker in plan.workers])
+        self.phase, self._previous_loss_time = Phase.RUNNING, self._loss_time
+        self._running = RunningEpoch(plan, epoch, self._ledger, settings, self._now)
+        self._participant_ids = {worker.worker_id for worker in self._running.members}
+        worker_ids = [worker.worker_id for worker in plan.workers]
+        self._path.begin_epoch(worker_ids, self._ledger.has_losses)
+
+    def _discard_progress(self, partition_count: int = 0) -> None:
+        self._commits.checkpoint = Checkpoint(self._commits.checkpoint.context)
+        self._ledger = Ledger(self._commits.checkpoint, partition_count)
+        self._path = PathSearch(self._send_command)
 
     def _supervise_epoch(self, running: RunningEpoch) -> None:
         timeout = running.find_timeout(self._get_stall_timeout(), bool(self._path), self._now)
@@ -341,24 +344,38 @@ class Coordinator:
         return not self._exhausted_capacity and not has_many_slow
 
     def _adjust_workers(self, running: RunningEpoch) -> None:
-        """Take a checkpoint when it is due, and a last one if the workers should change."""
+        """Move partitions if the workers have changed enough, and else commit the saved logs."""
         plan, worker_count = running.plan, len(self.membership.choose_participants()[0])
         growth = worker_count / len(plan.workers)
-        has_recall = self.membership.has_recalled_worker(plan.workers)
-        if not self._is_durable:
-            if has_recall:
-                self._begin_epoch("the scheduler recalled workers")
+        is_uneven = not self._exhausted_capacity and is_unbalanced(plan.owners, worker_count)
+        should_balance = running.is_settled and (growth >= _GROWTH_FACTOR or is_uneven)
+        if self.membership.has_recalled_worker(running.members):
+            self._begin_epoch("the scheduler recalled workers")
+        elif not self._is_durable:
+            return
         elif growth >= _EARLY_GROWTH_FACTOR and not self._commits.checkpoint.partitions:
+            self._discard_progress()
             self._begin_epoch("many more workers are available", keeps_progress=False)
+        elif should_balance:
+            self._should_balance = True
+            self._begin_epoch("workers have joined, or their shares are uneven")
         else:
-            is_uneven = not self._exhausted_capacity and is_unbalanced(plan.owners, worker_count)
-            self._is_balancing_due = growth >= _GROWTH_FACTOR or is_uneven
-            running.request_checkpoint(self._now, is_last=has_recall or self._is_balancing_due)
-            seconds = self._now - self._checkpoint_time
-            if seconds > self._settings.overdue_checkpoint_seconds and not self._is_overdue:
-                self._is_overdue = True
-                text = f"no checkpoint has committed for {seconds:.0f} s"
-                self._report_incident("overdue_checkpoint", text)
+            self._commit_saved_logs()
+
+    def _commit_saved_logs(self) -> None:
+        """A checkpoint is worth a write if its oldest base is newer than that of the last one."""
+        previous, epoch = self._commits.checkpoint, self._commits.epoch
+        seconds = self._now - self._checkpoint_time
+        is_due = seconds >= self._settings.checkpoint_interval_seconds
+        checkpoint = self._ledger.create_checkpoint(previous.context, epoch) if is_due else previous
+        if checkpoint.search_seconds > previous.search_seconds:
+            self._is_settling = self._ledger.are_all_saved_in(epoch)
+            self._checkpoint_time, self._is_overdue = self._now, False
+            self._commits.commit_checkpoint(checkpoint)
+        elif seconds > self._settings.overdue_checkpoint_seconds and not self._is_overdue:
+            self._is_overdue = True
+            text = f"no checkpoint has committed for {seconds:.0f} s"
+            self._report_incident("overdue_checkpoint", text)
 
     def _report_incident(self, kind: IncidentKind, text: str) -> None:
         _LOGGER.warning("partitioned search %s: %s", self._opening.search_key.hex()[:8], text)
@@ -372,10 +389,10 @@ class Coordinator:
         running = self._running
         for worker_id in recalled_ids:
             if running is not None:
-                is_needed = running.depends_on(worker_id)
+                is_needed = not running.can_release(worker_id)
             else:
                 has_successor = len(recalled_ids) < len(self.membership.members)
-                is_needed = has_successor and bool(self._commits.checkpoint.partitions)
+                is_needed = has_successor and any(self._ledger.list_heads())
             if not is_needed:
                 self._port.release_worker(worker_id)
                 self._round.forget_worker(self.membership.members.pop(worker_id).info)
@@ -386,12 +403,14 @@ class Coordinator:
         match body:
             case messages.Status():
                 running.handle_status(worker_id, body, self._now)
-            case messages.CheckpointReport():
-                if checkpoint := running.collect_checkpoint(worker_id, body, self._now):
-                    self._recovery.incomplete, self._recovery.unsaved_epoch_count = frozenset(), 0
-                    self._commits.commit_checkpoint(checkpoint)
+            case messages.CutReport():
+                running.verify_cuts(worker_id, body, self._now)
+            case messages.SaveReport(logs):
+                for index, log in logs.items():
+                    self._ledger.add_saved_log(index, log, self._commits.epoch)
             case messages.FinalReport():
-                if result := running.collect_result(worker_id, body):
+                task = self._opening.task.search_task
+                if result := running.collect_result(worker_id, body, task):
                     self._commit_result(result)
             case messages.PathReport() | messages.NoPredecessor():
                 running.record_progress(self._now)
@@ -400,25 +419,24 @@ class Coordinator:
                 self._stop_search(ExplorationSummary(violation=trace))
 
     def _handle_broken_path(self, text: str) -> None:
-        """A lost partition took a predecessor with it. Go back further each time."""
-        checkpoint, is_explained = self._commits.checkpoint, self._path.has_outlasted_epoch
+        """A lost partition took a predecessor with it. The search goes back to derive it again."""
         self._path = PathSearch(self._send_command)
         self._broken_path_count += 1
-        if checkpoint.needs_rollback and not is_explained:
+        if not self._ledger.has_losses:
             self._handle_error(text)
             return
-        if not checkpoint.needs_rollback and self._broken_path_count > 1:
+        if self._broken_path_count % _BROKEN_PATH_CYCLE == 0:
             self._report_incident("restart", f"it starts again, since {text}")
-            self._commits.checkpoint = Checkpoint(checkpoint.context, needs_rollback=True)
+            self._discard_progress()
         self._begin_epoch(text, keeps_progress=False)
 
     def _adopt_context(self, context: SearchContext) -> None:
-        checkpoint = self._commits.checkpoint
+        previous = self._commits.checkpoint.context
         if self._path:
             return
-        if checkpoint.context is None or checkpoint.context.layout_id != context.layout_id:
-            checkpoint = Checkpoint(needs_rollback=checkpoint.needs_rollback)
-        self._commits.checkpoint = replace(checkpoint, context=context)
+        if previous is None or previous.layout_id != context.layout_id:
+            self._discard_progress()
+        self._commits.checkpoint = replace(self._commits.checkpoint, context=context)
         self._begin_epoch("a worker computed a context", keeps_progress=False)
 
     def _handle_failure(self, worker_id: str, failure: messages.Failure) -> None:

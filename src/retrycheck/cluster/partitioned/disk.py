@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import time
+from collections.abc import Sequence
 from pathlib import Path
 
 
@@ -27,8 +28,9 @@ class SearchDirectory:
             self.remove_file(name)
             raise
 
-    def sync_file(self, name: str) -> None:
-        _sync_path(self._path / name)
+    def sync_files(self, names: Sequence[str]) -> None:
+        for name in names:
+            _sync_path(self._path / name)
         _sync_path(self._path)
 
     def remove_file(self, name: str) -> None:

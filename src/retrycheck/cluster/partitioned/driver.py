@@ -62,6 +62,7 @@ async def run_search(
                 checkpoint = Checkpoint()
             elif stored.age_seconds < settings.takeover_seconds:
                 is_following = True
+                lease.request_workers(0)
                 lease.report_progress(checkpoint.state_count, 0)
                 await _decline_workers(lease, settings.tick_seconds)
                 continue

@@ -4,12 +4,12 @@ Each envelope carries an epoch. Commands and reports arrive in order. The protoc
 loss, duplication and reordering of the messages between workers.
 """
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import msgspec
 
 from retrycheck.cluster.interfaces import PartitionedTask
-from retrycheck.cluster.partitioned.checkpoints import PartitionCheckpoint, SearchContext
+from retrycheck.cluster.partitioned.checkpoints import SearchContext
 from retrycheck.cluster.partitioned.settings import Settings
 from retrycheck.plan.searches import ExplorationSummary
 from retrycheck.schema.traces import Trace
@@ -44,18 +44,20 @@ class LoadContext(Body, frozen=True):
     context: SearchContext
 
 
-class Cut(Value, frozen=True, array_like=True):
-    """The end of a round, at which the coordinator has verified that no state was in transit."""
+class Cut(NamedTuple):
+    """The end of a round. The coordinator verifies that no state was in transit there."""
 
     epoch: int
     round_number: int
 
 
 class BeginEpoch(Body, frozen=True):
-    """Stop the previous epoch, and reply with the `Inventory` of the checkpoint and `cut`."""
+    """Stop the previous epoch, and reply with the `Inventory` of the verified `cut`.
 
-    checkpoint_epoch: int
-    checkpoint_round: int
+    No saved log that the coordinator needs is older than `first_round`.
+    """
+
+    first_round: int
     cut: Cut | None
     peer_timeout_ticks: int
 
@@ -66,7 +68,7 @@ class Topology(Value, frozen=True, array_like=True):
     Row `i` holds the workers from `row_bounds[i]` to `row_bounds[i + 1]`, and `machine_bounds`
     delimits the machines likewise. `route_keys` has a number for each worker, and `owners` a
     worker for each partition, both packed as `OWNER_TYPE`. `round_bytes` is the credit of a round,
-    and `round_window` that of rounds.
+    and `round_window` that of rounds. `routing` describes `has_shared_receivers`.
     """
 
     addresses: tuple[str, ...]
@@ -76,56 +78,44 @@ class Topology(Value, frozen=True, array_like=True):
     owners: bytes
     round_bytes: int
     round_window: int
+    has_shared_receivers: bool
 
 
 class OwnedPartition(Value, frozen=True, array_like=True):
-    """The worker at the address `source` has the segments of `checkpoint`, if any worker does.
+    """A partition that `is_kept` goes on from the cut of `BeginEpoch`.
 
-    The one at `replica` stores the second copy of new segments. A partition that `is_kept` goes on
-    from the cut of `BeginEpoch`.
+    Any other is loaded from the chain of `head`, which the worker at the address `source` has, and
+    its frontier starts at `expanded_count`. It is empty without a `source`. The expanded states
+    from `replay_start` on are replayed. The worker at `replica` stores the second copy of the log.
     """
 
     index: int
-    checkpoint: PartitionCheckpoint | None
-    source: str | None
-    replica: str | None
     is_kept: bool
+    head: bytes
+    source: str | None
+    expanded_count: int
+    replay_start: int | None
+    replica: str | None
 
 
 class Assignment(Body, frozen=True):
     """Restore `partitions`, and search on after round `round_number`.
 
-    `context` is omitted if the worker has it. The states that were expanded since the checkpoint,
-    or all if `replays_from_start`, are expanded again for the `lost_partitions`. If it
-    `saves_first`, the replay ends in a checkpoint, and the search waits for `ResumeSearch`.
+    `context` is omitted if the worker has it. A replay sends the successors that belong to
+    `replay_targets`. The logs are saved if the epoch `is_durable`.
     """
 
     topology: Topology
     worker_index: int
     context: SearchContext | None
-    checkpoint_round: int
     round_number: int
     partitions: tuple[OwnedPartition, ...]
-    lost_partitions: tuple[int, ...]
-    replays_from_start: bool
-    saves_first: bool
-
-
-class RequestCheckpoint(Body, frozen=True):
-    """Flag the next round, after which every worker sends a `CheckpointReport`.
-
-    If it `is_last`, the search stops there, because the next epoch would discard further rounds.
-    """
-
-    is_last: bool
-
-
-class ResumeSearch(Body, frozen=True):
-    """The checkpoint of an `Assignment` that `saves_first` is committed."""
+    replay_targets: tuple[int, ...]
+    is_durable: bool
 
 
 class RemoveOldSegments(Body, frozen=True):
-    """A checkpoint of this epoch is committed: remove the segments that it does not include."""
+    """The store has a checkpoint of logs that this epoch saved: remove all other chains."""
 
 
 class FindPredecessor(Body, frozen=True):
@@ -156,8 +146,6 @@ CommandBody = (
     | LoadContext
     | BeginEpoch
     | Assignment
-    | RequestCheckpoint
-    | ResumeSearch
     | RemoveOldSegments
     | FindPredecessor
     | BuildTrace
@@ -180,56 +168,72 @@ class ContextReport(Body, frozen=True):
 
 
 class Inventory(Body, frozen=True):
-    """The heads whose segments are all on disk, and those whose states are in memory too.
+    """`stored_heads` are recent segments whose whole chains are on disk.
 
     `live_indexes` are the partitions that can go on from the cut. None of them has a state of a
     round after `last_round`.
     """
 
     stored_heads: tuple[bytes, ...]
-    resident_heads: tuple[bytes, ...]
     live_indexes: tuple[int, ...]
     last_round: int
 
 
 class Totals(Value, frozen=True, array_like=True):
-    """The states that one worker transferred in an epoch, up to the end of one round."""
+    """The states that one worker transferred in an epoch, up to the end of one round.
+
+    `expanded_counts` has the start of the frontier of each of its partitions at that cut, and
+    `replayed_counts` that of its unfinished replay, or else the same number.
+    """
 
     sent_count: int
     received_count: int
     granted_count: int
     stolen_count: int
+    expanded_counts: tuple[int, ...]
+    replayed_counts: tuple[int, ...]
 
 
 class Status(Body, frozen=True):
-    """`step_count` increases while the worker makes progress.
+    """`step_count` increases while the worker makes progress. `unreachable` holds addresses.
 
-    `unreachable` holds addresses, and so does `awaited`: the relays for which the worker waits
-    with nothing else to do. `busy_disk_ticks` counts the ticks since its disk was idle.
-    `round_totals` has some of the rounds that it has completed since its previous status.
+    A worker that `is_stalled` waits for others, and `awaited_sources` then has the relays whose
+    batch after `received_round` it lacks. It has itself relayed `relayed_round`.
+    `busy_disk_ticks` counts the ticks since its disk was idle.
     """
 
     step_count: int
-    state_count: int
-    frontier_count: int
     unreachable: tuple[str, ...]
-    awaited: tuple[str, ...]
     busy_disk_ticks: int
+    state_count: int = 0
+    frontier_count: int = 0
+    is_stalled: bool = False
+    received_round: int = 0
+    relayed_round: int = 0
+    awaited_sources: tuple[int, ...] = ()
+
+
+class CutReport(Body, frozen=True):
+    """`round_totals` has some of the rounds that the worker has completed since its last report.
+
+    `summary` covers all states that it has expanded, and is omitted if it has not changed.
+    """
+
     round_totals: dict[int, Totals]
+    summary: ExplorationSummary | None
 
 
-class RoundReport(Body, frozen=True):
-    """What one worker knows at the end of round `round_number`."""
+class SavedLog(Value, frozen=True, array_like=True):
+    """The chain of `head` has the log at the end of `round_number`, and maybe part of the next."""
 
+    head: bytes
     round_number: int
-    totals: Totals
-    summary: ExplorationSummary
 
 
-class CheckpointReport(RoundReport, frozen=True):
-    """Both copies of the segments of `partitions` are durable."""
+class SaveReport(Body, frozen=True):
+    """Both copies of each of `logs` are durable. They are keyed by partition."""
 
-    partitions: dict[int, PartitionCheckpoint]
+    logs: dict[int, SavedLog]
 
 
 class PartitionCoverage(Value, frozen=True, array_like=True):
@@ -238,9 +242,12 @@ class PartitionCoverage(Value, frozen=True, array_like=True):
     is_frontier_empty: bool
 
 
-class FinalReport(RoundReport, frozen=True):
-    """No worker had a state to expand in the round."""
+class FinalReport(Body, frozen=True):
+    """No worker had a state to expand in round `round_number`."""
 
+    round_number: int
+    totals: Totals
+    summary: ExplorationSummary
     partitions: dict[int, PartitionCoverage]
 
 
@@ -285,7 +292,8 @@ ReportBody = (
     ContextReport
     | Inventory
     | Status
-    | CheckpointReport
+    | CutReport
+    | SaveReport
     | FinalReport
     | PathReport
     | NoPredecessor
@@ -322,8 +330,8 @@ class RelayBatch(Body, frozen=True):
     batch: PackedBatch
 
 
-class OwnerBatch(Body, frozen=True):
-    """The second hop: the successors that the row of the sender has for the recipient.
+class ReceiverBatch(Body, frozen=True):
+    """The second hop: the successors that the row of the sender has for the recipient's owners.
 
     `flags` is the union of the flags of that row. `frontier_count` is the size of the frontier of
     the sender, and `stolen_states` are states of it that the recipient must expand.
@@ -337,27 +345,39 @@ class OwnerBatch(Body, frozen=True):
     stolen_checksum: int
 
 
+class OwnerBatch(Body, frozen=True):
+    """The third hop: the successors that the sender has received for the recipient."""
+
+    round_number: int
+    flags: int
+    batch: PackedBatch
+
+
 class StealRequest(Body, frozen=True):
     state_count: int
 
 
 class ReplicateChain(Body, frozen=True):
-    """Fetch the segments of `head` from the sender, and reply with `ChainReplicated`."""
+    """Store the segment `head`, fetch its predecessors, and reply with `ChainReplicated`."""
 
     head: bytes
+    data: bytes
 
 
 class ChainReplicated(Body, frozen=True):
     head: bytes
 
 
-class FetchSegment(Body, frozen=True):
+class FetchSegments(Body, frozen=True):
+    """Send up to `count` segments: `digest` and its predecessors."""
+
     digest: bytes
+    count: int
 
 
 class SegmentData(Body, frozen=True):
     digest: bytes
-    data: bytes
+    segments: list[bytes]
 
 
 class Ping(Body, frozen=True):
@@ -370,11 +390,12 @@ class Pong(Body, frozen=True):
 
 PeerBody = (
     RelayBatch
+    | ReceiverBatch
     | OwnerBatch
     | StealRequest
     | ReplicateChain
     | ChainReplicated
-    | FetchSegment
+    | FetchSegments
     | SegmentData
     | Ping
     | Pong

@@ -1,78 +1,123 @@
-"""Finds the few machines for which all others wait, in the exchange or in a checkpoint."""
+"""Finds the few machines that hold up the search, or the saving of its logs.
 
-from collections import Counter
-from collections.abc import Sequence
+Some machine is always the last one that the others wait for, so waiting alone accuses nobody. A
+machine is slow only if the other workers are stalled for most of the time, and either its links to
+many machines deliver late or its workers alone rarely stall.
+"""
+
+import logging
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Sequence
+from statistics import median
 from typing import Literal, NamedTuple
 
 from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.cluster.partitioned.messages import Status
 from retrycheck.cluster.partitioned.settings import Settings
 
+_LOGGER = logging.getLogger(__name__)
 # A search gives up at most one in this many of its workers, so it loses less than it gains.
 _WORKER_DIVISOR = 4
-# A machine's score is a CUSUM of the fraction of the other workers' reports that wait for it.
-# One window never suffices: a healthy machine delays the others while TCP recovers from a loss.
-_NORMAL_WAITING_FRACTION = 0.25
-_MAX_WINDOW_SCORE = 0.6
-_SLOW_SCORE = 0.7
+# The search is held up if the median machine is stalled in this fraction of its reports. A machine
+# that is stalled this many times less often is then the bottleneck.
+_STALLED_FRACTION = 0.8
+_BUSY_FACTOR = 4
+# A window lasts until each machine has sent this many reports, which are samples.
+_MIN_REPORT_COUNT = 12
+# A slow link is late toward half of the machines or this many, and this multiple of the median.
+_MANY_LATE_PEERS = 6
+_LATE_PEER_FACTOR = 3
+
+Resource = Literal["link", "processor", "disk"]
 
 
 class Outliers(NamedTuple):
-    resource: Literal["exchange", "disk"]
+    resource: Resource
     machine_ids: list[str]
 
 
 class OutlierDetector:
-    """Judges the `Status` reports of one epoch in windows of `slow_machine_seconds`."""
+    """Judges the `Status` reports of one epoch in windows of `slow_machine_seconds`.
 
-    def __init__(
-        self, workers: Sequence[WorkerInfo], settings: Settings, verified_round: int, now: float
-    ) -> None:
+    A machine must be slow in two windows in a row: a healthy machine also stalls the
+    others while TCP recovers from a loss.
+    """
+
+    def __init__(self, workers: Sequence[WorkerInfo], settings: Settings, now: float) -> None:
         self._settings = settings
-        self._machines_by_id = {each.worker_id: each.machine_id for each in workers}
-        self._machines_by_address = {each.peer_address: each.machine_id for each in workers}
-        self._worker_counts = Counter(each.machine_id for each in workers)
-        self._busy_disk_ticks: dict[str, int] = {}
-        self._scores = dict.fromkeys(self._worker_counts, 0.0)
-        self._start_window(verified_round, now)
+        self._machine_ids = [each.machine_id for each in workers]
+        self._worker_counts = Counter(self._machine_ids)
+        self._busy_disk_ticks = [0] * len(workers)
+        # For each worker, `Status.relayed_round` of its previous report and of its last one.
+        self._relayed_rounds = [(0, 0)] * len(workers)
+        self._suspects: dict[Resource, set[str]] = {}
+        self._start_window(now)
 
-    def record_status(self, worker_id: str, status: Status) -> None:
-        if (machine_id := self._machines_by_id.get(worker_id)) is None:
-            return
-        self._busy_disk_ticks[worker_id] = status.busy_disk_ticks
+    def record_status(self, worker_index: int, status: Status) -> None:
+        """A batch is late if its sender had reported it a whole tick earlier."""
+        machine_id = self._machine_ids[worker_index]
+        self._busy_disk_ticks[worker_index] = status.busy_disk_ticks
+        self._relayed_rounds[worker_index] = (
+            self._relayed_rounds[worker_index][1],
+            status.relayed_round,
+        )
         self._report_counts[machine_id] += 1
-        awaited = {self._machines_by_address.get(each, machine_id) for each in status.awaited}
-        if machine_id not in awaited and self._is_minority(awaited):
-            self._waiting_counts.update(awaited)
+        self._stalled_counts[machine_id] += status.is_stalled
+        for source in status.awaited_sources:
+            source_id = self._machine_ids[source]
+            is_late = self._relayed_rounds[source][0] > status.received_round
+            if is_late and source_id != machine_id:
+                self._late_peers[machine_id].add(source_id)
+                self._late_peers[source_id].add(machine_id)
 
-    def find_outliers(self, verified_round: int, now: float) -> Outliers | None:
-        """A window lasts until two rounds are complete. Without any, the timeouts apply."""
-        settings = self._settings
-        if now - self._window_start < settings.slow_machine_seconds:
+    def find_outliers(self, is_recovering: bool, now: float) -> Outliers | None:
+        """While the search `is_recovering`, its load is uneven, so no processor is judged."""
+        has_samples = min(self._report_counts.values(), default=0) >= _MIN_REPORT_COUNT
+        if now - self._window_start < self._settings.slow_machine_seconds or not has_samples:
             return None
-        saturated = {
-            self._machines_by_id[worker_id]
-            for worker_id, tick_count in self._busy_disk_ticks.items()
-            if tick_count * settings.tick_seconds >= settings.slow_machine_seconds
-        }
-        if verified_round > self._window_round + 1:
-            self._update_scores()
-            self._start_window(verified_round, now)
-        delaying = [key for key, score in self._scores.items() if score >= _SLOW_SCORE]
-        candidates = (Outliers("exchange", sorted(delaying)), Outliers("disk", sorted(saturated)))
-        return next((each for each in candidates if self._is_minority(set(each.machine_ids))), None)
+        previous, self._suspects = self._suspects, self._find_suspects(is_recovering)
+        self._start_window(now)
+        candidates = [
+            Outliers(resource, sorted(machine_ids & previous.get(resource, set())))
+            for resource, machine_ids in self._suspects.items()
+        ]
+        return next((each for each in candidates if self._is_minority(each.machine_ids)), None)
 
-    def _update_scores(self) -> None:
-        total = self._report_counts.total()
-        for machine_id, score in self._scores.items():
-            report_count = max(1, total - self._report_counts[machine_id])
-            excess = self._waiting_counts[machine_id] / report_count - _NORMAL_WAITING_FRACTION
-            self._scores[machine_id] = max(0.0, score + min(excess, _MAX_WINDOW_SCORE))
+    def _find_suspects(self, is_recovering: bool) -> dict[Resource, set[str]]:
+        suspects: dict[Resource, set[str]] = {"disk": self._find_saturated_disks()}
+        fractions = {key: self._stalled_counts[key] / n for key, n in self._report_counts.items()}
+        _LOGGER.debug(
+            "percent stalled / late peers: %s",
+            " ".join(
+                f"{fractions[k] * 100:.0f}/{len(self._late_peers[k])}" for k in sorted(fractions)
+            ),
+        )
+        if (usual_fraction := median(fractions.values())) >= _STALLED_FRACTION:
+            late_counts = {key: len(self._late_peers[key]) for key in self._worker_counts}
+            threshold = max(
+                min(len(late_counts) / 2, _MANY_LATE_PEERS),
+                _LATE_PEER_FACTOR * median(late_counts.values()),
+            )
+            suspects["link"] = {key for key, count in late_counts.items() if count >= threshold}
+            busy = {key for key, each in fractions.items() if _BUSY_FACTOR * each < usual_fraction}
+            suspects["processor"] = set() if is_recovering else busy
+        return suspects
 
-    def _start_window(self, verified_round: int, now: float) -> None:
-        self._window_start, self._window_round = now, verified_round
-        self._report_counts, self._waiting_counts = Counter[str](), Counter[str]()
+    def _find_saturated_disks(self) -> set[str]:
+        """Return the machines on which most workers' disks were never idle for half a window."""
+        settings = self._settings
+        counts = Counter(
+            machine_id
+            for machine_id, tick_count in zip(self._machine_ids, self._busy_disk_ticks, strict=True)
+            if 2 * tick_count * settings.tick_seconds >= settings.slow_machine_seconds
+        )
+        return {key for key, count in counts.items() if 2 * count > self._worker_counts[key]}
 
-    def _is_minority(self, machine_ids: set[str]) -> bool:
+    def _start_window(self, now: float) -> None:
+        self._window_start = now
+        self._report_counts, self._stalled_counts = Counter[str](), Counter[str]()
+        self._late_peers = defaultdict[str, set[str]](set)
+
+    def _is_minority(self, machine_ids: Iterable[str]) -> bool:
         worker_count = sum(self._worker_counts[each] for each in machine_ids)
-        return 0 < _WORKER_DIVISOR * worker_count <= len(self._machines_by_id)
+        return 0 < _WORKER_DIVISOR * worker_count <= len(self._machine_ids)

@@ -26,19 +26,17 @@ class Progress(NamedTuple):
 class Partition:
     """The states from `expanded_count` to the end of the log are the frontier.
 
-    The successors of all earlier states were sent, except that the partitions `replay_targets` may
-    lack those of the states from `replayed_count` to `replay_stop`. `head_lengths` maps the head of
-    each checkpoint of this log to the length that it covers. `head` is the newest one, or empty.
+    The successors of all earlier states were sent, except that the targets of the replay may lack
+    those of the states from `replayed_count` to `replay_stop`. The chain of `head`, which is empty
+    at first, holds the first `saved_count` states on the local disk.
     """
 
     def __init__(self, index: int, states: StateSet) -> None:
         self.index = index
         self.states = states
         self.expanded_count = self.replayed_count = self.replay_stop = 0
-        self.replay_targets = frozenset[int]()
         self.marks: list[RoundMark] = []
-        self.head = b""
-        self.head_lengths = {self.head: 0}
+        self.head, self.saved_count = b"", 0
 
     @property
     def has_replay(self) -> bool:
@@ -52,15 +50,11 @@ class Partition:
         is_replayed = progress.replayed_count >= self.replay_stop
         return progress.expanded_count if is_replayed else progress.replayed_count
 
-    def start_frontier(self, expanded_count: int) -> None:
-        self.expanded_count, self.replayed_count, self.replay_stop = expanded_count, 0, 0
-
-    def add_replay(self, start: int, targets: frozenset[int]) -> None:
-        """Note that `targets` have lost their successors of the states from `start` on."""
+    def add_replay(self, start: int) -> None:
+        """Note that some partitions have lost their successors of the states from `start` on."""
         if self.has_replay:
-            start, targets = min(start, self.replayed_count), targets | self.replay_targets
+            start = min(start, self.replayed_count)
         self.replayed_count, self.replay_stop = start, self.expanded_count
-        self.replay_targets = targets
 
     def append_states(self, states: States) -> int:
         """Append the new members of `states` to the log, and return their count."""
@@ -69,20 +63,6 @@ class Partition:
     def insert_round(self, states: States, round_number: int) -> None:
         if len(states) and self.append_states(states):
             self.marks.append(RoundMark(round_number, len(self.states)))
-
-    def set_head(self, head: bytes, length: int) -> None:
-        self.head = head
-        self.head_lengths[head] = length
-
-    def roll_back(self, head: bytes) -> None:
-        length = self.head_lengths[head]
-        self.states.truncate(length)
-        self.marks = self.get_marks(0, length)
-        self.reset_head(head)
-
-    def reset_head(self, head: bytes) -> None:
-        """Forget the other checkpoints. The next segment follows `head`."""
-        self.head, self.head_lengths = head, {b"": 0, head: self.head_lengths[head]}
 
     def get_marks(self, start: int, stop: int) -> list[RoundMark]:
         """Return the marks of the rounds whose last state is in the range `start` to `stop`."""

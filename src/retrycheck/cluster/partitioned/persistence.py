@@ -3,8 +3,7 @@
 from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
-from retrycheck.cluster.partitioned.checkpoints import PartitionCheckpoint
-from retrycheck.cluster.partitioned.messages import CheckpointReport, RoundReport
+from retrycheck.cluster.partitioned.messages import SavedLog, SaveReport
 from retrycheck.cluster.partitioned.partitions import Partition, RoundMark
 from retrycheck.cluster.partitioned.ports import EpochPort
 from retrycheck.cluster.partitioned.replication import Replication
@@ -17,8 +16,11 @@ from retrycheck.cluster.partitioned.segments import (
 from retrycheck.search.interfaces import States
 
 
-class CheckpointWriter:
-    """Saves the logs up to the lengths that they have now, while the search appends to them."""
+class LogWriter:
+    """Saves logs up to the lengths that they have at the start, while the search appends to them.
+
+    No save waits for another: one may have to copy a whole chain to a new replica.
+    """
 
     def __init__(
         self,
@@ -27,58 +29,62 @@ class CheckpointWriter:
         replication: Replication,
         replicas: Mapping[int, str | None],
         segment_state_count: int,
-        report: RoundReport,
     ) -> None:
         self._port = port
         self._directory = directory
         self._replication = replication
         self._replicas = replicas
         self._segment_state_count = segment_state_count
-        self._report = report
-        self._expanded_counts: dict[int, int] = {}
-        self._saved: dict[int, PartitionCheckpoint] = {}
+        self._started_rounds: dict[int, int] = {}
+        self._unreported: dict[int, SavedLog] = {}
+        self.saving_indexes: set[int] = set()
 
-    def save_partitions(
-        self, partitions: Sequence[Partition], expanded_counts: Sequence[int]
-    ) -> None:
-        """Send the `CheckpointReport` once both copies of every partition are durable."""
-        for partition, expanded_count in zip(partitions, expanded_counts, strict=True):
-            self._expanded_counts[partition.index] = expanded_count
-            start = partition.head_lengths[partition.head]
-            # A partition without new states gets an empty segment, which names this checkpoint.
-            self._write_segment(partition, partition.head, start, len(partition.states))
+    def save_partitions(self, partitions: Sequence[Partition], round_number: int) -> None:
+        """`round_number` is the last completed round. A log without new states is saved too."""
+        for partition in partitions:
+            index, start, end = partition.index, partition.saved_count, len(partition.states)
+            is_saved = start == end and self._started_rounds.get(index) == round_number
+            if not is_saved and index not in self.saving_indexes:
+                self.saving_indexes.add(index)
+                self._started_rounds[index] = round_number
+                self._write_segment(partition, partition.head, start, end)
+
+    def report_saved_logs(self) -> None:
+        if self._unreported:
+            logs, self._unreported = self._unreported, {}
+            self._port.send_report(SaveReport(logs))
 
     def _write_segment(self, partition: Partition, previous: bytes, start: int, end: int) -> None:
-        stop = min(end, start + self._segment_state_count)
-        header = SegmentHeader(
-            previous, partition.index, self._port.epoch, self._report.round_number
-        )
+        index, stop = partition.index, min(end, start + self._segment_state_count)
+        header = SegmentHeader(previous, index, self._port.epoch, self._started_rounds[index])
         marks = partition.get_marks(start, stop)
         states = partition.states.get_states(start, stop).copy()
 
-        def continue_chain(digest: bytes) -> None:
+        def write_segment() -> tuple[bytes, bytes]:
+            data = encode_segment(header, marks, states)
+            digest = self._directory.write_segment(data)
+            self._directory.sync_segments()
+            return digest, data
+
+        def continue_chain(segment: tuple[bytes, bytes]) -> None:
+            digest, data = segment
             if stop < end:
                 self._write_segment(partition, digest, stop, end)
                 return
-            partition.set_head(digest, end)
-            if (replica := self._replicas[partition.index]) is None:
-                self._confirm_partition(partition.index, digest)
+            partition.head, partition.saved_count = digest, end
+            confirm = partial(self._confirm_log, index, SavedLog(digest, header.round_number))
+            if (replica := self._replicas[index]) is None:
+                confirm()
             else:
-                confirm = partial(self._confirm_partition, partition.index, digest)
-                self._replication.upload_chain(digest, replica, confirm)
+                self._replication.upload_chain(digest, data, replica, confirm)
 
-        self._port.run_in_background(
-            lambda: self._directory.write_segment(encode_segment(header, marks, states)),
-            continue_chain,
-        )
+        self._port.run_in_background(write_segment, continue_chain)
 
-    def _confirm_partition(self, index: int, head: bytes) -> None:
-        self._saved[index] = PartitionCheckpoint(head, self._expanded_counts[index])
-        if len(self._saved) == len(self._expanded_counts):
-            report = self._report
-            self._port.send_report(
-                CheckpointReport(report.round_number, report.totals, report.summary, self._saved)
-            )
+    def _confirm_log(self, index: int, log: SavedLog) -> None:
+        self.saving_indexes.remove(index)
+        self._unreported[index] = log
+        if not self.saving_indexes:
+            self.report_saved_logs()
 
 
 class PartitionLoader:
@@ -106,17 +112,18 @@ class PartitionLoader:
         )
 
     def _load_segments(self, digests: list[bytes]) -> None:
+        partition = self._partition
         if not digests:
-            self._partition.set_head(self._head, len(self._partition.states))
+            partition.head, partition.saved_count = self._head, len(partition.states)
             self._callback()
             return
 
         def append_segment(content: tuple[tuple[RoundMark, ...], States]) -> None:
             marks, states = content
             # The frontier is an index into the log, so the log must come back entry for entry.
-            if self._partition.append_states(states) != len(states):
+            if partition.append_states(states) != len(states):
                 raise RuntimeError(f"the segment {digests[0].hex()} has states that are not new")
-            self._partition.marks.extend(marks)
+            partition.marks.extend(marks)
             self._load_segments(digests[1:])
 
         self._port.run_in_background(

@@ -7,6 +7,7 @@ import zlib
 from collections import Counter
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
+from statistics import median
 from typing import NamedTuple
 
 from retrycheck.cluster.interfaces import WorkerInfo
@@ -18,19 +19,16 @@ _MAX_PARTITION_COUNT = 2**16
 _BUFFER_MEMORY_DIVISOR = 4
 # A row of workers of several machines ends at the square root of the worker count over this.
 _SHORT_ROW_DIVISOR = 4
+_MIN_MACHINE_ROW_LENGTH = 4
 _MAX_REPLICA_MACHINES = 8
 _IMBALANCE_FACTOR = 1.4
 _MAX_ROUTE_OFFSET = 2**15
 
 
 class Holders(NamedTuple):
-    """The workers that have a partition at the last verified cut, or as the checkpoint has it.
-
-    At most one is `live`. The `resident` ones have the checkpoint in memory as well as on disk.
-    """
+    """The workers that have a partition at the last verified cut, at most one, or its saved log."""
 
     live: list[WorkerInfo]
-    resident: list[WorkerInfo]
     stored: list[WorkerInfo]
 
 
@@ -82,31 +80,46 @@ def balance_owners(
 
 def replace_lost_owners(
     workers: Sequence[WorkerInfo], holders: Sequence[Holders], restore_count: int
-) -> tuple[list[WorkerInfo], list[int]]:
-    """Move only the partitions that no worker has live. Return the workers that own one.
+) -> list[int]:
+    """Return the index of the owner of each partition, moving few that a worker has live.
 
     All others wait while a worker restores partitions, so each takes `restore_count` at most, or
-    its even share. Within that, the least loaded come first, and then those that have a copy.
+    its even share. If that count is 1, partitions are too large to download, and go where their
+    copies are. Smaller ones go to the least loaded workers. A live partition moves only to a worker
+    that has its copy and a smaller load.
     """
     indexes = {worker: index for index, worker in enumerate(workers)}
-    owners = [next((indexes[w] for w in item.live if w in indexes), None) for item in holders]
-    loads, restored_counts = Counter(owners), Counter[int]()
+    live = [next((indexes[w] for w in item.live if w in indexes), None) for item in holders]
+    loads, restored_counts = Counter(live), Counter[int]()
+    is_download_slow = restore_count == 1
     restore_count = max(restore_count, -(-loads[None] // len(workers)))
+    max_load = _IMBALANCE_FACTOR * math.ceil(len(holders) / len(workers))
     heap = sorted((loads[index], index) for index in range(len(workers)))
-    assigned = []
-    for item, owner in zip(holders, owners, strict=True):
+
+    def find_local_worker(item: Holders, max_load: float) -> int | None:
+        local = (indexes[worker] for worker in item.stored if worker in indexes)
+        able = (i for i in local if restored_counts[i] < restore_count and loads[i] + 1 <= max_load)
+        return min(able, key=loads.__getitem__, default=None)
+
+    def assign_partition(index: int) -> int:
+        loads[index] += 1
+        restored_counts[index] += 1
+        heapq.heappush(heap, (loads[index], index))
+        return index
+
+    owners = []
+    for item, owner in zip(holders, live, strict=True):
         if owner is None:
             while loads[heap[0][1]] != heap[0][0] or restored_counts[heap[0][1]] >= restore_count:
                 heapq.heappop(heap)
-            local = (indexes[worker] for worker in item.stored if worker in indexes)
-            candidates = [index for index in local if restored_counts[index] < restore_count]
-            owner = min([*candidates, heap[0][1]], key=loads.__getitem__)
-            loads[owner] += 1
-            restored_counts[owner] += 1
-            heapq.heappush(heap, (loads[owner], owner))
-        assigned.append(owner)
-    positions = {index: position for position, index in enumerate(sorted(set(assigned)))}
-    return [workers[index] for index in positions], [positions[index] for index in assigned]
+            local = find_local_worker(item, max_load if is_download_slow else heap[0][0] + 1)
+            owner = assign_partition(heap[0][1] if local is None else local)
+        owners.append(owner)
+    for partition, (item, owner) in enumerate(zip(holders, live, strict=True)):
+        if owner is not None and (local := find_local_worker(item, loads[owner] - 1)) is not None:
+            loads[owner] -= 1
+            owners[partition] = assign_partition(local)
+    return owners
 
 
 def is_unbalanced(owners: Sequence[int], worker_count: int) -> bool:
@@ -122,13 +135,17 @@ def compute_capacities(workers: Sequence[WorkerInfo], owners: Sequence[int]) -> 
 
 
 def choose_replicas(
-    workers: Sequence[WorkerInfo], owners: Sequence[int], holders: Sequence[Holders]
+    workers: Sequence[WorkerInfo],
+    owners: Sequence[int],
+    holders: Sequence[Holders],
+    should_prepare_moves: bool,
 ) -> list[WorkerInfo | None]:
     """Return for each partition the one of the sorted `workers` that stores its second copy.
 
     It is on another machine if there is one. A worker that has a copy keeps it. Otherwise the
     partitions of one owner go to different workers of the next machines in a ring, which can
-    then restore them in parallel.
+    then restore them in parallel. With `should_prepare_moves`, each worker with a small load gets a
+    copy from one with a large load, so that it can take that partition over without a download.
     """
     if len(workers) == 1:
         return [None] * len(owners)
@@ -146,7 +163,28 @@ def choose_replicas(
         neighbor = groups[(own_index + 1 + owned_counts[owner] % neighbor_count) % len(groups)]
         copies = (each for each in item.stored if group_indexes.get(each, own_index) != own_index)
         replicas.append(next(copies, neighbor[turn % len(neighbor)]))
+    if should_prepare_moves:
+        worker_groups = [group_indexes[worker] for worker in workers]
+        for partition, index in _choose_moves(worker_groups, owners, holders).items():
+            replicas[partition] = workers[index]
     return replicas
+
+
+def _choose_moves(
+    worker_groups: Sequence[int], owners: Sequence[int], holders: Sequence[Holders]
+) -> dict[int, int]:
+    """Return a worker of another group for some partitions, and at most one for each worker."""
+    loads, moves = Counter(owners), dict[int, int]()
+    # The base of a partition that is being restored is old, and would be replayed again.
+    live = {owner: partition for partition, owner in enumerate(owners) if holders[partition].live}
+    for index in sorted(range(len(worker_groups)), key=loads.__getitem__):
+        if loads[index] >= len(owners) // len(worker_groups):
+            break
+        donors = (each for each in live if worker_groups[each] != worker_groups[index])
+        donor = max(donors, key=loads.__getitem__, default=index)
+        if loads[index] + 1 < loads[donor]:
+            moves[live.pop(donor)] = index
+    return moves
 
 
 def _find_machine_bounds(workers: Sequence[WorkerInfo]) -> list[int]:
@@ -154,13 +192,19 @@ def _find_machine_bounds(workers: Sequence[WorkerInfo]) -> list[int]:
 
 
 def choose_row_bounds(workers: Sequence[WorkerInfo], settings: Settings) -> list[int]:
-    """Split the sorted `workers` into rows, within machines where they have enough workers."""
+    """Split the sorted `workers` into rows, within machines where they have enough workers.
+
+    A row over two machines sends half of its states over their one link, twice. So where most
+    machines are large enough, one that has lost workers still forms its own row.
+    """
     if len(workers) <= settings.direct_worker_limit:
         return list(range(len(workers) + 1))
     longest = math.isqrt(len(workers) - 1) + 1
     shortest = max(2, math.ceil(longest / _SHORT_ROW_DIVISOR))
-    bounds = [0]
-    for start, end in pairwise(_find_machine_bounds(workers)):
+    bounds, machines = [0], list(pairwise(_find_machine_bounds(workers)))
+    if median(end - start for start, end in machines) >= _MIN_MACHINE_ROW_LENGTH:
+        shortest = 1
+    for start, end in machines:
         size = end - start
         piece_count = math.ceil(size / longest)
         for piece in range(1, piece_count + 1):
@@ -184,13 +228,20 @@ def _pack_numbers(numbers: Sequence[int]) -> bytes:
 
 
 def create_topology(
-    workers: Sequence[WorkerInfo], owners: Sequence[int], settings: Settings
+    workers: Sequence[WorkerInfo], owners: Sequence[int], has_churn: bool, settings: Settings
 ) -> Topology:
+    """A failure discards the rounds in flight, so they are smaller while the search `has_churn`."""
     bounds = choose_row_bounds(workers, settings)
-    connection_count = len(bounds) + max(stop - start for start, stop in pairwise(bounds))
+    row_count, row_length = len(bounds) - 1, max(stop - start for start, stop in pairwise(bounds))
+    # With fewer rows than members of a row, some members would receive no batch.
+    has_shared_receivers = row_count >= max(settings.two_hop_row_limit + 1, row_length)
+    connection_count = row_length + row_count // (row_length if has_shared_receivers else 1)
     buffer_bytes = min(worker.memory_bytes for worker in workers) // _BUFFER_MEMORY_DIVISOR
+    minimum_bytes = settings.minimum_round_bytes // (
+        settings.churn_round_divisor if has_churn else 1
+    )
     round_bytes = min(
-        max(settings.minimum_round_bytes, settings.batch_bytes * connection_count),
+        max(minimum_bytes, settings.batch_bytes * connection_count),
         buffer_bytes // settings.buffered_round_count,
     )
     return Topology(
@@ -201,4 +252,5 @@ def create_topology(
         _pack_numbers(owners),
         round_bytes,
         settings.round_window,
+        has_shared_receivers,
     )

@@ -1,6 +1,6 @@
 """The I/O that the state machine of a worker needs. `host` implements it on real resources."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import Protocol, TypeVar
 
 from retrycheck.cluster.partitioned.messages import PeerBody, PeerMessage, Report, ReportBody
@@ -19,8 +19,8 @@ class Disk(Protocol):
 
     def write_file(self, name: str, data: bytes) -> None: ...
 
-    def sync_file(self, name: str) -> None:
-        """Make the content and the directory entry of a file survive a power loss."""
+    def sync_files(self, names: Sequence[str]) -> None:
+        """Make the contents and the directory entries of files survive a power loss."""
 
     def remove_file(self, name: str) -> None: ...
 

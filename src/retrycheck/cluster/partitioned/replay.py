@@ -20,6 +20,7 @@ class Replay:
         self,
         space: StateSpace,
         partitions: Sequence[Partition],
+        targets: Sequence[int],
         partition_count: int,
         chunk_state_count: int,
     ) -> None:
@@ -29,7 +30,7 @@ class Replay:
         self._successors = SuccessorBuffer(space, _ROWS_PER_STATE * chunk_state_count)
         # The targets form group 0, and all other partitions group 1.
         self._groups = np.ones(partition_count, np.int64)
-        self._groups[[index for each in self._pending for index in each.replay_targets]] = 0
+        self._groups[list(targets)] = 0
 
     def __bool__(self) -> bool:
         return bool(self._pending)

@@ -1,50 +1,62 @@
 """The transfer of segments between the disks of workers.
 
-The recipient pulls a chain from its head backwards, one segment at a time, until it meets a segment
-that it has. That replicates a new checkpoint, and moves a partition to a new owner.
+The recipient pulls a chain from its head backwards, until it meets a segment that it has. That
+replicates a saved log, and moves a partition to a new owner.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from retrycheck.cluster.partitioned.messages import (
     ChainReplicated,
-    FetchSegment,
+    FetchSegments,
     ReplicateChain,
     SegmentData,
 )
 from retrycheck.cluster.partitioned.ports import EpochPort
-from retrycheck.cluster.partitioned.segments import (
-    SegmentDirectory,
-    SegmentError,
-    compute_segment_digest,
-)
+from retrycheck.cluster.partitioned.segments import SegmentDirectory
 
-ReplicationBody = ReplicateChain | ChainReplicated | FetchSegment | SegmentData
+ReplicationBody = ReplicateChain | ChainReplicated | FetchSegments | SegmentData
+
+# Each request of a transfer asks for this multiple of the segments of the previous one. A long
+# chain then takes few round trips, and a short gap fetches few segments that the recipient has.
+_REQUEST_GROWTH_FACTOR = 4
+_MAX_REQUEST_COUNT = 1024
 
 
 class _Transfer(NamedTuple):
-    """The chain of `head` moves from or to `peer`. `callback` runs when it is durable."""
+    """The chain of `head` moves from or to `peer`. `callback` runs when it is on disk.
+
+    An owner that restores a log does not wait until it is durable: its next save syncs it.
+    """
 
     head: bytes
     peer: str
     callback: Callable[[], None]
+    request_count: int = 1
+    should_sync: bool = True
 
 
 class Replication:
-    def __init__(self, port: EpochPort, directory: SegmentDirectory) -> None:
+    """A message has segments of up to `message_bytes`, and one more."""
+
+    def __init__(self, port: EpochPort, directory: SegmentDirectory, message_bytes: int) -> None:
         self._port = port
         self._directory = directory
+        self._message_bytes = message_bytes
         # The first is keyed by the requested segment, and the second by the head.
         self._downloads: dict[bytes, _Transfer] = {}
         self._uploads: dict[bytes, _Transfer] = {}
 
     def download_chain(self, head: bytes, source: str, callback: Callable[[], None]) -> None:
-        self._continue_download(_Transfer(head, source, callback))
+        self._continue_download(_Transfer(head, source, callback, _REQUEST_GROWTH_FACTOR**2, False))
 
-    def upload_chain(self, head: bytes, replica: str, callback: Callable[[], None]) -> None:
+    def upload_chain(
+        self, head: bytes, data: bytes, replica: str, callback: Callable[[], None]
+    ) -> None:
+        """`data` is the segment `head`, which is usually all that `replica` lacks."""
         self._uploads[head] = _Transfer(head, replica, callback)
-        self._port.send_peer_message(replica, ReplicateChain(head))
+        self._port.send_peer_message(replica, ReplicateChain(head, data))
 
     def get_awaited_peers(self) -> set[str]:
         return {item.peer for item in (*self._downloads.values(), *self._uploads.values())}
@@ -52,31 +64,37 @@ class Replication:
     def handle_message(self, sender: str, body: ReplicationBody) -> None:
         send = self._port.send_peer_message
         match body:
-            case ReplicateChain(head):
-                self.download_chain(head, sender, lambda: send(sender, ChainReplicated(head)))
+            case ReplicateChain(head, data):
+                transfer = _Transfer(head, sender, lambda: send(sender, ChainReplicated(head)))
+                self._continue_download(transfer, head, [data])
             case ChainReplicated(head) if head in self._uploads:
                 self._uploads.pop(head).callback()
-            case FetchSegment(digest):
+            case FetchSegments(digest, count):
                 self._port.run_in_background(
-                    lambda: self._directory.read_segment(digest),
-                    lambda data: send(sender, SegmentData(digest, data)),
+                    lambda: self._directory.read_chain(digest, count, self._message_bytes),
+                    lambda segments: send(sender, SegmentData(digest, segments)),
                 )
-            case SegmentData(digest) if digest in self._downloads:
-                self._continue_download(self._downloads.pop(digest), body)
+            case SegmentData(digest, segments) if digest in self._downloads:
+                self._continue_download(self._downloads.pop(digest), digest, segments)
 
-    def _continue_download(self, transfer: _Transfer, received: SegmentData | None = None) -> None:
-        def store_segment() -> bytes | None:
-            if received is not None:
-                if compute_segment_digest(received.data) != received.digest:
-                    raise SegmentError(f"{transfer.peer} sent a corrupt {received.digest.hex()}")
-                self._directory.write_segment(received.data)
-            return self._directory.find_missing_segment(transfer.head)
+    def _continue_download(
+        self, transfer: _Transfer, first_digest: bytes = b"", segments: Sequence[bytes] = ()
+    ) -> None:
+        def store_segments() -> bytes | None:
+            self._directory.write_chain(first_digest, segments)
+            missing = self._directory.find_missing_segment(transfer.head)
+            if missing is None and transfer.should_sync:
+                self._directory.sync_segments()
+            return missing
 
-        def request_segment(digest: bytes | None) -> None:
+        def request_segments(digest: bytes | None) -> None:
             if digest is None:
                 transfer.callback()
-            else:
-                self._downloads[digest] = transfer
-                self._port.send_peer_message(transfer.peer, FetchSegment(digest))
+                return
+            count = min(transfer.request_count * _REQUEST_GROWTH_FACTOR, _MAX_REQUEST_COUNT)
+            self._downloads[digest] = transfer._replace(request_count=count)
+            self._port.send_peer_message(
+                transfer.peer, FetchSegments(digest, transfer.request_count)
+            )
 
-        self._port.run_in_background(store_segment, request_segment)
+        self._port.run_in_background(store_segments, request_segments)

@@ -5,8 +5,8 @@ from typing import TypeVar
 
 from msgspec.structs import replace
 
-from retrycheck.cluster.partitioned.checkpoints import Checkpoint, merge_leaf_summaries
-from retrycheck.cluster.partitioned.messages import FinalReport, RoundReport, Totals
+from retrycheck.cluster.partitioned.checkpoints import merge_leaf_summaries
+from retrycheck.cluster.partitioned.messages import FinalReport, Totals
 from retrycheck.plan.engines import TaskResult, create_task_result
 from retrycheck.plan.searches import ExplorationSummary, SearchTask
 
@@ -17,7 +17,7 @@ class InconsistentReportsError(Exception):
     """The reports do not describe a consistent cut, so the epoch must be discarded."""
 
 
-def verify_cut(reports: Sequence[RoundReport]) -> ExplorationSummary:
+def verify_cut(reports: Sequence[FinalReport]) -> ExplorationSummary:
     """Check that no state was in transit at the end of the round, and return the findings."""
     round_numbers = sorted({report.round_number for report in reports})
     if len(round_numbers) != 1:
@@ -51,13 +51,13 @@ def create_result(
     task: SearchTask,
     partition_count: int,
     epoch: int,
-    start: Checkpoint,
+    earlier_summary: ExplorationSummary,
+    subtask_cubes: tuple[bytes, ...],
 ) -> TaskResult:
-    """`start` is the checkpoint that the epoch started from."""
-    assert start.context is not None, "an epoch runs only with a context"
-    summary = merge_leaf_summaries([verify_cut(reports), start.summary])
+    """`earlier_summary` covers the states that the workers of earlier epochs expanded."""
+    summary = merge_leaf_summaries([verify_cut(reports), earlier_summary])
     coverage = join_partitions([report.partitions for report in reports], partition_count)
-    result = create_task_result(task, summary, start.context.subtask_cubes, leaf_count=1)
+    result = create_task_result(task, summary, subtask_cubes, leaf_count=1)
     records = tuple(
         replace(
             result.records[0],

@@ -14,7 +14,10 @@ _MAX_CUT_COUNT = 10_000
 
 
 class ResidentSearch:
-    """`partitions` holds only completely restored ones. `summaries` are those of all expansions."""
+    """`partitions` holds only completely restored ones. `summaries` are those of all expansions.
+
+    `ticks_until_save` outlasts an epoch, which can be shorter than the interval between saves.
+    """
 
     def __init__(
         self,
@@ -29,6 +32,7 @@ class ResidentSearch:
         self.space: StateSpace | None = None
         self.partitions: dict[int, Partition] = {}
         self.summaries: set[ExplorationSummary] = set()
+        self.ticks_until_save: int | None = None
         # The progress of each partition at the end of each round of the last assigned epoch.
         self._cut_epoch = 0
         self._cuts: dict[int, dict[int, Progress]] = {}
@@ -42,36 +46,27 @@ class ResidentSearch:
         self._cuts.pop(round_number - _MAX_CUT_COUNT, None)
 
     def create_inventory(self, stored_heads: list[bytes], cut: Cut | None) -> Inventory:
+        """A log whose segments are not among `stored_heads` will be saved anew."""
         is_known = cut is not None and cut.epoch == self._cut_epoch
         progress = self._cuts.get(cut.round_number, {}) if cut and is_known else {}
         self._live_progress = {i: each for i, each in progress.items() if i in self.partitions}
-        in_memory = {head for each in self.partitions.values() for head in each.head_lengths}
+        for partition in self.partitions.values():
+            if partition.head not in stored_heads:
+                partition.head, partition.saved_count = b"", 0
         logs = (self.partitions[index].marks for index in self._live_progress)
         return Inventory(
             tuple(stored_heads),
-            tuple(head for head in stored_heads if head in in_memory),
             tuple(self._live_progress),
             max((marks[-1].round_number for marks in logs if marks), default=0),
         )
 
-    def begin_assignment(self, epoch: int, assignment: Assignment) -> dict[int, Partition]:
-        """Return the partitions whose logs `assignment` can use. The kept ones are at the cut."""
-        reusable = {}
-        for owned in assignment.partitions:
-            if owned.is_kept:
-                partition = reusable[owned.index] = self.partitions[owned.index]
-                partition.expanded_count, partition.replayed_count = self._live_progress[
-                    owned.index
-                ]
-            elif (
-                (old := self.partitions.get(owned.index)) is not None
-                and owned.checkpoint is not None
-                and owned.source is not None
-                and owned.checkpoint.head in old.head_lengths
-            ):
-                reusable[owned.index] = old
-        self.partitions, self._cut_epoch, self._cuts = dict(reusable), epoch, {}
-        return reusable
+    def begin_assignment(self, epoch: int, assignment: Assignment) -> None:
+        """Take the kept partitions back to the cut, and discard the others."""
+        kept_indexes = (owned.index for owned in assignment.partitions if owned.is_kept)
+        self.partitions = {index: self.partitions[index] for index in kept_indexes}
+        for index, partition in self.partitions.items():
+            partition.expanded_count, partition.replayed_count = self._live_progress[index]
+        self._cut_epoch, self._cuts = epoch, {}
 
     def add_partition(self, partition: Partition, round_number: int) -> None:
         """`partition` is ready for the round after `round_number`."""

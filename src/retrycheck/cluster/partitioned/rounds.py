@@ -1,6 +1,6 @@
 """The search of one worker in one epoch: fill a round, send it, insert what arrives.
 
-The end of each round is a consistent cut, so checkpoints and termination need no pause. At the end
+The end of each round is a consistent cut, so saves and termination need no pause. At the end
 of round `r`, the logs hold every successor that any worker sent in a round up to `r`. The states
 that had left the frontier when round `r` was sent were all expanded in such a round, except those
 that were granted to thieves after round `r - round_window`.
@@ -10,18 +10,9 @@ from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from retrycheck.cluster.partitioned import batches
-from retrycheck.cluster.partitioned.checkpoints import merge_leaf_summaries
-from retrycheck.cluster.partitioned.exchange import (
-    ACTIVE_FLAG,
-    CHECKPOINT_FLAG,
-    FULL_FLAG,
-    LAST_FLAG,
-    REPLAY_FLAG,
-    CompletedRound,
-    Exchange,
-)
+from retrycheck.cluster.partitioned.exchange import ACTIVE_FLAG, FULL_FLAG, CompletedRound, Exchange
 from retrycheck.cluster.partitioned.expansion import SuccessorBuffer
-from retrycheck.cluster.partitioned.messages import Assignment, RoundReport, Totals
+from retrycheck.cluster.partitioned.messages import Assignment, Totals
 from retrycheck.cluster.partitioned.partitions import Frontier, Partition, Progress
 from retrycheck.cluster.partitioned.ports import EpochPort
 from retrycheck.cluster.partitioned.replay import Replay
@@ -37,23 +28,19 @@ _LEADING_ROW_DIVISOR = 4
 
 
 class RoundListener(Protocol):
-    def handle_cut(self, round_number: int, totals: Totals, progress: Sequence[Progress]) -> None:
+    def handle_cut(
+        self, round_number: int, totals: Totals, progress: Sequence[Progress], is_full: bool
+    ) -> None:
         """If no state is in transit, a later epoch can go on from `progress` of each partition."""
 
-    def handle_checkpoint(self, report: RoundReport, expanded_counts: Sequence[int]) -> None:
-        """Save the logs at their present lengths, with the given starts of their frontiers."""
-
-    def stop_search(self) -> None:
-        """The search must not be stepped again."""
-
-    def handle_termination(self, report: RoundReport) -> None:
+    def handle_termination(self, round_number: int, totals: Totals) -> None:
         """No worker had a state to expand. The search must not be stepped again."""
 
     def handle_interruption(self, states: States, expansion: Expansion, round_number: int) -> None:
         """The expansion of `states` met a violation or a limit, or needs a wider context.
 
         `states` were inserted before round `round_number`, which is never sent: the search must
-        not be stepped again. So no checkpoint records them as expanded, and a later epoch meets
+        not be stepped again. So no cut records them as expanded, and a later epoch meets
         the same interruption.
         """
 
@@ -91,15 +78,15 @@ class RoundSearch:
         self._credit = max(1, topology.round_bytes // (word_count * WORD_BYTES))
         self._successors = SuccessorBuffer(space, self._credit + self._credit // 2)
         self.frontier = Frontier(partitions, word_count)
-        self._replay = Replay(space, partitions, len(self._routes.ranks), chunk_state_count)
+        self._replay = Replay(
+            space, partitions, assignment.replay_targets, len(self._routes.ranks), chunk_state_count
+        )
         self.exchange = Exchange(port, topology, self._routes, word_count, assignment.round_number)
         self.stealing = WorkStealing(port, topology, self._routes, self.frontier, word_count)
 
         self.completed_round = assignment.round_number
         self._first_round = self._open_round = assignment.round_number + 1
         self._flags = ACTIVE_FLAG
-        # Without the traffic of the search, a checkpoint takes a fraction of its usual time.
-        self._is_only_replaying, self._is_paused = assignment.saves_first, False
         self._chunk = self.frontier.take_states(0)
         self._stolen_states = self._chunk
         self._inserted_round: CompletedRound | None = None
@@ -112,7 +99,7 @@ class RoundSearch:
         }
 
     def start_search(self) -> None:
-        """Send the first round, which is a barrier: all workers have restored when it ends."""
+        """Send the first round. All workers have restored when it ends."""
         # The owner of an initial state may have lost it, and otherwise ignores it.
         if self._routes.worker_index == 0:
             self._successors.append_states(self._space.get_initial_states())
@@ -127,15 +114,9 @@ class RoundSearch:
     def has_started(self) -> bool:
         return self.completed_round >= self._first_round
 
-    def request_checkpoint(self, is_last: bool) -> None:
-        self._flags |= CHECKPOINT_FLAG | (LAST_FLAG if is_last else 0)
-
-    def resume_search(self) -> None:
-        self._is_paused = False
-
     def run_step(self) -> bool:
         """Do a bounded amount of work. Returns false if there is none until a message arrives."""
-        return self._insert_successors() or (not self._is_paused and self._fill_round())
+        return self._insert_successors() or self._fill_round()
 
     def _insert_successors(self) -> bool:
         if self._inserted_round is None:
@@ -162,41 +143,35 @@ class RoundSearch:
     def _complete_round(self, completed: CompletedRound) -> None:
         self._listener.check_memory()
         self.completed_round = round_number = self.completed_round + 1
-        offers = {} if self._is_only_replaying else completed.offers
-        self.stealing.handle_offers(round_number, offers, self._get_round_state_count())
+        self.stealing.handle_offers(round_number, completed.offers, self._get_round_state_count())
         current = self._sent_rounds[round_number]
         settled = self._sent_rounds.pop(round_number - self._window)
         if not completed.flags & ACTIVE_FLAG:
-            totals = self._count_totals(current, current)
-            self._listener.handle_termination(self._create_report(totals))
+            totals = self._count_totals(current, current, current.progress)
+            self._listener.handle_termination(round_number, totals)
             return
         # The frontier starts before the oldest grant that no thief has expanded yet.
         unsettled = [self._sent_rounds[round_number - age] for age in range(self._window)]
         granting = [item for item in unsettled if item.granted_count > settled.granted_count]
-        progress, totals = (
-            (granting or [current])[-1].progress,
-            self._count_totals(current, settled),
-        )
-        self._listener.handle_cut(round_number, totals, progress)
-        if should_pause := self._is_only_replaying and not completed.flags & REPLAY_FLAG:
-            self._is_only_replaying, self._is_paused = False, True
-        if should_pause or completed.flags & CHECKPOINT_FLAG:
-            counts = list(map(Partition.count_settled_states, self._partitions, progress))
-            self._listener.handle_checkpoint(self._create_report(totals), counts)
-            if completed.flags & LAST_FLAG:
-                self._listener.stop_search()
+        progress = (granting or [current])[-1].progress
+        totals = self._count_totals(current, settled, progress)
+        self._listener.handle_cut(round_number, totals, progress, bool(completed.flags & FULL_FLAG))
 
-    def _count_totals(self, current: _SentRound, settled: _SentRound) -> Totals:
+    def _count_totals(
+        self, current: _SentRound, settled: _SentRound, progress: Sequence[Progress]
+    ) -> Totals:
         return Totals(
-            current.sent_count, self._received_count, settled.granted_count, current.stolen_count
+            current.sent_count,
+            self._received_count,
+            settled.granted_count,
+            current.stolen_count,
+            tuple(each.expanded_count for each in progress),
+            tuple(map(Partition.count_settled_states, self._partitions, progress)),
         )
-
-    def _create_report(self, totals: Totals) -> RoundReport:
-        return RoundReport(self.completed_round, totals, merge_leaf_summaries(self._summaries))
 
     def _fill_round(self) -> bool:
-        has_credit = self.completed_round >= max(self._open_round - self._window, self._first_round)
-        # The replay needs no credit to begin a round, so it runs while other workers restore.
+        has_credit = self.completed_round >= self._open_round - self._window
+        # The replay needs no credit to begin a round, so it runs while the window is full.
         if self._replay and not self._is_round_full():
             self._flags |= ACTIVE_FLAG
             self._accept_expansion(*self._replay.expand_chunk(self._successors))
@@ -219,7 +194,7 @@ class RoundSearch:
             self._chunk = self._stolen_states[: self._chunk_state_count]
             self._stolen_states = self._stolen_states[self._chunk_state_count :]
             self._stolen_count += len(self._chunk)
-        elif not self._is_round_full() and not self._is_only_replaying:
+        elif not self._is_round_full():
             self._chunk = self.frontier.take_states(self._chunk_state_count)
         return len(self._chunk) > 0
 
@@ -256,10 +231,8 @@ class RoundSearch:
         counters = self._get_counters()
         offer = self.stealing.create_offer(round_number, self._get_round_state_count())
         has_stolen_states = offer.stolen_states or self.stealing.has_stolen_states()
-        if offer.frontier_count or has_stolen_states:
+        if offer.frontier_count or has_stolen_states or self._replay:
             flags |= ACTIVE_FLAG
-        if self._replay:
-            flags |= ACTIVE_FLAG | REPLAY_FLAG
         self._sent_rounds[round_number] = counters._replace(
             granted_count=self.stealing.granted_count
         )

@@ -6,7 +6,9 @@ committed checkpoint therefore vouches for a whole log, and no old, torn or corr
 
 import contextlib
 import hashlib
-from collections.abc import Iterator
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
@@ -22,7 +24,7 @@ class SegmentError(Exception):
 
 
 class SegmentHeader(Value, frozen=True, array_like=True):
-    """`previous` is empty in the first segment. The checkpoint is that of `round_number`."""
+    """`previous` is empty in the first segment. `round_number` is that of its `SavedLog`."""
 
     previous: bytes
     partition_index: int
@@ -57,23 +59,25 @@ def compute_segment_digest(data: bytes) -> bytes:
 
 
 class SegmentDirectory:
-    """The verified, durable segments of one search on one disk. Only background jobs use it."""
+    """The verified segments of one search on one disk. Only background jobs use it."""
 
     def __init__(self, disk: Disk) -> None:
         self._disk = disk
         self._headers: dict[bytes, SegmentHeader] = {}
         self._is_verified = False
+        self._unsynced: set[bytes] = set()
 
-    def list_heads(self, epoch: int, round_number: int) -> list[bytes]:
-        """Return the segments of a checkpoint whose predecessors are all present."""
+    def list_heads(self, first_round: int) -> list[bytes]:
+        """Return the segments from `first_round` on whose predecessors are all present."""
         if not self._is_verified:
             self._verify_files()
-        return [
-            digest
-            for digest, header in self._headers.items()
-            if (header.epoch, header.round_number) == (epoch, round_number)
-            and self.find_missing_segment(digest) is None
-        ]
+        successors = defaultdict[bytes, list[bytes]](list)
+        for digest, header in self._headers.items():
+            successors[header.previous].append(digest)
+        complete = successors.pop(b"", [])
+        for digest in complete:
+            complete += successors.pop(digest, ())
+        return [digest for digest in complete if self._headers[digest].round_number >= first_round]
 
     def find_missing_segment(self, head: bytes) -> bytes | None:
         """Return the newest segment that the chain of `head` lacks."""
@@ -85,13 +89,34 @@ class SegmentDirectory:
         return list(self._iter_chain(head))[::-1]
 
     def write_segment(self, data: bytes) -> bytes:
-        """Store a segment durably, and return its digest."""
+        """Store a segment, and return its digest. It is durable after `sync_segments`."""
         digest = compute_segment_digest(data)
         if digest not in self._headers:
             self._disk.write_file(digest.hex(), data)
-            self._disk.sync_file(digest.hex())
+            self._unsynced.add(digest)
             self._headers[digest] = _DECODER.decode(data).header
         return digest
+
+    def sync_segments(self) -> None:
+        if names := sorted(digest.hex() for digest in self._unsynced & self._headers.keys()):
+            self._disk.sync_files(names)
+        self._unsynced.clear()
+
+    def write_chain(self, digest: bytes, segments: Sequence[bytes]) -> None:
+        """Store the segment `digest` and some of its predecessors, as `read_chain` lists them."""
+        for data in segments:
+            if compute_segment_digest(data) != digest:
+                raise SegmentError(f"a peer sent a corrupt copy of the segment {digest.hex()}")
+            digest = self._headers[self.write_segment(data)].previous
+
+    def read_chain(self, digest: bytes, max_count: int, max_bytes: int) -> list[bytes]:
+        """Return `digest` and its predecessors, newest first, until either limit is reached."""
+        segments, byte_count = [], 0
+        for each in itertools.islice(self._iter_chain(digest), max_count):
+            segments.append(self.read_segment(each))
+            if (byte_count := byte_count + len(segments[-1])) >= max_bytes:
+                break
+        return segments
 
     def read_segment(self, digest: bytes) -> bytes:
         with contextlib.suppress(OSError):
@@ -101,19 +126,15 @@ class SegmentDirectory:
         self._is_verified = False
         raise SegmentError(f"the segment {digest.hex()} is missing or corrupt")
 
-    def remove_later_segments(self, round_number: int) -> None:
-        """Remove the segments of the checkpoints after `round_number`, which were not committed."""
-        self._retain_segments(
-            {key for key, header in self._headers.items() if header.round_number <= round_number}
-        )
-
     def remove_unreachable_segments(self, epoch: int) -> None:
         """Keep only the segments that `epoch` wrote, and their predecessors."""
         retained: set[bytes] = set()
         for digest, header in self._headers.items():
             if header.epoch == epoch:
                 retained.update(self._iter_chain(digest))
-        self._retain_segments(retained)
+        for digest in [digest for digest in self._headers if digest not in retained]:
+            del self._headers[digest]
+            self._disk.remove_file(digest.hex())
 
     def _iter_chain(self, digest: bytes) -> Iterator[bytes]:
         """Yield `digest` and its predecessors, up to the first or a missing one."""
@@ -121,11 +142,6 @@ class SegmentDirectory:
             yield digest
             header = self._headers.get(digest)
             digest = header.previous if header else b""
-
-    def _retain_segments(self, retained: set[bytes]) -> None:
-        for digest in [digest for digest in self._headers if digest not in retained]:
-            del self._headers[digest]
-            self._disk.remove_file(digest.hex())
 
     def _verify_files(self) -> None:
         """Index the intact files. A file that cannot be read counts as absent."""
@@ -141,7 +157,7 @@ class SegmentDirectory:
         digest = compute_segment_digest(data)
         if digest.hex() == name:
             # A process that was killed may have written the file without syncing it.
-            self._disk.sync_file(name)
+            self._unsynced.add(digest)
             self._headers[digest] = _DECODER.decode(data).header
         else:
             self._disk.remove_file(name)

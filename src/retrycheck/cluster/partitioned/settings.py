@@ -5,11 +5,16 @@ from retrycheck.schema.values import Value
 
 class Settings(Value, frozen=True):
     partitions_per_worker: int = 8
-    # Up to this many workers exchange states directly. More workers use two hops.
+    # Up to this many workers exchange states directly. More workers use two hops, and three
+    # if they form more rows than the second limit.
     direct_worker_limit: int = 32
+    two_hop_row_limit: int = 24
     # The successors that a worker sends in one round, for each of its connections and in total.
     batch_bytes: int = 64 * 2**10
     minimum_round_bytes: int = 4 * 2**20
+    # The minimum is divided by this after two losses of workers within `churn_seconds`.
+    churn_round_divisor: int = 4
+    churn_seconds: float = 6.0
     # A worker may fill round `r` once it has inserted round `r - round_window`. This credit bounds
     # every queue of batches.
     round_window: int = 6
@@ -18,17 +23,18 @@ class Settings(Value, frozen=True):
     # The uncompressed size of the states in one checkpoint file.
     segment_bytes: int = 4 * 2**20
     # The states that one worker loads after a failure, unless one partition has more.
-    restore_state_count: int = 4_000_000
+    restore_state_count: int = 1_000_000
 
     tick_seconds: float = 0.5
-    checkpoint_interval_seconds: float = 3.0
+    # The interval at which a worker saves its logs, and the coordinator commits them.
+    checkpoint_interval_seconds: float = 2.0
     # A peer that answers no ping for this many ticks is reported as unreachable.
     peer_timeout_ticks: int = 24
     # An epoch in which no worker makes progress for this long is abandoned.
     stall_timeout_seconds: float = 30.0
     # The first exclusion of a worker that is unreachable or has a failing disk. Each one doubles.
     suspension_seconds: float = 20.0
-    # The shortest window in which a machine is judged. A slow one's first exclusion is longer.
+    # The window in which a machine is judged. A slow one's first exclusion is longer.
     slow_machine_seconds: float = 3.0
     slow_suspension_seconds: float = 120.0
     # A checkpoint that has not committed after this long is an incident.
@@ -45,6 +51,10 @@ class Settings(Value, frozen=True):
     close_timeout_seconds: float = 1.0
 
     @property
+    def save_tick_count(self) -> int:
+        return max(1, round(self.checkpoint_interval_seconds / self.tick_seconds))
+
+    @property
     def buffered_round_count(self) -> int:
-        """The buffers of a worker hold up to this many rounds: two hops, and a few being copied."""
+        """The buffers of a worker hold up to this many rounds: two windows and some copies."""
         return 2 * self.round_window + 6

@@ -8,7 +8,7 @@ import numpy as np
 
 from retrycheck.cluster.partitioned.batches import unpack_states
 from retrycheck.cluster.partitioned.exchange import StealOffer
-from retrycheck.cluster.partitioned.messages import OwnerBatch, StealRequest, Topology
+from retrycheck.cluster.partitioned.messages import ReceiverBatch, StealRequest, Topology
 from retrycheck.cluster.partitioned.partitions import Frontier
 from retrycheck.cluster.partitioned.ports import EpochPort
 from retrycheck.cluster.partitioned.routing import Routes
@@ -64,7 +64,7 @@ class WorkStealing:
         return StealOffer(self._offered_counts[round_number], grants)
 
     def handle_offers(
-        self, round_number: int, offers: dict[int, OwnerBatch], round_state_count: int
+        self, round_number: int, offers: dict[int, ReceiverBatch], round_state_count: int
     ) -> None:
         """Queue the states that were granted in a round, and request more if a source is behind."""
         grants = [

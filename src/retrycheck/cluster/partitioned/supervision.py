@@ -1,11 +1,12 @@
-"""The coordinator's view of one running epoch: progress, cuts, checkpoints and the end."""
+"""The coordinator's view of one running epoch: its progress, its cuts and its end."""
 
 import math
-from collections.abc import Callable
 from typing import NamedTuple
 
+import numpy as np
+
 from retrycheck.cluster.partitioned import messages, reports
-from retrycheck.cluster.partitioned.checkpoints import Checkpoint, merge_leaf_summaries
+from retrycheck.cluster.partitioned.ledger import Base, Ledger
 from retrycheck.cluster.partitioned.membership import choose_suspects
 from retrycheck.cluster.partitioned.outliers import OutlierDetector, Outliers
 from retrycheck.cluster.partitioned.planning import EpochPlan
@@ -24,55 +25,61 @@ class EpochTimeout(NamedTuple):
 
 
 class RunningEpoch:
+    """`is_settled` says that a committed checkpoint has only logs that this epoch saved.
+
+    `members` are the owners and the replicas.
+    """
+
     def __init__(
-        self,
-        plan: EpochPlan,
-        epoch: int,
-        task: SearchTask,
-        settings: Settings,
-        send_command: Callable[[str, messages.CommandBody], None],
-        checkpoint_time: float,
-        now: float,
+        self, plan: EpochPlan, epoch: int, ledger: Ledger, settings: Settings, now: float
     ) -> None:
-        """The first checkpoint is due at `checkpoint_time`."""
         self.plan = plan
         self._epoch = epoch
-        self._task = task
+        self._ledger = ledger
         self._settings = settings
-        self._send_command = send_command
         sources = [worker for holders in plan.holders for worker in holders.stored]
         self._source_ids = {worker.worker_id for worker in sources}
-        self._worker_ids = {item.peer_address: item.worker_id for item in (*sources, *plan.workers)}
-        self._start_time = self._progress_time = now
+        self.members = {*plan.workers, *filter(None, plan.replicas)}
+        self._member_ids = {each.worker_id for each in self.members}
+        self._worker_ids = {item.peer_address: item.worker_id for item in (*sources, *self.members)}
+        self._worker_indexes = {each.worker_id: index for index, each in enumerate(plan.workers)}
+        # The partitions in the order of their owners, as the workers report them.
+        self._partition_order = np.argsort(plan.owners, kind="stable")
+        self._progress_time = now
+        # The time at which a search that never failed would have begun.
+        self._search_start_time = now - ledger.search_seconds
         self._statuses: dict[str, messages.Status] = {}
         self._broken_links: set[tuple[str, str]] = set()
         self._accusation_time = math.inf
-        self._checkpoint_time = checkpoint_time
-        self._is_checkpoint_pending, self._has_committed = plan.saves_first, False
-        # The pending checkpoint is the last one of the epoch.
-        self.is_stopping = False
-        self._checkpoint_reports: dict[str, messages.CheckpointReport] = {}
+        self.is_settled = False
         self._final_reports: dict[str, messages.FinalReport] = {}
         self._verified_round = plan.round_number
-        self._round_totals: dict[int, dict[str, messages.Totals]] = {}
-        self._outliers = OutlierDetector(plan.workers, settings, plan.round_number, now)
+        self._round_totals: dict[int, dict[int, messages.Totals]] = {}
+        self._outliers = OutlierDetector(plan.workers, settings, now)
 
     def get_cut(self) -> messages.Cut:
         """Return the last round whose totals agree, or else the start of the epoch."""
         return messages.Cut(self._epoch, self._verified_round)
 
     def find_outliers(self, now: float) -> Outliers | None:
-        return self._outliers.find_outliers(self._verified_round, now)
+        return self._outliers.find_outliers(bool(self._ledger.replay_targets), now)
 
     def depends_on(self, worker_id: str) -> bool:
         """Tell whether the worker takes part, or may still have to serve segments."""
-        is_source = not self._has_committed and worker_id in self._source_ids
-        return is_source or worker_id in self.plan.capacities
+        is_restoring = self._verified_round == self.plan.round_number
+        return worker_id in self._member_ids or (is_restoring and worker_id in self._source_ids)
+
+    def can_release(self, worker_id: str) -> bool:
+        """Tell whether the participants have both copies of all that the worker stores."""
+        has_copy = not self.is_settled and worker_id in self._source_ids
+        return not has_copy and worker_id not in self._member_ids
 
     def get_progress(self) -> tuple[int, int]:
         """Return the numbers of logged states and of frontier states."""
         statuses = self._statuses.values()
-        state_count = max(self.plan.checkpoint.state_count, sum(s.state_count for s in statuses))
+        state_count = sum(status.state_count for status in statuses)
+        if self._verified_round == self.plan.round_number:
+            state_count = max(state_count, self.plan.state_count)
         return state_count, sum(status.frontier_count for status in statuses)
 
     def handle_status(self, worker_id: str, status: messages.Status, now: float) -> None:
@@ -80,8 +87,7 @@ class RunningEpoch:
         if previous is None or previous.step_count != status.step_count:
             self._progress_time = now
         self._statuses[worker_id] = status
-        self._outliers.record_status(worker_id, status)
-        self._verify_rounds(worker_id, status.round_totals)
+        self._outliers.record_status(self._worker_indexes[worker_id], status)
         for address in status.unreachable:
             if address in self._worker_ids:
                 self._broken_links.add((worker_id, self._worker_ids[address]))
@@ -95,73 +101,44 @@ class RunningEpoch:
             return EpochTimeout(choose_suspects(self._broken_links))
         return EpochTimeout([]) if now - self._progress_time > stall_timeout_seconds else None
 
-    def request_checkpoint(self, now: float, is_last: bool) -> None:
-        """Start a checkpoint if one is due and the previous one is committed."""
-        if (is_last or now >= self._checkpoint_time) and not self._is_checkpoint_pending:
-            self._is_checkpoint_pending, self.is_stopping = True, is_last
-            self._checkpoint_time = now + self._settings.checkpoint_interval_seconds
-            self._send_command(self.plan.workers[0].worker_id, messages.RequestCheckpoint(is_last))
-
-    def confirm_checkpoint(self) -> bool:
-        """Return whether this is the first commit, after which only participants matter."""
-        is_first = not self._has_committed
-        self._is_checkpoint_pending, self._has_committed = False, True
-        for worker in self.plan.workers if is_first and self.plan.saves_first else ():
-            self._send_command(worker.worker_id, messages.ResumeSearch())
-        return is_first
-
-    def collect_checkpoint(
-        self, worker_id: str, report: messages.CheckpointReport, now: float
-    ) -> Checkpoint | None:
-        """Return the checkpoint to commit, once every worker has reported it."""
-        self._checkpoint_reports[worker_id] = report
-        if len(self._checkpoint_reports) < len(self.plan.workers):
-            return None
-        collected, self._checkpoint_reports = list(self._checkpoint_reports.values()), {}
-        start = self.plan.checkpoint
-        summary = merge_leaf_summaries([reports.verify_cut(collected), start.summary])
-        shares = [item.partitions for item in collected]
-        self._advance_cut(report.round_number)
-        if self.plan.saves_first and not self._has_committed:
-            self._checkpoint_time = now + self._settings.checkpoint_interval_seconds
-        return Checkpoint(
-            start.context,
-            self._epoch,
-            report.round_number,
-            tuple(reports.join_partitions(shares, len(self.plan.owners))),
-            summary,
-            self.get_progress()[0],
-            start.search_seconds + now - self._start_time,
-            needs_rollback=start.needs_rollback,
-        )
-
-    def collect_result(self, worker_id: str, report: messages.FinalReport) -> TaskResult | None:
+    def collect_result(
+        self, worker_id: str, report: messages.FinalReport, task: SearchTask
+    ) -> TaskResult | None:
         """Return the result to commit, once every worker has reported the end."""
         self._final_reports[worker_id] = report
         if len(self._final_reports) < len(self.plan.workers):
             return None
         return reports.create_result(
             list(self._final_reports.values()),
-            self._task,
+            task,
             len(self.plan.owners),
             self._epoch,
-            self.plan.checkpoint,
+            self._ledger.summary,
+            self.plan.context.subtask_cubes,
         )
 
     def record_progress(self, now: float) -> None:
         self._progress_time = now
 
-    def _verify_rounds(self, worker_id: str, round_totals: dict[int, messages.Totals]) -> None:
-        for round_number, totals in round_totals.items():
+    def verify_cuts(self, worker_id: str, report: messages.CutReport, now: float) -> None:
+        if report.summary is not None:
+            self._ledger.add_summary(report.summary)
+        for round_number, totals in report.round_totals.items():
             if round_number > self._verified_round:
                 collected = self._round_totals.setdefault(round_number, {})
-                collected[worker_id] = totals
+                collected[self._worker_indexes[worker_id]] = totals
                 if len(collected) == len(self.plan.workers):
-                    reports.verify_totals(list(collected.values()))
-                    self._advance_cut(round_number)
+                    ordered = [collected[index] for index in range(len(collected))]
+                    reports.verify_totals(ordered)
+                    self._advance_cut(round_number, ordered, now)
 
-    def _advance_cut(self, round_number: int) -> None:
-        self._verified_round = verified = max(self._verified_round, round_number)
+    def _advance_cut(self, round_number: int, totals: list[messages.Totals], now: float) -> None:
+        self._verified_round = round_number
         self._round_totals = {
-            key: each for key, each in self._round_totals.items() if key > verified
+            key: each for key, each in self._round_totals.items() if key > round_number
         }
+        counts = np.empty((2, len(self.plan.owners)), np.int64)
+        counts[0, self._partition_order] = [n for each in totals for n in each.expanded_counts]
+        counts[1, self._partition_order] = [n for each in totals for n in each.replayed_counts]
+        base = Base(counts[0], self.get_progress()[0], now - self._search_start_time)
+        self._ledger.add_cut(self.get_cut(), base, counts[1])

@@ -1,11 +1,14 @@
 """The coordinator's side of rebuilding a counterexample. Its path outlasts an epoch."""
 
 from collections.abc import Callable, Sequence
+from itertools import chain, zip_longest
 
 from retrycheck.cluster.partitioned import messages
 
 _LAST_ROUND = 2**62
 _WINDOW_COUNT = 16
+# This many windows before a state almost always hold a predecessor, unless that one was lost.
+_NEAR_WINDOW_COUNT = 2
 
 
 class BrokenPathError(Exception):
@@ -16,9 +19,9 @@ class PathSearch:
     """Starts from the report of a violating state.
 
     A state has a predecessor of an earlier round, unless that one was lost with its partition. It
-    is then usually derived again in a later round, so those rounds are scanned second. Rounds are
-    scanned in windows, and a new epoch repeats only the current one: a scan of all rounds can take
-    longer than the time between two deaths.
+    is then usually derived again soon, so after a loss the later rounds alternate with the earlier
+    ones. Rounds are scanned in windows, and a new epoch repeats only the current one: a scan of all
+    rounds can take longer than the time between two deaths.
     """
 
     def __init__(self, send_command: Callable[[str, messages.CommandBody], None]) -> None:
@@ -30,15 +33,14 @@ class PathSearch:
         # The ranges of rounds that remain to be scanned for the last known state, the next last.
         self._windows: list[tuple[int, int]] = []
         self._exhausted_ids: set[str] = set()
-        self.has_outlasted_epoch = False
+        self._has_losses = False
 
     def __bool__(self) -> bool:
         return bool(self._path)
 
-    def begin_epoch(self, worker_ids: Sequence[str]) -> None:
-        self._worker_ids = worker_ids
+    def begin_epoch(self, worker_ids: Sequence[str], has_losses: bool) -> None:
+        self._worker_ids, self._has_losses = worker_ids, has_losses
         if self._path:
-            self.has_outlasted_epoch = True
             self._continue_path(worker_ids[0])
 
     def handle_report(
@@ -51,7 +53,7 @@ class PathSearch:
             if any(each.state == report.state for each in self._path):
                 raise BrokenPathError(f"the path has a cycle at position {report.position}")
             self._path.append(report)
-            self._windows = _list_windows(report.round_number, self._path[0].round_number)[::-1]
+            self._windows = self._list_windows(report.round_number)[::-1]
             self._continue_path(worker_id)
         elif self._request is not None and report.stop_round == self._request.stop_round:
             self._exhausted_ids.add(worker_id)
@@ -75,10 +77,13 @@ class PathSearch:
         for worker_id in self._worker_ids:
             self._send_command(worker_id, self._request)
 
-
-def _list_windows(round_number: int, violation_round: int) -> list[tuple[int, int]]:
-    """Cover the rounds before `round_number`, newest first, and then all others, oldest first."""
-    width = violation_round // _WINDOW_COUNT + 1
-    earlier = [(max(stop - width, 0), stop) for stop in range(round_number, 0, -width)]
-    starts = [round_number, *range(round_number + width, violation_round, width)]
-    return [*earlier, *zip(starts, [*starts[1:], _LAST_ROUND], strict=True)]
+    def _list_windows(self, round_number: int) -> list[tuple[int, int]]:
+        """Cover all rounds, in the order of their distance from `round_number` on each side."""
+        violation_round = self._path[0].round_number
+        width = violation_round // _WINDOW_COUNT + 1
+        earlier = [(max(stop - width, 0), stop) for stop in range(round_number, 0, -width)]
+        starts = [round_number, *range(round_number + width, violation_round, width)]
+        later = zip(starts, [*starts[1:], _LAST_ROUND], strict=True)
+        near_count = _NEAR_WINDOW_COUNT if self._has_losses else len(earlier)
+        pairs = zip_longest(later, earlier[near_count:])
+        return [*earlier[:near_count], *filter(None, chain.from_iterable(pairs))]

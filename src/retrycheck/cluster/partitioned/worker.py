@@ -115,7 +115,7 @@ class WorkerEpoch:
         self.epoch = epoch
         self._resident = resident
         self._has_ended = False
-        self._replication = Replication(self, resident.directory)
+        self._replication = Replication(self, resident.directory, resident.settings.segment_bytes)
         self._monitor = PeerMonitor(self, resident.settings.peer_timeout_ticks)
         self._recipients: set[str] = set()
         self._early_messages: list[tuple[str, ExchangeBody]] = []
@@ -133,14 +133,14 @@ class WorkerEpoch:
             case messages.LoadContext(context):
                 resident.replace_context(context)
                 # Listing the heads verifies the files of an earlier process.
-                self.run_in_background(lambda: resident.directory.list_heads(0, 0))
+                self.run_in_background(lambda: resident.directory.list_heads(0))
                 self.run_in_background(
                     partial(resident.spaces.open_space, context), self._set_space
                 )
-            case messages.BeginEpoch(epoch, round_number, cut, peer_timeout_ticks):
+            case messages.BeginEpoch(first_round, cut, peer_timeout_ticks):
                 self._monitor.timeout_ticks = peer_timeout_ticks
                 self.run_in_background(
-                    lambda: resident.directory.list_heads(epoch, round_number),
+                    lambda: resident.directory.list_heads(first_round),
                     lambda heads: self.send_report(resident.create_inventory(heads, cut)),
                 )
             case messages.Assignment():
@@ -180,15 +180,11 @@ class WorkerEpoch:
             return
         self._monitor.handle_tick(work.get_awaited_peers() | self._replication.get_awaited_peers())
         self._busy_disk_ticks += self._pending_job_count > 0 and work.has_started()
-        status = messages.Status(
-            work.step_count + self._job_count,
-            *work.get_status(),
-            unreachable=tuple(sorted(self._monitor.unreachable)),
-            awaited=tuple(sorted(work.get_blocking_peers())),
-            busy_disk_ticks=self._busy_disk_ticks,
-            round_totals=work.take_round_totals(),
-        )
-        self.send_report(status)
+        unreachable = tuple(sorted(self._monitor.unreachable))
+        step_count = work.step_count + self._job_count
+        status = messages.Status(step_count, unreachable, self._busy_disk_ticks)
+        self.send_report(work.complete_status(status))
+        work.handle_tick()
 
     def end_epoch(self) -> None:
         self._has_ended = True

@@ -6,6 +6,11 @@ from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
 _MAX_BATCH_SIZE = 8192
+# The size of a flow is its worker time, plus this much for each of its checks.
+_CHECK_SECONDS = 0.1
+# Beyond this size, the price of a slot grows with the size, up to the maximum.
+_SMALL_FLOW_SECONDS = 30.0
+_MAX_SLOT_PRICE = 16.0
 
 _Item = TypeVar("_Item")
 
@@ -30,22 +35,43 @@ class Flow:
     submitter: str
     batch_sizer: BatchSizer = field(default_factory=BatchSizer)
     worker_seconds: float = 0.0
+    check_count: int = 0
+
+    @property
+    def slot_price(self) -> float:
+        """A large run gets a smaller share than a small one, but never none."""
+        seconds = self.worker_seconds + _CHECK_SECONDS * self.check_count
+        return min(max(seconds / _SMALL_FLOW_SECONDS, 1.0), _MAX_SLOT_PRICE)
 
 
 class SlotUsage:
-    """The number of slots that each submitter and each flow occupies."""
+    """The slots that each flow occupies. Their cost is their number times the flow's price."""
 
     def __init__(self) -> None:
-        self._counts: dict[str | Flow, int] = {}
+        self._counts: dict[str, dict[Flow, int]] = {}
 
     def add_slots(self, flow: Flow, slot_count: int) -> None:
-        for owner in (flow.submitter, flow):
-            self._counts[owner] = self.get_count(owner) + slot_count
-            if not self._counts[owner]:
-                del self._counts[owner]
+        counts = self._counts.setdefault(flow.submitter, {})
+        counts[flow] = counts.get(flow, 0) + slot_count
+        if not counts[flow]:
+            del counts[flow]
+        if not counts:
+            del self._counts[flow.submitter]
 
-    def get_count(self, owner: str | Flow) -> int:
-        return self._counts.get(owner, 0)
+    def compute_flow_cost(self, flow: Flow) -> float:
+        return self._counts.get(flow.submitter, {}).get(flow, 0) * flow.slot_price
+
+    def compute_submitter_cost(self, submitter: str) -> float:
+        counts = self._counts.get(submitter, {})
+        return sum(count * flow.slot_price for flow, count in counts.items())
+
+    def may_overtake(self, flow: Flow, other: Flow) -> bool:
+        """Tell whether `flow` has so much less than `other` that it need not wait for a slot."""
+        if flow.submitter == other.submitter:
+            cost, other_cost = map(self.compute_flow_cost, (flow, other))
+        else:
+            cost, other_cost = map(self.compute_submitter_cost, (flow.submitter, other.submitter))
+        return 2 * cost + flow.slot_price < other_cost
 
 
 class FairQueue(Generic[_Item]):
@@ -78,17 +104,20 @@ class FairQueue(Generic[_Item]):
                 if not queues:
                     del self._submitters[flow.submitter]
 
-    def get_next_cost(self) -> tuple[int, int]:
-        """Rank the flow that `select_flow` would return against that of another queue."""
-        submitter = min(self._submitters, key=self.usage.get_count)
-        flow_cost = min(map(self.usage.get_count, self._submitters[submitter]))
-        return self.usage.get_count(submitter), flow_cost
+    def find_next_flow(self) -> Flow:
+        """Return the flow that is entitled to the next slot."""
+        submitter = min(self._submitters, key=self.usage.compute_submitter_cost)
+        return min(self._submitters[submitter], key=self.usage.compute_flow_cost)
+
+    def compute_next_cost(self) -> tuple[float, float]:
+        """Rank the next flow against that of another queue."""
+        flow = self.find_next_flow()
+        return self.usage.compute_submitter_cost(flow.submitter), self.usage.compute_flow_cost(flow)
 
     def select_flow(self) -> tuple[Flow, OrderedDict[_Item, None]]:
-        """Return the flow that is entitled to the next slot, and its items. Ties rotate."""
-        submitter = min(self._submitters, key=self.usage.get_count)
-        queues = self._submitters[submitter] = self._submitters.pop(submitter)
-        flow = min(queues, key=self.usage.get_count)
+        """Return the next flow and its items. Ties rotate."""
+        flow = self.find_next_flow()
+        queues = self._submitters[flow.submitter] = self._submitters.pop(flow.submitter)
         items = queues[flow] = queues.pop(flow)
         return flow, items
 

@@ -24,7 +24,10 @@ _MAX_BATCH_BYTES = 2**20
 
 @dataclass(slots=True, eq=False)
 class CheckJob:
-    """While a check has `flows`, it is queued, delayed, in a batch, or suspended on a search."""
+    """While a check has `flows`, it is queued, delayed, in a batch, or suspended on a search.
+
+    `worker` is the one that suspended it, whose memos are warm.
+    """
 
     key: bytes
     task: msgspec.Raw
@@ -33,6 +36,7 @@ class CheckJob:
     is_queued: bool = True
     scenario_search: "SearchJob | None" = None
     loss_count: int = 0
+    worker: Worker | None = None
 
 
 def are_results_of(results: Sequence[TaskResult], tasks: Sequence[SearchTask]) -> bool:
@@ -102,6 +106,7 @@ class SearchJob:
         # The copy releases the frame, which holds the other outcomes of its batch too.
         self.encoded_search = pending.scenario_search.copy()
         self.uses_solver = pending.engine == "solver"
+        self.has_state_limit = pending.limits.state_count is not None
         self.tree = TaskTree(pending.list_count, pending.limits)
         self.checks: dict[CheckJob, None] = {}
         # The flows in whose queues the job is.
@@ -110,7 +115,7 @@ class SearchJob:
         # The tasks that exceeded the budget of a short slot, and of a long slot.
         self.large = TaskQueue(self.tree)
         self.oversized = TaskQueue(self.tree)
-        # The tasks that have lost several workers, and move to `large` at the next tick.
+        # The tasks that have lost several workers, and are queued again at the next tick.
         self.delayed = TaskQueue(self.tree)
         # The tasks that run alone, since their batch has lost a worker or spent its budget.
         self.isolated: set[TaskPosition] = set()

@@ -28,10 +28,14 @@ _RECALL_DELAY_TICKS = 3
 
 @dataclass(slots=True, eq=False)
 class Lease:
-    """`grants` is indexed by worker identifier."""
+    """`grants` is indexed by worker identifier.
+
+    Until its first request, a lease keeps a whole share free. Otherwise the first of several that
+    open together would take all workers, and would have to hand its partitions over.
+    """
 
     lease_id: int
-    requested_count: int = 0
+    requested_count: int | None = None
     grants: dict[str, "_Grant"] = field(default_factory=dict)
     excess_tick_count: int = 0
     state_count: int = 0
@@ -109,7 +113,7 @@ class LeaseTable:
             self._deliver_event(grant, WorkerRecalled(worker.info.worker_id))
 
     def has_unmet_demand(self) -> bool:
-        return any(len(lease.grants) < lease.requested_count for lease in self.leases.values())
+        return any(len(each.grants) < (each.requested_count or 0) for each in self.leases.values())
 
     def grant_free_slots(self) -> None:
         """Give free slots to the leases that are below their fair share, smallest first."""
@@ -138,13 +142,14 @@ class LeaseTable:
         candidates = [
             lease
             for lease in self.leases.values()
-            if len(lease.grants) < min(level, lease.requested_count)
+            if len(lease.grants) < min(level, lease.requested_count or 0)
         ]
         return min(candidates, key=lambda lease: len(lease.grants), default=None)
 
     def _compute_level(self) -> int:
-        demands = [lease.requested_count for lease in self.leases.values()]
         capacity = self._slots.count_unreserved_workers()
+        requests = (lease.requested_count for lease in self.leases.values())
+        demands = [capacity if count is None else count for count in requests]
         return compute_fair_level(capacity, [*demands, self._scenario_demand])
 
     def _deliver_event(self, grant: _Grant, event: LeaseEvent) -> None:

@@ -30,7 +30,7 @@ from retrycheck.cluster.messages import (
     WorkerReport,
     encode_fault,
 )
-from retrycheck.cluster.scheduling.fairness import FairQueue, Flow, SlotUsage
+from retrycheck.cluster.scheduling.fairness import FairQueue, Flow
 from retrycheck.cluster.scheduling.instructions import (
     DeliverResults,
     DisconnectWorker,
@@ -46,6 +46,10 @@ from retrycheck.cluster.scheduling.slots import SlotTable, Worker
 from retrycheck.cluster.statistics import PoolStatistics, SearchProgress
 
 _BATCH_BYTES = 2**20
+# In a run with this many waiting checks for each worker, a worker claims a range of consecutive
+# ones. Those are checks of the same service, which share its memos.
+_BACKLOG_CHECKS_PER_WORKER = 8
+_CLAIMED_CHECK_COUNT = 32
 
 
 class Scheduler:
@@ -56,14 +60,14 @@ class Scheduler:
         self._checks: dict[bytes, CheckJob] = {}
         self._batches: dict[int, CheckBatch] = {}
         self._delayed_checks: list[CheckJob] = []
-        self._queue = FairQueue[CheckJob](SlotUsage())
         self.slots = SlotTable(settings.reserved_fraction, self._instructions)
+        self._queue = FairQueue[CheckJob](self.slots.short_usage)
+        self._claims: dict[Worker, list[CheckJob]] = {}
         self.leases = LeaseTable(self.slots, self._instructions)
         self.searches = SearchTable(
             settings,
             self.slots,
             self.leases,
-            self._queue.usage,
             self._instructions,
             self._resume_check,
         )
@@ -78,6 +82,7 @@ class Scheduler:
     def add_checks(self, flow: Flow, tasks: Iterable[KeyedTask]) -> None:
         """Queue each check for `flow`, or share it if one with its key is unfinished."""
         for task_key, task in tasks:
+            flow.check_count += 1
             check = self._checks.get(task_key)
             if check is None:
                 check = self._checks[task_key] = CheckJob(task_key, task, (flow,))
@@ -118,13 +123,14 @@ class Scheduler:
         self.slots.remove_worker(worker)
         self._instructions.append(DisconnectWorker(worker_id, reason))
         self.leases.handle_worker_loss(worker)
-        if batch := self._batches.get(worker.short_assignment_id or 0):
+        self._claims.pop(worker, None)
+        assignment_ids = [*worker.short_flows, worker.long_assignment_id or 0]
+        for batch in filter(None, map(self._batches.get, assignment_ids)):
             is_explained |= any(check.loss_count for check in batch.checks)
             self._handle_lost_batch(batch)
-        for assignment_id in (worker.short_assignment_id, worker.long_assignment_id):
-            if task_batch := self.searches.batches.get(assignment_id or 0):
-                self._retried_tasks_total += 1
-                self.searches.handle_loss(task_batch, is_suspect=not is_explained)
+        for task_batch in filter(None, map(self.searches.batches.get, assignment_ids)):
+            self._retried_tasks_total += 1
+            self.searches.handle_loss(task_batch, is_suspect=not is_explained)
 
     def record_activity(self, worker_id: str) -> None:
         if worker := self.slots.workers.get(worker_id):
@@ -169,12 +175,13 @@ class Scheduler:
 
     def take_instructions(self) -> list[Instruction]:
         """Fill the free slots, and return all instructions since the previous call."""
-        while (self._queue or self.searches.short_queue) and self.slots.count_free_short_slots():
-            self._was_search_last = self._is_search_next()
-            if self._was_search_last:
-                self.searches.start_short_batch()
-            else:
-                self._start_batch(*self._queue.select_flow())
+        while self._queue or self.searches.short_queue:
+            is_search = self._is_search_next()
+            flow = (self.searches.short_queue if is_search else self._queue).find_next_flow()
+            if (worker := self.slots.find_short_slot(flow)) is None:
+                break
+            self._was_search_last = is_search
+            (self.searches.start_short_batch if is_search else self._start_batch)(worker)
         self.searches.dispatch_long_work()
         instructions = [
             *self._instructions,
@@ -212,19 +219,27 @@ class Scheduler:
         search_queue = self.searches.short_queue
         if not (self._queue and search_queue):
             return bool(search_queue)
-        search_rank = (search_queue.get_next_cost(), self.searches.short_batch_count)
-        check_rank = (self._queue.get_next_cost(), len(self._batches))
+        search_rank = (search_queue.compute_next_cost(), self.searches.short_batch_count)
+        check_rank = (self._queue.compute_next_cost(), len(self._batches))
         return not self._was_search_last if search_rank == check_rank else search_rank < check_rank
 
-    def _start_batch(self, flow: Flow, items: OrderedDict[CheckJob, None]) -> None:
-        """Send the first checks of `flow`. A check that has lost a worker runs alone.
+    def _start_batch(self, worker: Worker) -> None:
+        """Send checks of the next flow, which may use `worker`.
 
-        A resumed check ends its batch, because its records can be large.
+        A check that has lost a worker runs alone. A resumed check ends its batch, because its
+        records can be large.
         """
-        even_share = -(-len(items) // self.slots.count_free_short_slots())
+        flow, items = self._queue.select_flow()
+        first = next(iter(items))
+        worker = self.slots.find_short_slot(flow, first.worker) or worker
+        even_share = -(-len(items) // self.slots.count_sharing_workers())
+        batch_size = min(flow.batch_sizer.size, even_share)
+        is_backlog = len(items) >= _BACKLOG_CHECKS_PER_WORKER * len(self.slots.workers)
+        is_claimed = is_backlog and not (first.loss_count or first.completed_searches)
+        candidates = self._claim_checks(worker, items, batch_size) if is_claimed else items
         checks: list[CheckJob] = []
         byte_count = 0
-        for item in itertools.islice(items, min(flow.batch_sizer.size, even_share)):
+        for item in itertools.islice(candidates, batch_size):
             if checks and item.loss_count:
                 break
             checks.append(item)
@@ -234,14 +249,26 @@ class Scheduler:
         for check in checks:
             check.is_queued = False
             self._queue.discard_item(check, check.flows)
-        worker, assignment_id = self.slots.take_short_slot()
+        assignment_id = self.slots.take_short_slot(worker, flow)
         self._batches[assignment_id] = CheckBatch(assignment_id, worker, flow, checks)
-        self._queue.usage.add_slots(flow, 1)
         requests = [CheckRequest(check.task, check.completed_searches) for check in checks]
         settings = self._settings
         slice_seconds = settings.compute_short_slice(flow.worker_seconds, len(self.slots.workers))
         message = RunChecks(assignment_id, requests, settings.check_seconds, slice_seconds)
         self.slots.send_message(worker, message)
+
+    def _claim_checks(
+        self, worker: Worker, items: OrderedDict[CheckJob, None], batch_size: int
+    ) -> list[CheckJob]:
+        """Return the waiting checks of the worker's range. Other workers reach them last."""
+        claimed = [check for check in self._claims.get(worker, ()) if check in items]
+        if len(claimed) < batch_size:
+            added = list(itertools.islice(items, max(batch_size, _CLAIMED_CHECK_COUNT)))
+            claimed = list(dict.fromkeys([*claimed, *added]))
+            for check in added:
+                items.move_to_end(check)
+        self._claims[worker] = claimed
+        return claimed
 
     def _handle_tasks_report(self, worker: Worker, report: TasksReport) -> None:
         batch, outcome = self.searches.batches.get(report.assignment_id), report.outcome
@@ -268,8 +295,9 @@ class Scheduler:
         batch.checks = checks[len(report.outcomes) : started_count]
         if not batch.checks:
             self._remove_batch(batch)
-        for check in reversed(checks[started_count:]):
-            self._queue_again(check)
+        is_claimed = any(check in self._claims.get(worker, ()) for check in checks[:1])
+        for check in checks[started_count:][:: 1 if is_claimed else -1]:
+            self._queue_again(check, at_front=not is_claimed)
         for check, outcome in zip(checks, report.outcomes, strict=False):
             if check.flows:
                 self._handle_outcome(batch.worker, check, outcome)
@@ -280,7 +308,7 @@ class Scheduler:
                 self._finish_check(check, result)
             case CheckSuspended() if outcome.key not in check.completed_searches:
                 check.completed_searches |= outcome.completed_searches
-                check.loss_count = 0
+                check.loss_count, check.worker = 0, worker
                 worker.record_lowering(outcome.key)
                 self.searches.attach_check(check, outcome)
             case ItemFailed(error):
@@ -303,12 +331,11 @@ class Scheduler:
 
     def _remove_batch(self, batch: CheckBatch) -> None:
         del self._batches[batch.assignment_id]
-        self._queue.usage.add_slots(batch.flow, -1)
         self.slots.free_slot(batch.worker, batch.assignment_id)
 
-    def _queue_again(self, check: CheckJob) -> None:
+    def _queue_again(self, check: CheckJob, at_front: bool = True) -> None:
         check.is_queued = True
-        self._queue.add_item(check, check.flows, at_front=True)
+        self._queue.add_item(check, check.flows, at_front)
 
     def _resume_check(self, check: CheckJob, search_key: bytes, outcome: msgspec.Raw | str) -> None:
         if isinstance(outcome, str):

@@ -56,7 +56,6 @@ class SearchTable:
         settings: SchedulerSettings,
         slots: SlotTable,
         leases: LeaseTable,
-        short_usage: SlotUsage,
         instructions: list[Instruction],
         resume_check: SearchCallback,
     ) -> None:
@@ -70,7 +69,7 @@ class SearchTable:
         self._leases = leases
         self._instructions = instructions
         self._resume_check = resume_check
-        self.short_queue = FairQueue[SearchJob](short_usage)
+        self.short_queue = FairQueue[SearchJob](slots.short_usage)
         long_usage = SlotUsage()
         # The jobs that wait for a long slot: on any worker, and on an unreserved worker only.
         self._young_queue = FairQueue[SearchJob](long_usage)
@@ -126,18 +125,20 @@ class SearchTable:
                 queue.discard_item(job, (flow,))
             self._start_long_batch(flow, job)
 
-    def start_short_batch(self) -> None:
-        flow, jobs = self.short_queue.select_flow()
-        job, worker = self._select_short_job(jobs)
+    def start_short_batch(self, worker: Worker) -> None:
+        """The next flow may use `worker`. A task of the solver runs alone, and to its end."""
+        settings, (flow, jobs) = self._settings, self.short_queue.select_flow()
+        job, worker = self._select_short_job(jobs, worker)
         # The jobs of a flow take turns, so each gets one worker before another gets a second.
         jobs.move_to_end(job)
         job.waiting_tick_count = 0
-        seconds = self._settings.compute_short_slice(flow.worker_seconds, len(self._slots.workers))
-        tasks = job.take_untried_tasks(seconds, self._slots.count_free_short_slots())
-        worker, assignment_id = self._slots.take_short_slot(worker)
+        seconds = settings.compute_short_slice(flow.worker_seconds, len(self._slots.workers))
+        tasks = job.take_untried_tasks(seconds, self._slots.count_sharing_workers())
+        assignment_id = self._slots.take_short_slot(worker, flow)
         worker.record_lowering(job.key)
         batch = TaskBatch(assignment_id, worker, flow, job, job.untried, tasks, is_long=False)
-        self._start_batch(batch, seconds, self._settings.short_task_seconds)
+        limit = settings.solver_task_seconds if job.uses_solver else settings.short_task_seconds
+        self._start_batch(batch, seconds, limit)
 
     def handle_report(self, batch: TaskBatch, outcome: TasksOutcome) -> None:
         job, first = batch.job, batch.tasks[0]
@@ -196,20 +197,22 @@ class SearchTable:
                 self._end_job(job)
                 continue
             while job.delayed:
-                job.large.add_tasks(job.delayed.take_tasks(1))
+                (job.untried if job.uses_solver else job.large).add_tasks(job.delayed.take_tasks(1))
             demand += job.large.count_tasks()
             demand += sum(batch.is_long and not batch.worker.is_reserved for batch in job.batches)
             if self._has_left_short_slots(job):
                 demand += job.untried.count_tasks()
-            if job.batches or job.large:
+            if job.batches or job.large or job.untried:
                 self._promote_task(job)
                 self.update_job(job)
         self._leases.handle_tick(demand)
 
     def _has_left_short_slots(self, job: SearchJob) -> bool:
-        return job.uses_solver or job.discarded_seconds >= self._settings.discarded_search_seconds
+        return job.discarded_seconds >= self._settings.discarded_search_seconds
 
-    def _select_short_job(self, jobs: Collection[SearchJob]) -> tuple[SearchJob, Worker | None]:
+    def _select_short_job(
+        self, jobs: Collection[SearchJob], default_worker: Worker
+    ) -> tuple[SearchJob, Worker]:
         """Prefer a job that a free worker has lowered, unless the first has waited too long."""
         first = next(iter(jobs))
         if first.waiting_tick_count < _MAX_WAITING_TICKS:
@@ -217,7 +220,7 @@ class SearchTable:
                 for key in reversed(worker.lowered_keys):
                     if (job := self.jobs.get(key)) and job in jobs:
                         return job, worker
-        return first, None
+        return first, default_worker
 
     def _start_long_batch(self, flow: Flow, job: SearchJob) -> None:
         settings, source = self._settings, job.large or job.untried
@@ -227,8 +230,7 @@ class SearchTable:
             tasks = job.take_untried_tasks(settings.long_slice_seconds, len(self._slots.workers))
         worker, assignment_id = self._slots.take_long_slot()
         batch = TaskBatch(assignment_id, worker, flow, job, source, tasks, is_long=True)
-        seconds = settings.solver_task_seconds if job.uses_solver else settings.long_task_seconds
-        self._start_batch(batch, settings.long_slice_seconds, seconds)
+        self._start_batch(batch, settings.long_slice_seconds, settings.long_task_seconds)
 
     def _start_batch(self, batch: TaskBatch, slice_seconds: float, task_seconds: float) -> None:
         job = batch.job
@@ -268,8 +270,11 @@ class SearchTable:
             (job.oversized if batch.is_long else job.large).add_tasks(tasks)
 
     def _promote_task(self, job: SearchJob) -> None:
-        """Stop the oldest task of `job` if the free slots can search it faster together."""
-        if job.uses_solver or job.untried or job.large or job.oversized or job.partitioned:
+        """Stop the oldest task of `job` if the free slots can search it faster together.
+
+        A search with a limit on its states ends soon, and a partitioned search would ignore it.
+        """
+        if job.has_state_limit or job.untried or job.large or job.oversized or job.partitioned:
             return
         running = [batch for batch in job.batches if batch.is_long]
         if not running or any(batch.is_stopped for batch in running):
@@ -292,7 +297,7 @@ class SearchTable:
     def _select_long_queue(self) -> FairQueue[SearchJob] | None:
         queues = [queue for queue in (self._young_queue, self._old_queue) if queue]
         if queues and self._slots.count_free_long_slots(is_reserved=False):
-            return min(queues, key=FairQueue.get_next_cost)
+            return min(queues, key=FairQueue.compute_next_cost)
         if self._young_queue and self._slots.count_free_long_slots(is_reserved=True):
             return self._young_queue
         return None
@@ -327,9 +332,9 @@ class SearchTable:
         self.explored_states_total += job.tree.state_count - previous_count
 
     def _count_batch(self, batch: TaskBatch, change: int) -> None:
-        queue = self._young_queue if batch.is_long else self.short_queue
-        queue.usage.add_slots(batch.flow, change)
-        if not batch.is_long:
+        if batch.is_long:
+            self._young_queue.usage.add_slots(batch.flow, change)
+        else:
             self.short_batch_count += change
             batch.job.short_batch_count += change
 

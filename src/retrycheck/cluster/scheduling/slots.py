@@ -6,7 +6,8 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 
 from retrycheck.cluster.interfaces import WorkerInfo
-from retrycheck.cluster.messages import LOWERED_SEARCH_COUNT, ServerMessage
+from retrycheck.cluster.messages import LOWERED_SEARCH_COUNT, SHORT_SLOT_COUNT, ServerMessage
+from retrycheck.cluster.scheduling.fairness import Flow, SlotUsage
 from retrycheck.cluster.scheduling.instructions import Instruction, SendMessage
 
 # A smaller cluster reserves no worker. Its short tasks still have their own slots.
@@ -19,11 +20,12 @@ _RECENT_WORKER_COUNT = 8
 class Worker:
     """`has_offer` says that the long slot was offered and has not been assigned since.
 
+    `short_flows` has the flow of each assignment of a short slot.
     `lowered_keys` mirrors the searches that the short slot keeps lowered, the most recent last.
     """
 
     info: WorkerInfo
-    short_assignment_id: int | None = None
+    short_flows: dict[int, Flow] = field(default_factory=dict)
     long_assignment_id: int | None = None
     has_offer: bool = False
     is_draining: bool = False
@@ -34,7 +36,7 @@ class Worker:
 
     @property
     def is_idle(self) -> bool:
-        return self.short_assignment_id is None and self.long_assignment_id is None
+        return not self.short_flows and self.long_assignment_id is None
 
     def record_lowering(self, search_key: bytes) -> None:
         self.lowered_keys.pop(search_key, None)
@@ -56,9 +58,12 @@ class SlotTable:
         self._assignment_ids = itertools.count(1)
         self._is_reservation_stale = False
         self._unreserved_count = 0
-        # Free short slots, by whether the worker's core is free too.
+        self.short_usage = SlotUsage()
+        # The workers without short work, by whether their long slot is free too.
         self._short_on_free_core = _WorkerSet()
         self._short_on_busy_core = _WorkerSet()
+        # The workers with one short assignment, by its flow. Their second short slot is free.
+        self._overtakable: dict[Flow, _WorkerSet] = {}
         self._long_unreserved = _WorkerSet()
         self._long_reserved = _WorkerSet()
 
@@ -91,16 +96,30 @@ class SlotTable:
         return self._unreserved_count
 
     def iter_recently_freed_workers(self) -> Iterator[Worker]:
-        """Yield the workers whose short slots became free last."""
-        for members in (self._short_on_free_core, self._short_on_busy_core):
-            yield from itertools.islice(reversed(members), _RECENT_WORKER_COUNT)
+        """Yield the workers whose short work ended last, with a free core if any has one."""
+        members = self._short_on_free_core or self._short_on_busy_core
+        return itertools.islice(reversed(members), _RECENT_WORKER_COUNT)
 
-    def take_short_slot(self, worker: Worker | None = None) -> tuple[Worker, int]:
-        """Occupy a free short slot. Returns its worker and the new assignment identifier."""
-        worker = worker or next(iter(self._short_on_free_core or self._short_on_busy_core))
-        assignment_id = worker.short_assignment_id = next(self._assignment_ids)
+    def count_sharing_workers(self) -> int:
+        """Return the number of workers over which a few items are spread."""
+        return self.count_free_short_slots() or len(self.workers)
+
+    def find_short_slot(self, flow: Flow, preferred: Worker | None = None) -> Worker | None:
+        """Return a worker without short work, or else one whose work `flow` may overtake."""
+        if members := self._short_on_free_core or self._short_on_busy_core:
+            return preferred if preferred in members else next(iter(members))
+        usage = self.short_usage
+        other = max(self._overtakable, key=usage.compute_flow_cost, default=flow)
+        return next(iter(self._overtakable[other])) if usage.may_overtake(flow, other) else None
+
+    def take_short_slot(self, worker: Worker, flow: Flow) -> int:
+        """Occupy a free short slot, and return the new assignment identifier."""
+        assignment_id = next(self._assignment_ids)
+        self._unindex_worker(worker)
+        worker.short_flows[assignment_id] = flow
+        self.short_usage.add_slots(flow, 1)
         self._index_worker(worker)
-        return worker, assignment_id
+        return assignment_id
 
     def list_leasable_workers(self) -> list[Worker]:
         """Sort by identifier, so that a search that another server resumes meets its workers."""
@@ -108,16 +127,22 @@ class SlotTable:
         return sorted(self._long_unreserved, key=lambda worker: worker.info.worker_id)
 
     def take_long_slot(self, worker: Worker | None = None) -> tuple[Worker, int]:
-        """Occupy a free long slot: by default, on a reserved worker only if no other is free."""
-        worker = worker or next(iter(self._long_unreserved or self._long_reserved))
+        """Occupy a free long slot: by default, on a reserved worker only if no other is free.
+
+        Among those, a worker without short work comes first.
+        """
+        members = self._long_unreserved or self._long_reserved
+        idle_workers = (each for each in self._short_on_free_core if each in members)
+        worker = worker or next(idle_workers, None) or next(iter(members))
         assignment_id = worker.long_assignment_id = next(self._assignment_ids)
         worker.has_offer = False
         self._index_worker(worker)
         return worker, assignment_id
 
     def free_slot(self, worker: Worker, assignment_id: int) -> None:
-        if worker.short_assignment_id == assignment_id:
-            worker.short_assignment_id = None
+        self._unindex_worker(worker)
+        if flow := worker.short_flows.pop(assignment_id, None):
+            self.short_usage.add_slots(flow, -1)
         else:
             worker.long_assignment_id = None
         self._index_worker(worker)
@@ -125,16 +150,25 @@ class SlotTable:
     def send_message(self, worker: Worker, message: ServerMessage) -> None:
         self._instructions.append(SendMessage(worker.info.worker_id, message))
 
-    def _index_worker(self, worker: Worker) -> None:
+    def _unindex_worker(self, worker: Worker) -> None:
         while worker.memberships:
             del worker.memberships.pop()[worker]
+        for flow in worker.short_flows.values():
+            if not self._overtakable.get(flow, True):
+                del self._overtakable[flow]
+
+    def _index_worker(self, worker: Worker) -> None:
+        self._unindex_worker(worker)
         if worker.is_draining:
             return
         is_long_slot_free = worker.has_offer and worker.long_assignment_id is None
-        if worker.short_assignment_id is None:
+        if not worker.short_flows:
             worker.memberships.append(
                 self._short_on_free_core if is_long_slot_free else self._short_on_busy_core
             )
+        elif len(worker.short_flows) < SHORT_SLOT_COUNT:
+            (flow,) = worker.short_flows.values()
+            worker.memberships.append(self._overtakable.setdefault(flow, _WorkerSet()))
         if is_long_slot_free:
             worker.memberships.append(
                 self._long_reserved if worker.is_reserved else self._long_unreserved

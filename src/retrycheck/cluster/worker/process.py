@@ -10,6 +10,7 @@ import sys
 
 from retrycheck.cluster.addresses import UNIX_PREFIX, join_address
 from retrycheck.cluster.interfaces import WorkerEnvironment, WorkerInfo
+from retrycheck.cluster.messages import SHORT_SLOT_COUNT
 from retrycheck.cluster.transport import (
     PEER_HANDSHAKE_TIMEOUT_SECONDS,
     Connection,
@@ -24,7 +25,8 @@ from retrycheck.cluster.worker.long_slot import LongSlot
 from retrycheck.cluster.worker.program import WorkerProgram, WorkerSettings
 from retrycheck.cluster.worker.session import SERVER_LOGGER, Session, WorkerResources
 
-# The short slots get at most this much each, and at most a quarter of the memory together.
+# The short slots get at most this much each. The long slot gets the rest after one of them for each
+# server, and at least three quarters: a second short slot is rarely in use.
 _SHORT_SLOT_BYTES = 128 * 2**20
 _FIRST_RECONNECT_SECONDS = 0.05
 _LAST_RECONNECT_SECONDS = 1.0
@@ -60,7 +62,10 @@ async def run_worker(settings: WorkerSettings, program: WorkerProgram) -> None:
             address,
             settings,
             resources,
-            BatchRunner(program, short_bytes, settings.overrun_seconds),
+            [
+                BatchRunner(program, short_bytes, settings.overrun_seconds)
+                for _ in range(SHORT_SLOT_COUNT)
+            ],
         )
         for address in settings.server_addresses
     ]
@@ -94,12 +99,14 @@ class _ServerLink:
         address: str,
         settings: WorkerSettings,
         resources: WorkerResources,
-        short_runner: BatchRunner,
+        short_runners: list[BatchRunner],
     ) -> None:
         self._address = address
         self._credentials = settings.credentials
         self._resources = resources
-        self._short_runner = short_runner
+        self._short_runners = asyncio.LifoQueue[BatchRunner]()
+        for runner in short_runners:
+            self._short_runners.put_nowait(runner)
         self._session: Session | None = None
         self._is_draining = False
 
@@ -124,7 +131,7 @@ class _ServerLink:
             else:
                 SERVER_LOGGER.info("connected to %s", self._address)
                 delay_seconds, previous_error = _FIRST_RECONNECT_SECONDS, ""
-                self._session = Session(connection, self._resources, self._short_runner)
+                self._session = Session(connection, self._resources, self._short_runners)
                 with contextlib.suppress(TransportError):
                     await self._session.serve()
                 self._session = None

@@ -12,6 +12,8 @@ from retrycheck.plan.engines import SearchBudget, SearchEngine
 from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.plan.searches import ScenarioSearch, SearchResult
 
+_WARM_UP_UNITS = 10**6
+
 
 @dataclass(frozen=True)
 class WorkerSettings:
@@ -41,14 +43,19 @@ class WorkerProgram:
 
 def load_program() -> WorkerProgram:
     """Import all that a worker needs and load the kernel, so that forked processes share them."""
-    import retrycheck.checker.searching  # noqa: F401
+    import retrycheck.checker.searching
+    import retrycheck.rules.induction.prove  # noqa: F401
     from retrycheck.checker.engines import create_engine
     from retrycheck.checker.local import run_check
     from retrycheck.cluster.partitioned.host import create_host
     from retrycheck.search.engine import load_kernel
     from retrycheck.search.native.loader import get_object_path
+    from retrycheck.symbolic.solving import Budget, Solver
+    from retrycheck.symbolic.terms import Terms
 
     if sys.stderr.isatty() and not get_object_path().exists():
         print("Compiling the search kernel. This takes about a minute, once.", file=sys.stderr)
     load_kernel()
+    # The first query of a process loads Z3 and builds its tables.
+    Solver(Terms(), Budget(_WARM_UP_UNITS)).is_satisfiable()
     return WorkerProgram(run_check, create_engine, create_host)

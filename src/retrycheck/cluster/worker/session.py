@@ -1,10 +1,11 @@
 """A worker's side of one connection to one server."""
 
 import asyncio
+import contextlib
 import logging
 import random
 import threading
-from collections.abc import Coroutine
+from collections.abc import AsyncIterator, Coroutine
 from dataclasses import dataclass
 
 from retrycheck.cluster.interfaces import PartitionHost, WorkerInfo
@@ -71,14 +72,17 @@ class _LeaseChannel:
 
 
 class Session:
-    """Each server has its own `short_runner`, so its checks never wait for another server's."""
+    """Each server has its own `short_runners`, so its checks never wait for another server's."""
 
     def __init__(
-        self, connection: Connection, resources: WorkerResources, short_runner: BatchRunner
+        self,
+        connection: Connection,
+        resources: WorkerResources,
+        short_runners: asyncio.LifoQueue[BatchRunner],
     ) -> None:
         self._connection = connection
         self._resources = resources
-        self._short_runner = short_runner
+        self._short_runners = short_runners
         self._claimant = Claimant(connection, rank=random.random())
         self._stop_events: dict[int, threading.Event] = {}
         self._leases: dict[int, tuple[_LeaseChannel, asyncio.Task[None]]] = {}
@@ -117,9 +121,19 @@ class Session:
             case StopAssignment(assignment_id):
                 self._stop_assignment(assignment_id)
 
+    @contextlib.asynccontextmanager
+    async def _occupy_short_slot(self) -> AsyncIterator[BatchRunner]:
+        """Only the work of an earlier session can make this wait."""
+        runner = await self._short_runners.get()
+        try:
+            with self._resources.core_share.occupy_short_slot():
+                yield runner
+        finally:
+            self._short_runners.put_nowait(runner)
+
     async def _run_checks(self, message: RunChecks) -> None:
-        with self._resources.core_share.occupy_short_slot():
-            await self._short_runner.run_checks(message, self._connection.send_message)
+        async with self._occupy_short_slot() as runner:
+            await runner.run_checks(message, self._connection.send_message)
 
     def _start_search(self, message: SearchTasks) -> None:
         assignment_id, resources = message.assignment_id, self._resources
@@ -134,8 +148,8 @@ class Session:
             self._connection.send_message(TasksReport(assignment_id, TasksDeclined()))
 
     async def _search_short_tasks(self, message: SearchTasks) -> None:
-        with self._resources.core_share.occupy_short_slot():
-            await self._search_tasks(self._short_runner, message)
+        async with self._occupy_short_slot() as runner:
+            await self._search_tasks(runner, message)
 
     async def _search_tasks(self, runner: BatchRunner, message: SearchTasks) -> None:
         stop_event = self._stop_events[message.assignment_id]

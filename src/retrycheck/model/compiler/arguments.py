@@ -154,16 +154,21 @@ class ArgumentCompiler:
             fields = get_scalar_fields(message)
             types = {field: get_value_type(field_type) for field, field_type in fields.items()}
             values = self._compile_values(scalars, types, f"a field of `{name}`", None)
-            if missing := [field for field in (*fields, *message.lists) if field not in entries]:
+            omitted = [field for field in (*fields, *message.lists) if field not in entries]
+            # A topic can gain an optional field before each of its publishers sends it.
+            optional = {f for f in omitted if f in fields and fields[f].optional}
+            if missing := [f for f in omitted if f not in optional or f in message.identity]:
                 self._reader.report(
                     node.get_key_location() if node else step,
                     "missing-field",
                     f"`values` lacks {quote_text(', '.join(missing))}",
-                    f"give every field of `{name}` a value",
+                    f"give every field of `{name}` a value; only an `optional` one may be omitted",
                 )
             elif values.keys() >= set(message.identity):
                 nodes = [entries[field] for field in message.identity]
                 self._check_words("identity", [values[field] for field in message.identity], nodes)
+            if optional:
+                values = dict(sorted((values | dict.fromkeys(optional, Constant(None))).items()))
         for elements in lists.values():
             values |= elements
         return dict(sorted(values.items())) if lists else values

@@ -3,12 +3,16 @@
 Both can use key columns, whose types follow from the steps, so they are compiled after those.
 """
 
+import itertools
+import json
+
 from msgspec.structs import replace
 
 from retrycheck.model import grammar
 from retrycheck.model.compiler.contexts import ServiceContext, TableTypes
 from retrycheck.model.compiler.expression_parser import ExpressionParser
 from retrycheck.model.compiler.field_types import compile_column_value, compile_key_literal
+from retrycheck.model.compiler.initial_rows import iter_excluded_values
 from retrycheck.model.compiler.scopes import Definition, Scope
 from retrycheck.model.compiler.value_types import get_value_type
 from retrycheck.model.declarations import FieldType, Message, Poll, Table, Transition
@@ -26,7 +30,7 @@ def add_assertions(context: ServiceContext, name: str, types: TableTypes, node: 
         return types.table
     reader = context.reader
     columns = _get_row_types(context, name, types)
-    conditions = {}
+    conditions, error_count = {}, len(reader.diagnostics)
     for option in ("invariant", "final_state"):
         items = get_items(entries[option]) if option in entries else []
         if option in entries and (
@@ -45,7 +49,18 @@ def add_assertions(context: ServiceContext, name: str, types: TableTypes, node: 
         else:
             noun = "a column outside the key"
             reader.report_unknown_name(item.get_key_location(), noun, column, types.table.columns)
-    return replace(types.table, transitions=transitions, **conditions)
+    table = replace(types.table, transitions=transitions, **conditions)
+    if table.initial_values and table.invariant and len(reader.diagnostics) == error_count:
+        _check_initial_values(reader, table, entries["initial"])
+    return table
+
+
+def _check_initial_values(reader: NodeReader, table: Table, node: Node) -> None:
+    """No search starts from a row that breaks `invariant`, so its proofs would be vacuous."""
+    for column, value in itertools.islice(iter_excluded_values(table), 1):
+        message = f"a row whose `{column}` is {json.dumps(value)} breaks `invariant`"
+        hint = "correct `initial` or `invariant`: every initial row must meet it"
+        reader.report(get_entries(node)[column], "conflicting-keys", message, hint)
 
 
 def compile_poll(context: ServiceContext, node: Node) -> tuple[Poll, Message | None]:

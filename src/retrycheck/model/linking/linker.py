@@ -45,7 +45,7 @@ from retrycheck.model.linking.interfaces import (
 )
 from retrycheck.model.linking.memo import LoaderCaches
 from retrycheck.model.linking.parallel_jobs import ParallelMap, map_jobs
-from retrycheck.model.linking.repetitions import remove_repetitions
+from retrycheck.model.linking.repetitions import find_partial_fields, remove_repetitions
 from retrycheck.model.lists import resize_lists
 from retrycheck.model.syntax.nodes import Fragment
 from retrycheck.model.syntax.parsing import ParsedFile, Part, parse_file
@@ -72,6 +72,7 @@ class LinkState:
     total_size: int = 0
     declarations: Index[tuple[str, str], Part] = field(default_factory=dict)
     topics: SortedSection[Message] = field(default_factory=SortedSection)
+    partial_fields: dict[str, dict[str, Diagnostic]] = field(default_factory=dict)
     externals: SortedSection[External] = field(default_factory=SortedSection)
     declaration_locations: dict[str, Location] = field(default_factory=dict)
     interfaces: dict[str, ServiceInterface] = field(default_factory=dict)
@@ -127,6 +128,7 @@ class Linker:
         importers = {name for key in export_keys for name in new.importers.get(key, ())}
         service_names = sorted(importers.union(names["services"]))
         self._update_services(service_names)
+        self._check_partial_fields(names["topics"])
         changed_keys = [*export_keys, *map(get_service_key, service_names)]
         self._update_runtime(removed, added, changed_keys, names["services"])
         if not (self._reader.diagnostics or new.exports or new.interfaces):
@@ -226,6 +228,25 @@ class Linker:
         }
         new.exports = update_entries(old.exports, changes)
         return list(changes)
+
+    def _check_partial_fields(self, edited_topics: list[str]) -> None:
+        """Only its publishers can give a topic a required field that one of its copies lacks."""
+        new = self._new
+        changes = {
+            n: find_partial_fields(self._get_parts("topics", n)) or None for n in edited_topics
+        }
+        new.partial_fields = update_entries(self._old.partial_fields, changes)
+        omissions = [d.message for d in self._reader.diagnostics if d.code == "missing-field"]
+        for topic, fields in sorted(new.partial_fields.items()):
+            importers = new.importers.get(get_export_key("topic", topic), ())
+            is_published = any(topic in new.interfaces[name].sources for name in importers)
+            self._reader.add_diagnostics(
+                [
+                    diagnostic
+                    for name, diagnostic in sorted(fields.items())
+                    if not is_published or any(name in message for message in omissions)
+                ]
+            )
 
     def _link_export(self, section: str, name: str) -> Export | None:
         parts = self._get_parts(section, name)

@@ -1,39 +1,104 @@
-"""Allow several files to repeat the declaration of a topic or an external."""
+"""Allow several files to repeat the declaration of a topic or an external.
 
+The copies of a topic may list different fields, so that each repository can adopt a new field at
+its own time. The topic has the fields of all copies.
+"""
+
+import itertools
 from collections.abc import Sequence
 
 import msgspec
 
-from retrycheck.model.errors import format_location
+from retrycheck.model.errors import Diagnostic, format_location
 from retrycheck.model.linking.interfaces import Export
+from retrycheck.model.lists import get_scalar_fields
+from retrycheck.model.syntax.nodes import decode_fragment, encode_fragment, get_entries
 from retrycheck.model.syntax.parsing import Part
 from retrycheck.model.syntax.reader import NodeReader
 
+_FIELD_PREFIX = "fields."
+
 
 def remove_repetitions(reader: NodeReader, parts: Sequence[Part]) -> Sequence[Part]:
-    """Return `parts` with one complete declaration, and report each other one that differs."""
+    """Return parts that define each member once, and report each copy that contradicts another."""
     complete = [(part, part.compiled) for part in parts if isinstance(part.compiled, Export)]
     if len(complete) < 2:
         return parts
-    (first_part, first), *others = complete
-    expected = _normalize_export(first)
-    for part, export in others:
-        actual = _normalize_export(export)
-        if keys := sorted(key for key in expected | actual if expected.get(key) != actual.get(key)):
-            message = (
-                f"`{part.fragment.section}.{part.fragment.name}` is already defined at "
-                f"{format_location(first_part.location)}, with different `{keys[0]}`"
-            )
-            hint = "make the two declarations equal, or remove one"
-            reader.report(part.location, "duplicate-key", message, hint)
+    _report_contradictions(reader, complete)
     # The choice must not depend on file names, which the model's hash ignores.
-    chosen, _ = min(complete, key=lambda pair: pair[1].digest)
-    return [part for part in parts if part is chosen or not isinstance(part.compiled, Export)]
+    (chosen, _), *others = sorted(complete, key=lambda pair: pair[1].digest)
+    result = [part for part in parts if part is chosen or not isinstance(part.compiled, Export)]
+    if chosen.fragment.section == "topics":
+        known_fields = set(get_entries(get_entries(decode_fragment(chosen.fragment))["fields"]))
+        result += filter(None, (_extract_new_fields(part, known_fields) for part, _ in others))
+    return result
+
+
+def find_partial_fields(parts: Sequence[Part]) -> dict[str, Diagnostic]:
+    """Return the required fields that some copy of a topic lacks.
+
+    The diagnostic of each applies unless the topic has publishers, all of which send the field.
+    """
+    copies = [
+        (p, p.compiled.topic) for p in parts if isinstance(p.compiled, Export) and p.compiled.topic
+    ]
+    # Copies with the same field names count once.
+    distinct = {(*topic.fields,): (part, topic) for part, topic in reversed(copies)}
+    fields: dict[str, Diagnostic] = {}
+    for (part, topic), (other_part, other) in itertools.permutations(distinct.values(), 2):
+        required = [name for name, type_ in get_scalar_fields(topic).items() if not type_.optional]
+        for name in {*required, *topic.lists} - other.fields.keys() - other.lists.keys():
+            message = (
+                f"`topics.{part.fragment.name}` is also defined at "
+                f"{format_location(other_part.location)}, without `fields.{name}`"
+            )
+            hint = "add the field where the topic is published, and send it; or make it `optional`"
+            fields.setdefault(name, Diagnostic("duplicate-key", message, hint, part.location))
+    return fields
+
+
+def _report_contradictions(reader: NodeReader, copies: Sequence[tuple[Part, Export]]) -> None:
+    first_definitions: dict[str, tuple[Part, str]] = {}
+    for part, export in copies:
+        for key, text in sorted(_normalize_export(export).items()):
+            first_part, expected_text = first_definitions.setdefault(key, (part, text))
+            if text != expected_text:
+                message = (
+                    f"`{part.fragment.section}.{part.fragment.name}` is already defined at "
+                    f"{format_location(first_part.location)}, with different `{key}`"
+                )
+                hint = "make the two declarations equal, or remove one"
+                if key.startswith(_FIELD_PREFIX):
+                    hint = "give the field one type, or remove it from one declaration"
+                reader.report(part.location, "duplicate-key", message, hint)
+                break
+
+
+def _extract_new_fields(part: Part, known_fields: set[str]) -> Part | None:
+    """Return a part with the fields of `part` that `known_fields` lacks, and add them to that."""
+    node, fragment = decode_fragment(part.fragment), part.fragment
+    entries = get_entries(node)
+    fields = get_entries(entries["fields"])
+    for key in entries.keys() - {"fields"}:
+        del entries[key]
+    for name in known_fields.intersection(fields):
+        del fields[name]
+    if not fields:
+        return None
+    known_fields.update(fields)
+    return Part(encode_fragment("topics", fragment.name, fragment.file, node), part.location, None)
 
 
 def _normalize_export(export: Export) -> dict[str, str]:
-    """Return each member as text, in which the order of a list does not show."""
-    members = msgspec.to_builtins(export.topic or export.external)
+    """Return each member and field as text, in which the order of a list does not show."""
+    if (topic := export.topic) is None:
+        members = msgspec.to_builtins(export.external)
+    else:
+        fields: dict[str, object] = dict(get_scalar_fields(topic))
+        for name, field in topic.lists.items():
+            fields[name] = (field, {member: topic.fields[member] for member in field.elements[0]})
+        members = {_FIELD_PREFIX + name: msgspec.to_builtins(v) for name, v in fields.items()}
+        members["identity"] = topic.identity
     return {key: _format_unordered(value) for key, value in members.items()}
 
 

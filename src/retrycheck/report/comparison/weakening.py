@@ -10,7 +10,8 @@ from functools import partial
 from msgspec.structs import asdict, replace
 
 from retrycheck.report.comparison.declarations import is_renamed_key
-from retrycheck.report.comparison.fields import Members
+from retrycheck.report.comparison.fields import Members, pair_fields
+from retrycheck.report.comparison.hidden_steps import iter_hidden_steps
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.facts import format_names
 from retrycheck.report.reading import LazyReport, get_operation_name
@@ -34,6 +35,8 @@ class WeakeningFinder:
         """Yield a phrase for each weaker option or bound, and each step that is not required."""
         yield from _iter_lowered_bounds(base.bounds, current.bounds)
         old_name, name = get_operation_name(base.id), get_operation_name(current.id)
+        rename = partial(self._renames.rename_target, old_name)
+        yield from iter_hidden_steps(base, current, rename)
         if name not in self._renames.new and base.requirement == current.requirement:
             return
         old_operation = self._base.get_operation(old_name) or _NO_OPERATION
@@ -58,7 +61,6 @@ class WeakeningFinder:
         elif dropped := [other for other in old_joined if other not in (new.joined or ())]:
             yield f"`with` no longer includes {', '.join(dropped)}"
         if current.id.endswith("/recoverability"):
-            rename = partial(self._renames.rename_target, old_name)
             yield from _iter_lost_required_steps(old_operation, operation, rename)
 
     def iter_operation_weakenings(self, name: str) -> Iterator[tuple[str, Location | None]]:
@@ -82,11 +84,32 @@ class WeakeningFinder:
         obligations = self._base.find_obligations(old_name) if old_name and opt_outs else {}
         texts = [f"it opts out of {r}" for r in opt_outs if f"{old_name}/{r}" not in obligations]
         texts += _iter_step_weakenings(name, old, new, rename)
+        for subject in self._iter_untested_values(old_name or name, name, old, new):
+            texts.append(f"{subject} is no longer tested for null, so it is taken to be never null")
         if old.bounds is not None and new.bounds is not None:
             texts += _iter_lowered_bounds(old.bounds, new.bounds)
         if 0 < new.item_count < old.item_count:
             texts.append(f"bounds.items was lowered from {old.item_count} to {new.item_count}")
         yield from ((text, new.location) for text in texts)
+
+    def _iter_untested_values(
+        self, old_name: str, name: str, old: OperationSummary, new: OperationSummary
+    ) -> Iterator[str]:
+        """Yield the fields and columns that only a test made nullable, under their new names."""
+        if old.null_tested_fields:
+            old_input, new_input = _get_input(self._base, old), _get_input(self._report, new)
+            old_fields = pair_fields(old_input["fields"], new_input["fields"])
+            for field in new.non_null_fields:
+                if old_fields.get(field, field) in old.null_tested_fields:
+                    yield f"input.{field}"
+        for old_table, old_column in old.null_tested_columns:
+            old_key = f"table {get_service_name(old_name)}.{old_table}"
+            for table, column in new.non_null_columns:
+                key = f"table {get_service_name(name)}.{table}"
+                if self._renames.predecessors.get(key, key) == old_key:
+                    columns = _get_columns(self._base, old_key), _get_columns(self._report, key)
+                    if pair_fields(*columns).get(column) == old_column:
+                        yield f"{table}.{column}"
 
     def _list_joined(
         self, old: Requirement, old_operation: OperationSummary, is_serialization: bool
@@ -113,8 +136,15 @@ def _get_input(report: LazyReport, operation: OperationSummary) -> Members:
     """Return the operation's input as a message. That of a poller is a row."""
     declaration = report.get_declaration(operation.targets[0]) if operation.targets else None
     members = declaration.members if declaration else {}
-    columns = dict.fromkeys(members.get("key", ()), "key") | members.get("columns", {})
+    columns = {name: {"kind": "key"} for name in members.get("key", ())} | members.get(
+        "columns", {}
+    )
     return {"fields": members.get("fields", columns)}
+
+
+def _get_columns(report: LazyReport, table_key: str) -> dict[str, Members]:
+    declaration = report.get_declaration(table_key)
+    return dict(declaration.members.get("columns", {})) if declaration else {}
 
 
 def _iter_lowered_bounds(old: Bounds, new: Bounds) -> Iterator[str]:
@@ -154,9 +184,6 @@ def _iter_step_weakenings(
     for table in Counter(map(rename, old.lagging_tables)) - Counter(new.lagging_tables):
         if f"table {get_service_name(name)}.{table}" in new.targets:
             yield f"a read of {table} is no longer `lagging`"
-    for field in old.null_tested_fields:
-        if field in new.non_null_fields:
-            yield f"input.{field} is no longer tested for null, so it is taken to be never null"
     if len(new.statuses) < len(old.statuses) and len(new.rejections) > len(old.rejections):
         for status in Counter(new.rejections) - Counter(old.rejections):
             yield f"`return: {status}` is now `rejected`"

@@ -37,6 +37,10 @@ _WEAKENING_ADVICE = (
     "Restore it. If the change is intended, a reviewer has to approve it, with --allow-weakened: "
     "it is part of the base once it is merged."
 )
+_READ_ONLY_CALLEE_ADVICE = (
+    "Make the callee store and replay its result. If it only reads, add `bookkeeping: true` to "
+    "the call instead."
+)
 _ACCEPT_ADVICE = "If this finding is tolerable, add this to the operation, for a reviewer to see."
 _LABEL_ADVICE = {
     "incomplete": _RUN_AGAIN,
@@ -214,8 +218,17 @@ def _iter_unknown_notes(item: Item, obligation: ObligationReport) -> Iterator[No
         yield Note("accepted", "Only accepted findings of other operations block it.")
     elif obligation.missing_facts and not obligation.findings:
         yield _create_declaration_note(obligation.missing_facts)
+    elif cause == "dependency" and _needs_only_replays(obligation):
+        yield Note("help", _READ_ONLY_CALLEE_ADVICE)
     elif cause in _CAUSE_ADVICE:
         yield Note("help", _CAUSE_ADVICE[cause])
+
+
+def _needs_only_replays(obligation: ObligationReport) -> bool:
+    """Tell whether `obligation` is an idempotency that only the results of callees block."""
+    goals = [each.blocking_goal or "" for each in obligation.dependencies if not each.is_proven]
+    properties = {goal.rpartition("/")[2] for goal in goals}
+    return obligation.id.endswith("/idempotency") and properties == {"result_replay"}
 
 
 def _describe_blocker(blocker: BlockerReport) -> str:

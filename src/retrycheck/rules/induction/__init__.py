@@ -1,1 +1,1 @@
-"""Rules that query the symbolic evaluation of attempts, so their cost follows a handler's size."""
+"""The rule for invariants: an induction on the commits, decided by an SMT solver."""

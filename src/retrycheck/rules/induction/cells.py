@@ -60,9 +60,8 @@ class CellFunctions:
         self.origins: dict[Term, Origin] = {}
         self.read_cells: dict[Term, Cell] = {}
         self.zero = self.terms.create_constant("Int", 0)
-        # An operation outside the slice can write these tables in any way.
-        self.open_tables = frozenset(slice_.foreign_written_tables)
-        self.inserted_tables, self.deleted_tables = set(self.open_tables), set(self.open_tables)
+        self.inserted_tables: set[str] = set()
+        self.deleted_tables: set[str] = set()
         self._updated_columns: set[tuple[str, str]] = set()
         self._values: dict[tuple[Cell, Term], SymbolicValue] = {}
         self._scan_writes()
@@ -74,7 +73,7 @@ class CellFunctions:
             {
                 (table, column): get_domain_shape(domain)
                 for (table, column), domain in self._column_domains.items()
-                if slice_.tables[table].initial != "absent" or table in self.open_tables
+                if slice_.tables[table].initial != "absent"
             },
             lambda operation, name: get_domain_shape(self.field_domains[operation.name][name]),
             lambda call, member: RESULT_SHAPE,
@@ -84,7 +83,6 @@ class CellFunctions:
             for (table, column), shape in self._shapes.items()
             if None in shape
             and len(shape) > 1
-            and table not in self.open_tables
             and (table, column) not in null_columns
             and (
                 slice_.tables[table].initial == "absent"
@@ -109,7 +107,7 @@ class CellFunctions:
         null_tested = collect_null_tested_columns(self.operations.values())
         return {
             (name, column): ValueDomain(table.initial_values[column])
-            if column in table.initial_values and name not in self.open_tables
+            if column in table.initial_values
             else create_type_domain(type_, type_.optional or (name, column) in null_tested)
             for name, table in self.slice.tables.items()
             for column, type_ in table.columns.items()
@@ -202,8 +200,6 @@ class CellFunctions:
         """A row whose key has a generated value need not exist, whatever `initial` says."""
         initial = self.slice.tables[cell.table].initial
         origins = [self.get_origin(part) for part in cell.key]
-        if cell.table in self.open_tables:
-            return None
         if initial == "absent" or any(each and each.kind == "fresh" for each in origins):
             return FALSE
         is_given = all(map(self._is_given, cell.key))

@@ -1,4 +1,4 @@
-"""Which steps of a slice can name the same row or key, and which cells matter to a goal."""
+"""Which steps of a slice can name the same row, and which cells matter to a goal."""
 
 from collections.abc import Iterable, Iterator
 from functools import cached_property
@@ -7,13 +7,13 @@ from typing import NamedTuple
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Delete, Insert, Lock, Read, Step, Transaction, get_blocks
 from retrycheck.plan.slices import Slice
-from retrycheck.rules.induction.attempts import Attempt, Emission, Role
+from retrycheck.rules.induction.attempts import Attempt
 from retrycheck.rules.induction.cells import Cell, CellFunctions, ColumnName, Origin
 from retrycheck.rules.writers import can_expire
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import EXISTENCE, Statement
 from retrycheck.symbolic.statements import SNAPSHOT_LEVELS
-from retrycheck.symbolic.terms import FALSE, Term
+from retrycheck.symbolic.terms import Term
 from retrycheck.symbolic.values import Key, SymbolicValue, list_value_terms
 
 KeyPattern = tuple[Origin | None, ...]
@@ -35,7 +35,7 @@ class Footprints:
         self.cells = CellFunctions(slice_, null_columns)
         self.terms = self.cells.terms
         self.probes = {
-            name: Attempt(self.cells, operation, f"probe {name}", f"probe {name}")
+            name: Attempt(self.cells, operation)
             for name, operation in self.cells.operations.items()
         }
         self.accesses: dict[str, list[Access]] = {name: [] for name in slice_.tables}
@@ -45,12 +45,6 @@ class Footprints:
                 access = Access(name, statement, self.describe_key(statement.key))
                 self.accesses[statement.step.table].append(access)
                 self._step_accesses[name, statement.step.index] = access
-
-    def create_attempt(
-        self, operation: str, name: str, input_name: str, role: Role = "real"
-    ) -> Attempt:
-        probe = self.probes[operation]
-        return Attempt(self.cells, probe.operation, name, input_name, role, probe.positions)
 
     def get_access(self, statement: Statement) -> Access:
         return self._step_accesses[statement.event.run.operation.name, statement.step.index]
@@ -92,34 +86,6 @@ class Footprints:
             if column in other.statement.cells or EXISTENCE in other.statement.cells
         ]
 
-    def has_foreign_writer(self, access: Access, column: str) -> bool:
-        """Return whether another input can change `column` of the row of `access`."""
-        return access.statement.step.table in self.cells.open_tables or any(
-            self.is_foreign(access, writer) for writer in self.list_writers(access, column)
-        )
-
-    def list_collisions(self, operation: str, index: int) -> list[tuple[str, Emission]]:
-        """Return the emissions that can have the key of step `index`, its own included."""
-        own = self.probes[operation].emissions[index]
-        pattern = self.describe_key(own.key)
-        return [
-            (name, other)
-            for name, probe in self.probes.items()
-            for other in probe.emissions.values()
-            if other.target == own.target
-            and FALSE not in (own.has_key, other.has_key)
-            and can_be_equal(pattern, self.describe_key(other.key))
-        ]
-
-    def is_exclusive(self, operation: str, index: int) -> bool:
-        """Return whether no other step and no other input can send the key of step `index`."""
-        own = self.probes[operation].emissions[index]
-        patterns = (self.describe_key(own.key),) * 2
-        return all(
-            other is own and self.is_same_input((operation, operation), patterns)
-            for _, other in self.list_collisions(operation, index)
-        )
-
     @cached_property
     def enclosing_locks(self) -> dict[tuple[str, int], tuple[int, ...]]:
         """For each step, the `lock` steps around it that are mutexes for a whole transaction."""
@@ -156,22 +122,19 @@ def can_be_equal(first: KeyPattern, second: KeyPattern) -> bool:
 
 
 class Relevance:
-    """The cells that `roots` and the control flow of `operations` depend on, and their writers.
+    """The cells that `roots` and the control flow of `operation` depend on, and their writers.
 
     Leaving out other operations, and other cells, changes no branch, match, lock or key of these.
     Raises `UndecidedError` for a relevant cell on which engines differ in a way that no constraint
     describes.
     """
 
-    def __init__(
-        self, footprints: Footprints, operations: Iterable[str], roots: Iterable[Term] = ()
-    ) -> None:
+    def __init__(self, footprints: Footprints, operation: str, roots: Iterable[Term]) -> None:
         self._footprints = footprints
-        self.operations: dict[str, None] = {}
+        self._operations: dict[str, None] = {}
         self._patterns: dict[tuple[str, str], set[KeyPattern]] = {}
         self._pending = list(roots)
-        for name in operations:
-            self._add_operation(name)
+        self._add_operation(operation)
         visited: set[Term] = set()
         while self._pending:
             pending, self._pending = self._pending, []
@@ -192,18 +155,10 @@ class Relevance:
         table, key = write.step.table, self._footprints.get_access(write).statement.key
         return [column for column in write.cells if self.has_cell(Cell(table, column, key))]
 
-    def is_private(self, statement: Statement) -> bool:
-        """Return whether no other input of a relevant operation can name the row."""
-        access = self._footprints.get_access(statement)
-        return statement.step.table not in self._footprints.cells.open_tables and not any(
-            other.operation in self.operations and self._footprints.is_foreign(access, other)
-            for other in self._footprints.iter_overlapping(access)
-        )
-
     def _add_operation(self, name: str) -> None:
-        if name in self.operations:
+        if name in self._operations:
             return
-        self.operations[name] = None
+        self._operations[name] = None
         probe = self._footprints.probes[name]
         run = probe.run
         values: list[SymbolicValue] = []
@@ -214,8 +169,6 @@ class Relevance:
             values += statement.key
         for acquisition in run.acquisitions:
             values += acquisition.key
-        for emission in probe.emissions.values():
-            values += (*emission.key, *emission.values.values()) * (emission.has_key != FALSE)
         self._pending += [term for value in values for term in list_value_terms(value)]
 
     def _add_cell(self, table: str, column: str, pattern: KeyPattern) -> None:

@@ -1,4 +1,4 @@
-"""The constraints that every real execution puts on the cells that some attempts read.
+"""The constraints that every real execution puts on the cells that an attempt reads.
 
 Each constraint is true of every execution, so omitting one is safe. One that excluded an execution
 would make queries unsatisfiable by mistake, which is a false proof.
@@ -32,53 +32,43 @@ RelySource = Callable[[Access, str], Relation | None]
 
 
 class Setup(NamedTuple):
-    """What all queries of one goal share. `members` holds the serial member of an operation.
-
-    `empty_tables` holds those with `initial: absent`, also if `footprints` has relaxed rows.
-    """
+    """What all queries of one goal share. `members` holds the serial member of an operation."""
 
     footprints: Footprints
     relevance: Relevance
     members: Mapping[str, HeldMutex]
-    keeps_connections: bool
     budget: Budget
-    empty_tables: frozenset[str]
     get_rely: RelySource
 
 
 class History:
-    """Owns a solver, and adds the constraints of attempts to it."""
+    """Owns a solver, and adds the constraints of an attempt to it."""
 
     def __init__(self, setup: Setup) -> None:
         self.setup = setup
         self.cells, self.terms = setup.footprints.cells, setup.footprints.terms
         self.solver = Solver(self.terms, setup.budget)
-        self.on_observation: Callable[[Observation], None] = lambda observation: None
         self._observations: dict[tuple[str, str], dict[tuple[Cell, Term], Observation]] = {}
         self._cells: set[Cell] = set()
         self._ranks: dict[Term, tuple[Attempt, int]] = {}
         self._one = self.terms.create_constant("Int", 1)
 
-    def get_time_after(self, attempt: Attempt, transaction: Transaction) -> Term:
+    def _get_time_after(self, attempt: Attempt, transaction: Transaction) -> Term:
         return self.terms.add(attempt.get_time(transaction.commit), self._one)
 
-    def add_attempt(
-        self, attempt: Attempt, is_applied: Callable[[Transaction], Term] | None = None
-    ) -> None:
-        """`is_applied` tells the commits in the history, by default all that have happened."""
-        is_applied = is_applied or attempt.has_committed
-        self._order_events(attempt, is_applied)
+    def add_attempt(self, attempt: Attempt) -> None:
+        self._order_events(attempt)
         for transaction in attempt.run.transactions:
-            self._apply_commit(attempt, transaction, is_applied(transaction))
+            self._apply_commit(attempt, transaction)
         for read in list(attempt.reads):
             if self.setup.relevance.has_cell(read.cell):
                 self.observe_cell(read.cell, read.time, read.statement)
                 if self.cells.is_mutable(read.cell.table, read.cell.column):
-                    self.hold_row(attempt, read)
-                    self._protect_cell(attempt, read, is_applied)
+                    self._hold_row(attempt, read)
+                    self._protect_cell(attempt, read)
         self.solver.require(*attempt.constraints)
 
-    def _order_events(self, attempt: Attempt, is_applied: Callable[[Transaction], Term]) -> None:
+    def _order_events(self, attempt: Attempt) -> None:
         """An event that does not take place can have the time of the one before it."""
         terms, previous = self.terms, self.cells.zero
         commits = {each.commit: each for each in attempt.run.transactions}
@@ -88,21 +78,21 @@ class History:
             self._ranks[time] = (attempt, event.index)
             previous = time
             if event in commits and (commits[event].writes or commits[event].publishes):
-                after = self.get_time_after(attempt, commits[event])
-                previous = terms.select(is_applied(commits[event]), after, time)
+                after = self._get_time_after(attempt, commits[event])
+                previous = terms.select(attempt.has_committed(commits[event]), after, time)
 
-    def _apply_commit(self, attempt: Attempt, transaction: Transaction, is_applied: Term) -> None:
+    def _apply_commit(self, attempt: Attempt, transaction: Transaction) -> None:
         terms, before = self.terms, attempt.get_time(transaction.commit)
-        after = self.get_time_after(attempt, transaction)
-        for cell, write in self.iter_written_cells(transaction).items():
+        after = self._get_time_after(attempt, transaction)
+        for cell, write in self._iter_written_cells(transaction).items():
             is_assigned, value = transaction.find_cell(cell.table, cell.key, cell.column)
             for time in (before, after):
                 self.observe_cell(cell, time, write)
             value = terms.select_value(is_assigned, value, self.cells.get_value(cell, before))
             is_stored = terms.equate_values(self.cells.get_value(cell, after), value)
-            self.solver.require(terms.imply(is_applied, is_stored))
+            self.solver.require(terms.imply(attempt.has_committed(transaction), is_stored))
 
-    def iter_written_cells(self, transaction: Transaction) -> dict[Cell, Statement]:
+    def _iter_written_cells(self, transaction: Transaction) -> dict[Cell, Statement]:
         """Return the relevant cells that `transaction` can assign, each with one such write."""
         return {
             Cell(table, column, write.key): write
@@ -111,7 +101,7 @@ class History:
             for column in self.setup.relevance.list_columns(write)
         }
 
-    def get_row_hold(self, attempt: Attempt, read: CellRead) -> Term:
+    def _get_row_hold(self, attempt: Attempt, read: CellRead) -> Term:
         """Return whether a row lock keeps what `read` saw until the end of its transaction.
 
         Under a snapshot, a lock that is taken later shows that the row was not written meanwhile.
@@ -134,19 +124,13 @@ class History:
         )
         return terms.conjoin(is_locked, read.statement.event.condition)
 
-    def hold_row(self, attempt: Attempt, read: CellRead, time: Term | None = None) -> None:
-        """A locked row stays as it is at the end of its transaction, and at `time` before that."""
+    def _hold_row(self, attempt: Attempt, read: CellRead) -> None:
+        """A locked row stays as it is until the end of its transaction."""
         transaction, terms = read.statement.transaction, self.terms
-        if transaction.step is None or (is_held := self.get_row_hold(attempt, read)) == FALSE:
+        if transaction.step is None or (is_held := self._get_row_hold(attempt, read)) == FALSE:
             return
-        end = attempt.get_time(transaction.commit)
-        time = end if time is None else time
-        is_held = terms.conjoin(
-            is_held,
-            self._is_connected_at_end(attempt, transaction),
-            terms.compare_at_most(read.time, time),
-            terms.compare_at_most(time, end),
-        )
+        time = attempt.get_time(transaction.commit)
+        is_held = terms.conjoin(is_held, self._is_connected_at_end(attempt, transaction))
         self.observe_cell(read.cell, time, read.statement)
         self.solver.require(terms.imply(is_held, self.equate_times(read.cell, read.time, time)))
 
@@ -163,9 +147,7 @@ class History:
         )
         return terms.disjoin(attempt.takes_place(transaction.commit), -terms.disjoin(*others))
 
-    def _protect_cell(
-        self, attempt: Attempt, read: CellRead, is_applied: Callable[[Transaction], Term]
-    ) -> None:
+    def _protect_cell(self, attempt: Attempt, read: CellRead) -> None:
         """While `attempt` holds a mutex of all writers of the cell, only it changes the cell."""
         terms, cell, statement = self.terms, read.cell, read.statement
         for section in iter_protecting_sections(self.setup, attempt, statement, cell.column):
@@ -176,54 +158,23 @@ class History:
                 if each.writes and each.commit.index >= statement.event.index
             ]
             for event, time in points:
-                start = self._find_last_write(attempt, section, cell, event.index, is_applied)
+                start = self._find_last_write(attempt, section, cell, event.index)
                 self.observe_cell(cell, time, statement)
                 self.observe_cell(cell, start, statement)
                 is_held = terms.conjoin(section.is_held, attempt.takes_place(event))
-                if attempt.role != "real":
-                    # After an effect, a merged attempt can go on as one that took the lock anew.
-                    earlier = (t for t in transactions if t.commit.index < event.index)
-                    is_held = terms.conjoin(is_held, -terms.disjoin(*map(is_applied, earlier)))
                 self.solver.require(terms.imply(is_held, self.equate_times(cell, start, time)))
 
-    def hold_sections(
-        self,
-        attempt: Attempt,
-        read: CellRead,
-        time: Term,
-        is_applied: Callable[[Transaction], Term],
-    ) -> None:
-        """A protected cell is unchanged at `time`, up to the first effect of its attempt."""
-        terms, cell, statement = self.terms, read.cell, read.statement
-        for section in iter_protecting_sections(self.setup, attempt, statement, cell.column):
-            self.observe_cell(cell, time, statement)
-            is_held = terms.conjoin(
-                section.is_held, statement.event.condition, terms.compare_at_most(read.time, time)
-            )
-            for each in attempt.run.transactions:
-                if section.has_commit(each) and each.commit.index >= statement.event.index:
-                    is_before = terms.compare_at_most(time, attempt.get_time(each.commit))
-                    is_covered = terms.conjoin(is_held, attempt.takes_place(each.commit), is_before)
-                    self.solver.require(
-                        terms.imply(is_covered, self.equate_times(cell, read.time, time))
-                    )
-                is_held = terms.conjoin(is_held, -is_applied(each))
-
     def _find_last_write(
-        self,
-        attempt: Attempt,
-        section: Section,
-        cell: Cell,
-        end_index: int,
-        is_applied: Callable[[Transaction], Term],
+        self, attempt: Attempt, section: Section, cell: Cell, end_index: int
     ) -> Term:
         time = attempt.get_time(section.start)
         for transaction in attempt.run.transactions:
             if section.start.index < transaction.commit.index < end_index:
                 is_write = self.terms.conjoin(
-                    is_applied(transaction), transaction.has_written(cell.table, cell.key)
+                    attempt.has_committed(transaction),
+                    transaction.has_written(cell.table, cell.key),
                 )
-                time = self.terms.select(is_write, self.get_time_after(attempt, transaction), time)
+                time = self.terms.select(is_write, self._get_time_after(attempt, transaction), time)
         return time
 
     def equate_times(self, cell: Cell, first: Term, second: Term) -> Term:
@@ -250,7 +201,6 @@ class History:
                         is_earlier = terms.compare_at_most(first, second)
                         self.solver.require(terms.imply(is_earlier, relate(cell, first, second)))
         observations[cell, time] = new
-        self.on_observation(new)
 
     def _is_ordered(self, first: Term, second: Term) -> bool:
         """Return whether both are times of one attempt, and `first` is never the later one."""

@@ -1,18 +1,28 @@
 """The rule for `invariant` and `transitions`, by a query on one attempt."""
 
 from collections.abc import Callable, Iterator
+from typing import NamedTuple
 
 from retrycheck.model.expressions import Expression, RowColumn
-from retrycheck.model.steps import Delete
+from retrycheck.model.steps import Delete, Step
 from retrycheck.rules.induction.attempts import Attempt
 from retrycheck.rules.induction.cells import Cell
 from retrycheck.rules.induction.footprints import Footprints
 from retrycheck.rules.induction.history import History, Setup
-from retrycheck.rules.induction.queries import Violation, refute_violations
+from retrycheck.rules.reasons import Gap, create_step_gap
+from retrycheck.schema.goals import StepReference
 from retrycheck.symbolic.expressions import ExpressionEvaluator, Leaf
 from retrycheck.symbolic.records import EXISTENCE, Statement
 from retrycheck.symbolic.terms import Term
 from retrycheck.symbolic.values import SymbolicValue
+
+
+class _Violation(NamedTuple):
+    """If `condition` can hold, the argument fails, since `step` can meet `predicate`."""
+
+    condition: Term
+    step: Step
+    predicate: str
 
 
 def list_condition_terms(footprints: Footprints) -> list[Term]:
@@ -20,22 +30,23 @@ def list_condition_terms(footprints: Footprints) -> list[Term]:
     return [each.condition for each in _iter_violations(probe, lambda *_: None)]
 
 
-def prove_kept_conditions(setup: Setup) -> None:
-    """Prove that no commit breaks an `invariant` that its row met, and no update a transition.
-
-    The row may hold anything before the commit, so the proof needs nothing of other writers but
-    their relies.
-    """
-    probe = setup.footprints.probes[setup.footprints.slice.operation.name]
-    history = History(setup)
+def find_broken_condition(setup: Setup) -> Gap | None:
+    """Return a write that can break a condition of its table in some history, or `None`."""
+    name = setup.footprints.slice.operation.name
+    probe, history = setup.footprints.probes[name], History(setup)
     violations = list(_iter_violations(probe, history.observe_cell))
     history.add_attempt(probe)
-    refute_violations(history.solver, probe, violations)
+    conditions = [each.condition for each in violations]
+    if not history.solver.is_satisfiable(probe.terms.disjoin(*conditions)):
+        return None
+    assignment = history.solver.get_assignment(conditions)
+    _, step, predicate = next(each for each in violations if assignment.is_true(each.condition))
+    return create_step_gap(predicate, step, StepReference(name, step.index))
 
 
 def _iter_violations(
     attempt: Attempt, observe_cell: Callable[[Cell, Term, Statement], None]
-) -> Iterator[Violation]:
+) -> Iterator[_Violation]:
     terms = attempt.terms
     for write in attempt.writes.values():
         if isinstance(write.step, Delete):
@@ -54,7 +65,7 @@ def _iter_violations(
                     ),
                 )
                 condition = terms.conjoin(is_next, write.is_match, write.is_updated, -is_allowed)
-                yield Violation(condition, write.step, f"makes a forbidden change of {column}")
+                yield _Violation(condition, write.step, f"makes a forbidden change of {column}")
         row = _CommittedRow(attempt, write, observe_cell)
         for expression in table.invariant:
             was_broken = terms.conjoin(
@@ -70,7 +81,7 @@ def _iter_violations(
             condition = terms.conjoin(
                 is_next, write.is_match, terms.disjoin(is_broken, is_unstored), -was_broken
             )
-            yield Violation(condition, write.step, "breaks an `invariant`")
+            yield _Violation(condition, write.step, "breaks an `invariant`")
 
 
 class _CommittedRow:

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 class Section(NamedTuple):
     """If `is_held`, the attempt holds a mutex at the events after `start` and before `end_index`.
 
-    With `needs_connection`, that is so only at a statement or commit that takes place.
+    As a connection can be lost, that is so only at a statement or commit that takes place.
     """
 
     name: tuple[str, str]
@@ -27,7 +27,6 @@ class Section(NamedTuple):
     is_held: Term
     start: Event
     end_index: int
-    needs_connection: bool
 
     def has_event(self, event: Event) -> bool:
         return self.start.index < event.index < self.end_index
@@ -47,17 +46,13 @@ def list_sections(setup: Setup, attempt: Attempt, step_index: int) -> list[Secti
             terms.conjoin(lock.is_taken, -terms.has_null(lock.key)),
             lock.event,
             next(event.index for event in lock.releases if event.site.kind == "unlock"),
-            lock.step.lifetime != "unlimited",
         )
         for lock in run.acquisitions
         if lock.step.index in indexes
     ]
-    # The baseline ignores runtime facts, so only a real attempt has a member.
-    if attempt.role == "real" and (member := setup.members.get(name)):
+    if member := setup.members.get(name):
         key = tuple(attempt.get_field(each.name) for each in member.key if isinstance(each, Input))
-        sections.append(
-            Section(("member", member.name), key, TRUE, run.start, run.end.index, False)
-        )
+        sections.append(Section(("member", member.name), key, TRUE, run.start, run.end.index))
     return sections
 
 
@@ -66,8 +61,7 @@ def iter_protecting_sections(
 ) -> Iterator[Section]:
     """Yield the sections around `statement` whose mutex each writer of its cell holds too."""
     footprints, index = setup.footprints, statement.step.index
-    is_closed = statement.step.table not in footprints.cells.open_tables
-    if is_closed and (sections := list_sections(setup, attempt, index)):
+    if sections := list_sections(setup, attempt, index):
         access = footprints.get_access(statement)
         writers = footprints.list_writers(access, column)
         models = list_sections(setup, footprints.probes[access.operation], index)

@@ -54,7 +54,13 @@ class CellKind(IntEnum):
     FAULTED_INPUTS = 27
     EARLY_INPUTS = 28
     POLLED_STAGES = 29  # `NULL`: the set of the stages of polled rows since faults stopped.
-    AGGREGATED_ROWS = 30  # `NULL`: the set of the names of the new rows in aggregated tables.
+    AGGREGATED_ROWS = 30  # `NULL`: the set of the names of the changed rows of aggregated tables.
+    EXPIRED_TABLE = 31  # Table: true once only its `RETAINED` rows remain.
+    KEY_HISTORY = 32  # The name of a row: see `transitions.contention`.
+    CHANGED_CELLS = 33  # Input: its assigned, watched cells that another input has changed since.
+    HAS_JUDGED_ATTEMPT = (
+        34  # `NULL`: true once a relaxed search has started its one judged attempt.
+    )
 
 
 class Cell(Record):
@@ -169,7 +175,7 @@ def find_cell_of(dictionary: Dictionary, kind: int, subject: int) -> int:
 
 
 @compiled
-def note_new_code(dictionary: Dictionary, cell: Cell, code: int) -> None:
+def record_new_code(dictionary: Dictionary, cell: Cell, code: int) -> None:
     dictionary.revision += 1
     if code >> cell.width != 0:
         dictionary.is_outgrown = True
@@ -184,7 +190,7 @@ def encode_value(dictionary: Dictionary, cell_index: int, value: int) -> int:
     pair = make_pair(dictionary.terms, cell.name, value)
     term = get_term(dictionary.terms, pair)
     if term.role == 0:
-        note_new_code(dictionary, cell, cell.item_count)
+        record_new_code(dictionary, cell, cell.item_count)
         _append_item(dictionary, cell, value, pair)
         term.role = cell.item_count
     return term.role - 1

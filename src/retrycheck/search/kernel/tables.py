@@ -7,6 +7,7 @@ that does not apply is `NONE`.
 
 from enum import IntEnum
 
+from retrycheck.search.kernel.points import Node, Point
 from retrycheck.search.native.primitives import compiled, get_slice
 from retrycheck.search.native.records import Record, Table, Vector
 
@@ -14,181 +15,6 @@ NONE = -1
 CHECKED_OPERATION = 0
 MAX_INPUT_COUNT = 32
 MAX_SLOT_COUNT = 64
-
-
-class NodeKind(IntEnum):
-    """The comment names the operands of a leaf. Other operands are nodes."""
-
-    CONSTANT = 0  # A value.
-    INPUT_FIELD = 1  # An index into the input's fields, and for a poller a list as below.
-    ROW_COLUMN = 2  # An index into the key and then the columns.
-    REGISTER = 3  # A register, and a list of (step, `Source`, operand) for race freedom.
-    EXISTS = 4  # The same.
-    FRESH = 5  # A site.
-    EXPIRED = 6  # The entries that observe false and true.
-    NOT = 7
-    ERASE = 8  # Maps a value that nothing observes to one of its type (docs/reductions.md).
-    AND = 9
-    OR = 10
-    BINARY = 11
-
-
-class Source(IntEnum):
-    """How a step defines a variable. The comment names the operand."""
-
-    LET = 0  # A node.
-    EXISTENCE = 1
-    KEY = 2  # A position in the key.
-    COLUMN = 3  # The position of a cell.
-    NOTHING = 4
-    AGGREGATE = 5  # An `Output`.
-
-
-class BinaryOperator(IntEnum):
-    EQUAL = 0
-    NOT_EQUAL = 1
-    LESS = 2
-    LESS_OR_EQUAL = 3
-    GREATER = 4
-    GREATER_OR_EQUAL = 5
-    ADD = 6
-    SUBTRACT = 7
-    STRING_LESS = 8
-    STRING_LESS_OR_EQUAL = 9
-    STRING_GREATER = 10
-    STRING_GREATER_OR_EQUAL = 11
-
-
-class Node(Record):
-    """A node of an expression. `operator` applies to the kind `BINARY`."""
-
-    kind: NodeKind
-    operator: BinaryOperator
-    left: int
-    right: int
-
-
-class PointKind(IntEnum):
-    ASSIGN = 0
-    BRANCH = 1
-    READ = 2
-    INSERT = 3
-    UPDATE = 4
-    DELETE = 5
-    EMIT = 6
-    SEND = 7
-    REPLY = 8
-    COMMIT = 9
-    ACQUIRE = 10
-    RELEASE = 11
-    FINISH = 12
-    ABORT = 13
-    AGGREGATE = 14
-
-
-class Conflict(IntEnum):
-    FAIL = 0
-    IGNORE = 1
-    UPDATE = 2
-
-
-class Lifetime(IntEnum):
-    SESSION = 0
-    TTL = 1
-    UNLIMITED = 2
-
-
-class ReplyKind(IntEnum):
-    ANSWERED = 0
-    REFUSED = 1
-    TRANSIENT = 2
-    LOST = 3
-
-
-class Output(IntEnum):
-    """What a statement binds, besides an index into the key and then the columns."""
-
-    EXISTS = -1
-    MATCHED = -2
-    NOTHING = -3
-    COUNT = -4
-    SUM = -5
-
-
-class Point(Record):
-    """A program point. The points of all operations share one table.
-
-    | Member | Meaning |
-    |---|---|
-    | `other_point` | the `else`, `on_busy` or `on_timeout` continuation |
-    | `expression` | the node of the assigned value, the condition or `where` |
-    | `target` | the register, table, call, lock name or result signature |
-    | `key`, `values` | lists of nodes; `values` of an insert has one for each column |
-    | `assignments` | a list with a node, or `NONE`, for each column |
-    | `outputs` | a list of pairs: a register, and an `Output` or a member of a call's result |
-    | `scope_tables` | the list of the tables that the transaction names |
-    | `entry` | the observation that a reply counts |
-    | `assigns_values` | an upsert that has no `set` |
-    | `always_changes` | a write that is work whenever it matches |
-    | `result_parts` | a list of the positions at which an inserted key is the result of a call |
-    | `handler_...` | the start of its `on_error`, and the number of locks around that |
-    | `is_pause_point`, `leads_to_abandonment` | it is among `pause_points`, `abandoning_points` |
-    | `is_failure` | a `fail` that settles its input |
-    | `skips_unchanged` | a write that keeps no new version of a row that it leaves as it is |
-    | `can_replace`, `can_miss` | a statement that can replace a row, or miss the replacement |
-    | `can_wait` | a point that can wait for a lock |
-    | `is_decision` | a point from which the attempt can learn something |
-    | `is_fallible`, `is_immediate` | it can raise an error; it can do so after its effect |
-    | `uses_connection` | it fails once the connection is lost |
-    | `shows_disconnection` | the connection can be lost just before it, to some effect |
-    | `is_mover` | a lock that is observed only by waiting for it (docs/reductions.md) |
-    """
-
-    kind: PointKind
-    step: int
-    live_registers: int
-    next_point: int
-    other_point: int
-    expression: int
-    target: int
-    key: int
-    values: int
-    assignments: int
-    outputs: int
-    scope_tables: int
-    on_conflict: Conflict
-    lifetime: Lifetime
-    reply_kind: ReplyKind
-    entry: int
-    result_parts: int
-    handler_point: int
-    handler_lock_count: int
-    is_silent: bool
-    is_let: bool
-    expired_count: int
-    is_deferred: bool
-    needs_snapshot: bool
-    is_serializable: bool
-    is_for_update: bool
-    assigns_values: bool
-    always_changes: bool
-    skips_unchanged: bool
-    can_replace: bool
-    can_miss: bool
-    can_wait: bool
-    can_take_snapshot: bool
-    is_decision: bool
-    is_fallible: bool
-    is_immediate: bool
-    uses_connection: bool
-    shows_disconnection: bool
-    is_lagging: bool
-    is_pause_point: bool
-    leads_to_abandonment: bool
-    is_abandoned: bool
-    is_failure: bool
-    is_rejected: bool
-    is_mover: bool
 
 
 class Violation(IntEnum):
@@ -215,6 +41,8 @@ class Violation(IntEnum):
     BROKEN_INVARIANT = 18
     ILLEGAL_TRANSITION = 19
     UNFINISHED_ROW = 20
+    INTERLEAVED_READ_BACK = 21
+    OUTDATED_COPY = 22
 
 
 class Step(Record):
@@ -249,14 +77,20 @@ class Step(Record):
     iterations: int
     equivalent_entries: int
     is_bookkeeping: bool
-    condition: int  # Of a prefix read: a node, and the index of a column. Either can be `NONE`.
-    summed_column: int
+    condition: int  # From here to `maximum_addend`: the nodes and `ReadGroups` of a prefix read.
+    summand: int
+    parameters: int
+    first_group: int
+    group_count: int
+    minimum_addend: int
+    maximum_addend: int
     is_write: bool
     is_publish: bool
     is_required: bool
     is_shared: bool
     is_abandoning: bool
     is_tracked: bool
+    is_unrepeatable: bool  # A publish whose message nothing can equal.
     is_goal_repeat: bool
 
 
@@ -279,6 +113,9 @@ class RaceStep(Record):
     | `tested_cells` | pairs of a step and a position |
     | `inserted_cells`, `updated_cells` | pairs of a position and a `Touch` |
     | `..._nodes` | the nodes that staleness evaluates again |
+    | `copied_cells` | pairs of a write and a position that a read reads back, or a call copies |
+    | `source_steps` | the steps of which a call sends a copy |
+    | `earlier_calls` | pairs of a call that copies this later write, and a position |
     | `dependencies` | the steps on which its work depends |
 
     `committing_step` is the transaction around the step, or else the step itself.
@@ -294,6 +131,9 @@ class RaceStep(Record):
     value_nodes: int
     inserted_nodes: int
     condition_nodes: int
+    copied_cells: int
+    source_steps: int
+    earlier_calls: int
     dependencies: int
     committing_step: int
     skip_scope: int
@@ -304,6 +144,9 @@ class RaceStep(Record):
     skips_if_false: bool
     is_replayed: bool
     is_noticed: bool
+    is_working: bool
+    is_source: bool
+    is_lagging: bool
     is_insert: bool
     is_append: bool
 
@@ -357,7 +200,8 @@ class Call(Record):
     | `signature` | the number of the names of the values |
     | `first_outcome` | the first of `outcome_count` rows of `Model.outcomes` |
     | `transient_outcomes`, `transient_points` | parallel lists of literals and of points |
-    | `result_fields` | a list of pairs: a member of the result, and the input's field for it |
+    | `result_fields` | a list of pairs: a member, and its distance from the last field's end |
+    | `shares_results` | it can take these from any input of the scenario |
     | `key_relations` | a list of pairs: a step that may own the key, and `KeyRelation` flags |
     | `source_...` | the column of which a part of the key is a copy, and the nodes of its row |
     """
@@ -382,11 +226,14 @@ class Call(Record):
     on_mismatch: Mismatch
     storage_kind: Storage
     has_owner: bool
+    shares_results: bool
     has_binding: bool
     is_lookup: bool
     is_stateful: bool
+    receives_copies: bool
     is_retained: bool
     is_read_only: bool
+    has_shared_values: bool
     calls_operation: bool
     can_resend: bool
     reconciles: bool
@@ -394,14 +241,14 @@ class Call(Record):
 
 class TableType(Record):
     """`is_written` is set if some operation of the slice writes the table, and `can_be_shared`
-    if serialization counts its rows.
+    if serialization counts its rows. With `is_expiring`, its initial rows can vanish.
 
     `counter_limits` lists pairs of a column and an integer value that it is compared with.
     `invariants` and `final_conditions` list nodes. `transitions` lists pairs of a column and the
     list of its legal pairs of values.
     For race freedom, the checked operation can assign the cells in the list `raced_positions`, and
-    its reads follow those in `followed_positions`.
-    `is_aggregated` is set if it has a prefix read. See `lowering/other_rows.py` for what follows.
+    its reads follow those in `followed_positions`. `watched_positions` is as in `Copies`.
+    `is_aggregated` is set if it has a prefix read. `shares_groups` is `is_partition`.
     """
 
     key_length: int
@@ -411,18 +258,22 @@ class TableType(Record):
     final_conditions: int
     transitions: int
     closed_violations: int
+    contention_limit: int  # As in `AmbiguousReads`, or 0.
     raced_positions: int
     followed_positions: int
+    watched_positions: int
     is_unique: bool
     is_written: bool
     can_be_shared: bool
     is_lagging: bool
     is_polled: bool
     is_retained: bool
+    is_expiring: bool
     has_any_initial_row: bool
+    can_lack_initial_row: bool
     is_aggregated: bool
-    other_group_count: int
-    filler: int
+    shares_groups: bool
+    shortest_prefix_length: int
 
 
 class Retention(Record):
@@ -467,6 +318,7 @@ class Operation(Record):
     | `period_limit` | the most inputs for one row |
     | `selection_step` | the step that race freedom has for the selection, before its guard |
     | `used_retentions` | any operation: a list of the rows of `Model.retentions` that it uses |
+    | `can_fuse` | any operation: a relaxed search fuses the starts and ends of its attempts |
     | `writes_polled_table` | any operation: it writes the table that the checked one polls |
     """
 
@@ -501,8 +353,10 @@ class Operation(Record):
     is_continuation: bool
     is_covered: bool
     shares_job: bool
+    has_other_publisher: bool
     writes_polled_table: bool
     keeps_missing_keys: bool
+    can_fuse: bool
     can_retry: bool
     can_redeliver_running: bool
     can_redeliver_settled: bool
@@ -535,6 +389,7 @@ class Reduction(IntEnum):
     ATOMIC_BLOCKS = 3
     DEAD_VALUES = 4
     INDEPENDENCE = 5
+    RELAXATION = 6
 
 
 # The entry of a rejection. Its label is `Model.label_count` plus the index of the input.
@@ -548,9 +403,11 @@ class Model(Record):
     |---|---|
     | `closed_violations` | the kinds that are closed for the operation |
     | `closed_label_violations` | for each label, the kinds that are closed for its target |
+    | `label_followers` | for each label, the list of its `Checks.followers` |
     | `arisen_capacity` | the sum of the capacities of the consumers |
     | `fallbacks` | a list of pairs: a call, and the list of the entries that are its faults |
     | `has_appends` | some step inserts into a table that is not unique |
+    | `has_observable_locks`, `judges_one_attempt` | what a relaxed search keeps |
     | `has_alternatives` and the next three | the `Environment` of the search |
     | `call_flags` | the `CallFlag` flags of each call |
     """
@@ -579,6 +436,8 @@ class Model(Record):
     has_compensations: bool
     has_recovery: bool
     has_consumers: bool
+    has_observable_locks: bool
+    judges_one_attempt: bool
     can_abandon: bool
     has_counter_limits: bool
     has_alternatives: bool
@@ -589,6 +448,7 @@ class Model(Record):
     lists: Vector
     call_flags: Vector
     closed_label_violations: Vector
+    label_followers: Vector
     nodes: Table[Node]
     points: Table[Point]
     steps: Table[Step]

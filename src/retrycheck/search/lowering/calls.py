@@ -60,12 +60,16 @@ class CallLowering:
             key_relations=self._lower_key_relations(send),
             on_mismatch=Mismatch[(send.on_mismatch or "unknown").upper()],
             has_owner=step.target in context.checks.collision_targets,
+            shares_results=self._operation.name in context.consumers,
             has_binding=step.binding is not None,
             storage_kind=Storage[(send.storage or "nothing").upper()],
             is_lookup=send.is_lookup,
             is_stateful=not step.calls_operation and step.target in context.checks.stateful_targets,
+            receives_copies=not step.calls_operation
+            and step.target in context.checks.copies.targets,
             is_retained=get_provider(context.slice, step).retention is not None,
             is_read_only=send.is_read_only,
+            has_shared_values=send.has_shared_values,
             calls_operation=step.calls_operation,
             can_resend=step.retry,
             reconciles=step.reconciles,
@@ -90,12 +94,12 @@ class CallLowering:
             context.fallbacks += (len(context.calls), context.lists.add_list(entries))
 
     def _lower_result_fields(self, step: syntax.Call) -> int:
-        members = self._context.result_members.get(self._operation.name, ())
+        members = self._context.result_members[self._operation.name]
         items: list[int] = []
-        for field, (step_index, member) in enumerate(members, len(self._operation.input.fields)):
-            if step_index == step.index:
-                self._expressions.read_fields.add(field)
-                items += (self.get_member_number(member), field)
+        for position, (reference, member) in enumerate(members):
+            if reference == StepReference(self._operation.name, step.index):
+                self._expressions.read_fields.add(len(self._operation.input.fields) + position)
+                items += (self.get_member_number(member), len(members) - position)
         return self._context.lists.add_list(items)
 
     def _lower_key_relations(self, send: Send) -> int:

@@ -47,6 +47,7 @@ def lower_consumer(context: LoweringContext, expressions: ExpressionLowering) ->
         "is_continuation": consumer.is_continuation,
         "is_covered": consumer.is_covered,
         "shares_job": consumer.shares_job,
+        "has_other_publisher": consumer.has_other_publisher,
     }
     if consumer.class_key is not None:
         members["arisen_key"] = add_list(map(fields.index, consumer.class_key))

@@ -4,21 +4,14 @@ from retrycheck.model import steps as syntax
 from retrycheck.model.declarations import Operation
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
-from retrycheck.search.kernel.tables import (
-    NONE,
-    Call,
-    Node,
-    Outcome,
-    Point,
-    RaceStep,
-    Step,
-    Violation,
-)
+from retrycheck.search.kernel.points import Node, Point
+from retrycheck.search.kernel.tables import NONE, Call, Outcome, RaceStep, Step, Violation
 from retrycheck.search.lowering.builders import ListBuilder, Numbering, TableBuilder, ValueCodec
 from retrycheck.search.lowering.dead_values import Relevance, find_relevance
 from retrycheck.search.lowering.entries import Entries
 from retrycheck.search.lowering.other_rows import describe_other_rows
-from retrycheck.semantics.bounds.call_results import list_result_members
+from retrycheck.search.lowering.relaxation import find_plain_leases
+from retrycheck.semantics.bounds.call_results import list_consumers, list_result_members
 from retrycheck.semantics.execution.flatten import build_programs
 from retrycheck.semantics.properties.checks import build_checks
 from retrycheck.semantics.properties.findings import build_masks
@@ -50,9 +43,15 @@ class LoweringContext:
         self.other_rows = {
             name: describe_other_rows(slice_, name) for name in sorted(self.checks.prefix_tables)
         }
-        self.programs = build_programs(slice_, self.checks)
+        self.programs = build_programs(slice_)
+        self.consumers, members = list_consumers(slice_), list_result_members(slice_)
         self.result_members = {
-            name: members for name, members in list_result_members(slice_).items() if members
+            name: [
+                (StepReference(caller, step_index), member)
+                for caller in [name] * (name not in self.consumers) + self.consumers
+                for step_index, member in members[caller]
+            ]
+            for name in members
         }
         self.table_indexes = {name: index for index, name in enumerate(slice_.tables)}
         self.codec = ValueCodec()
@@ -80,12 +79,14 @@ class LoweringContext:
             for step in steps
         )
         self.written_tables = {step.table for step in steps if isinstance(step, syntax.Write)}
+        self.written_tables.update(self.checks.expiring_tables)
         self.observable_locks = {
             step.name
             for step in steps
             if isinstance(step, syntax.Lock)
             and (step.lifetime != "session" or step.on_busy is not None)
         }
+        self.plain_leases = find_plain_leases(steps)
 
     def list_steps(self, operation: Operation) -> list[syntax.Step]:
         """Under race freedom, the steps of a poller follow those of its selection."""

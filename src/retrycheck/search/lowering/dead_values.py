@@ -19,6 +19,7 @@ from retrycheck.model.expressions import (
     InputField,
     RowColumn,
     Unary,
+    iter_conjuncts,
     iter_subexpressions,
 )
 from retrycheck.model.steps import Step, iter_steps
@@ -26,6 +27,7 @@ from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.values import Value, compute_digest
+from retrycheck.search.lowering.inert_writes import find_inert_steps, find_unobserved_tables
 from retrycheck.semantics.bounds.counters import Column, CounterAnalysis, get_updates, is_fixed
 from retrycheck.semantics.execution.environment import find_late_targets
 from retrycheck.semantics.execution.providers import get_provider
@@ -52,7 +54,8 @@ class Relevance(Value, frozen=True):
     """The default keeps every value. `changing_steps` are the writes that change every match.
 
     `constant_keys` has the publishes and calls that do no work for a class once they, or a step
-    with the same target and the same digest of the key, were executed for it.
+    with the same target and the same digest of the key, were executed for it. `inert_writes.py`
+    defines the last two members.
     """
 
     dead_columns: frozenset[Column] = frozenset()
@@ -60,6 +63,8 @@ class Relevance(Value, frozen=True):
     changing_steps: frozenset[StepReference] = frozenset()
     constant_keys: dict[StepReference, bytes] = {}
     version_copies: tuple[tuple[str, VersionCopy], ...] = ()
+    inert_steps: frozenset[StepReference] = frozenset()
+    unobserved_tables: frozenset[str] = frozenset()
 
 
 def find_relevance(slice_: Slice, checks: Checks) -> Relevance:
@@ -81,7 +86,8 @@ class _ValueFlow:
         self._constant_keys: dict[StepReference, bytes] = {}
         self._version_copies: dict[tuple[str, BindingMember], VersionCopy] = {}
         self._non_growing_columns: set[Column] = set()
-        self._can_see_old_rows = bool(checks.races)  # That monitor reads the copies again.
+        self._raced_columns: set[_Location] = set()
+        self._can_see_old_rows = bool(checks.consumers)  # The fields of a poller change.
         self._non_growing_columns.update(
             Column(name, column)
             for name, table in slice_.tables.items()
@@ -93,34 +99,70 @@ class _ValueFlow:
             self._observed.update(Column(name, n.name) for n in nodes if isinstance(n, RowColumn))
         self._late_targets = find_late_targets(slice_)
         self._observed.update(checks.counter_limits)
+        self._observed.update(
+            Column(table, list(slice_.tables[table].columns)[position - 1])
+            for table, position in checks.copies.watched_cells
+        )
 
     def add_operation(self, operation: Operation) -> None:
         self._operation = operation
         self._nullable_fields = collect_nullable_fields(operation)
         self._versioned_steps: set[int] = set()
         self._counters = CounterAnalysis(operation, self._slice.tables)
+        if (poll := operation.poll) is not None:
+            self._observed.update(
+                Column(poll.table, n) for n in self._slice.tables[poll.table].columns
+            )
         for step in iter_steps(operation.steps):
             self._add_step(step)
-            if isinstance(step, syntax.Publish | syntax.Call):
+            if isinstance(step, syntax.Publish | syntax.Call) and not self._checks.consumers:
                 self._add_constant_key(step)
         if self._checks.races:
             self._observe_raced_columns(self._checks.races[operation.name])
 
     def _observe_raced_columns(self, races: RaceAnalysis) -> None:
-        """Race freedom notices each change of a cell that a read follows or a step relies on."""
+        """Race freedom notices each change of a cell that a read follows or a step relies on.
+
+        It needs the value too, unless only increments and their version checks use it.
+        """
         uses = {use for reliance in races.reliance.values() for use, _ in reliance}
         uses.update(Use(index, p) for index, used in races.used_positions.items() for p in used)
+        valued_uses = set[Use]().union(
+            *(
+                races.find_uses(step, self._list_value_dependent_expressions(step, races))
+                for step in races.steps
+            )
+        )
         for step in races.steps:
             if isinstance(step, syntax.TableStatement):
-                columns = enumerate(self._slice.tables[step.table].columns, 1)
-                self._observed.update(
-                    Column(step.table, name) for p, name in columns if Use(step.index, p) in uses
-                )
+                for position, name in enumerate(self._slice.tables[step.table].columns, 1):
+                    if (use := Use(step.index, position)) in uses:
+                        columns = self._observed if use in valued_uses else self._raced_columns
+                        columns.add(Column(step.table, name))
+
+    def _list_value_dependent_expressions(
+        self, step: Step, races: RaceAnalysis
+    ) -> list[Expression]:
+        """Return the expressions of `step` that can differ once they use the current rows."""
+        if not isinstance(step, syntax.Update):
+            return list(syntax.get_expressions(step))
+        is_retested = step.binding is None or step.index in races.noticed_steps
+        conditions = (
+            each
+            for each in iter_conjuncts(step.where)
+            if not (is_retested and isinstance(each, Binary) and each.operator == "==")
+            or self._counters.find_version_check(each, step) is None
+        )
+        values = (
+            v for n, v in step.assignments.items() if self._counters.get_increment(step, n) <= 0
+        )
+        return [*step.key, *conditions, *values]
 
     def build_relevance(self) -> Relevance:
         tables = self._slice.tables.items()
         columns = {Column(name, column) for name, table in tables for column in table.columns}
         checked = {Column(c.read.table, c.variable.member) for c in self._version_copies.values()}
+        checked |= columns & self._raced_columns
         growing = set() if self._can_see_old_rows else columns - self._non_growing_columns
         observed = self._find_observed([*self._observed, *(checked - growing)])
         versions = checked - observed
@@ -135,6 +177,10 @@ class _ValueFlow:
             changing_steps=frozenset(self._changing_steps),
             constant_keys=self._constant_keys,
             version_copies=tuple(copies),
+            inert_steps=find_inert_steps(self._slice),
+            unobserved_tables=find_unobserved_tables(
+                self._slice, self._checks, self._changing_steps
+            ),
         )
 
     def _find_observed(self, roots: Iterable[_Location]) -> set[_Location]:
@@ -149,7 +195,7 @@ class _ValueFlow:
     def _iter_sources(self, expression: Expression | None, step: Step) -> Iterator[_Location]:
         """Yield the locations that the value is a sum of. Those that it compares are observed."""
         match expression:
-            case RowColumn(name) if isinstance(step, syntax.TableStatement):
+            case RowColumn(name) if isinstance(step, syntax.TableStatement | syntax.PrefixRead):
                 yield Column(step.table, name)
             case Binding() | BindingMember():
                 yield _Register(self._operation.name, expression)
@@ -193,6 +239,8 @@ class _ValueFlow:
                 for name in self._slice.tables[step.table].columns:
                     register = _Register(operation_name, BindingMember(binding, name))
                     self._sources[register].add(Column(step.table, name))
+            case syntax.PrefixRead():
+                self._observe((*step.prefix, step.where, step.summand), step)
             case syntax.Insert() | syntax.Update() | syntax.Delete():
                 self._add_write(step)
             case syntax.Let():

@@ -19,7 +19,8 @@ from retrycheck.model.expressions import (
 )
 from retrycheck.model.steps import Let, PrefixRead, Read, Step, TableStatement
 from retrycheck.schema.goals import StepReference
-from retrycheck.search.kernel.tables import NONE, BinaryOperator, NodeKind, Output, Source
+from retrycheck.search.kernel.points import BinaryOperator, NodeKind, Output, Source
+from retrycheck.search.kernel.tables import NONE
 from retrycheck.search.lowering.context import LoweringContext
 from retrycheck.semantics.execution.program import Variable
 from retrycheck.semantics.properties.labels import create_expired_label

@@ -7,7 +7,6 @@ from retrycheck.model.declarations import Operation
 from retrycheck.plan.features import collect_features
 from retrycheck.plan.searches import ScenarioSearch
 from retrycheck.plan.slices import Slice
-from retrycheck.schema.goals import StepReference
 from retrycheck.search.features import select_reductions
 from retrycheck.search.kernel import tables
 from retrycheck.search.kernel.tables import NONE, CallFlag, Model, Monitor, Reduction
@@ -17,6 +16,7 @@ from retrycheck.search.lowering.context import LoweringContext
 from retrycheck.search.lowering.expressions import ExpressionLowering
 from retrycheck.search.lowering.points import PointLowering
 from retrycheck.search.lowering.races import RaceLowering
+from retrycheck.search.lowering.relaxation import can_fuse
 from retrycheck.search.lowering.steps import StepLowering
 from retrycheck.search.lowering.tables import lower_retentions, lower_tables, lower_used_retentions
 from retrycheck.search.native.records import Vector
@@ -26,7 +26,11 @@ from retrycheck.semantics.execution.environment import (
 )
 from retrycheck.semantics.execution.runtime import Condition, OperationRuntime, resolve_facts
 from retrycheck.semantics.execution.state import FAILURE_LIMIT
+from retrycheck.semantics.properties.labels import Label
 from retrycheck.semantics.properties.provider_keys import get_owner_key
+
+# With fewer attempts, choosing the judged one costs more states than it saves.
+_MAX_FULLY_JUDGED_CONCURRENCY = 2
 
 
 class LoweredSteps:
@@ -65,12 +69,21 @@ class LoweredSteps:
             "used_retentions": lower_used_retentions(context, operation.name),
             "entry_point": lowering.entry_point,
             "register_count": len(context.programs[operation.name].registers),
-            "field_count": len(fields) + len(context.result_members.get(operation.name, ())),
+            "field_count": len(fields) + len(context.result_members[operation.name]),
             "keeps_missing_keys": checks.monitor == "recoverability"
             and bool(context.programs[operation.name].abandoning_points),
             "version_copies": lowering.lower_version_copies(),
             "read_fields": context.lists.add_list(sorted(expressions.read_fields)),
         }
+
+    def _lower_followers(self, labels: list[Label]) -> Vector:
+        followers, numbers = self.context.checks.followers, {k: n for n, k in enumerate(labels)}
+        return Vector.from_values(
+            self.context.lists.add_list(
+                sorted(numbers[each] for each in followers.get(label, ()) if each in numbers)
+            )
+            for label in labels
+        )
 
     def _list_model_members(self) -> dict[str, Any]:
         context, slice_ = self.context, self.context.slice
@@ -91,6 +104,9 @@ class LoweredSteps:
             "work_label_count": sum(label.is_work for label in labels),
             "arisen_capacity": sum(each.capacity for each in context.checks.consumers.values()),
             "has_consumers": bool(context.checks.consumers),
+            "has_observable_locks": bool(context.observable_locks - context.plain_leases),
+            "judges_one_attempt": context.checks.monitor in ("race_freedom", "serialization")
+            and slice_.bounds.concurrency > _MAX_FULLY_JUDGED_CONCURRENCY,
             "closed_violations": context.lower_closed_violations(slice_.goal.operation),
             "has_baseline": context.checks.compares_totals,
             "counts_steps": context.checks.counts_steps,
@@ -112,6 +128,7 @@ class LoweredSteps:
             "closed_label_violations": Vector.from_values(
                 map(context.lower_closed_violations, label_targets)
             ),
+            "label_followers": self._lower_followers(labels),
             "nodes": context.nodes.build_table(),
             "points": points,
             "steps": context.steps.build_table(),
@@ -138,9 +155,8 @@ class LoweredSearch:
         self.step_references = context.step_references
         self.codec = context.codec
         self.result_steps = [
-            sorted({context.step_rows[StepReference(name, index)] for index, _ in members})
-            for name in context.programs
-            for members in [context.result_members.get(name, ())]
+            list(dict.fromkeys(context.step_rows[reference] for reference, _ in members))
+            for members in context.result_members.values()
         ]
         self._lists = context.lists.copy()
         self._operation_rows = TableBuilder(tables.Operation)
@@ -150,15 +166,17 @@ class LoweredSearch:
             self._add_operation(operation, members, runtimes[operation.name])
         features = collect_features(scenario_search.slice)
         self.reductions = select_reductions(steps.reductions, features)
-        for name, consumer in context.checks.consumers.items():
-            orders = (runtimes[name].ordering.condition, runtimes[name].waiting.condition)
-            # An input that arises could share a class or an order with another component.
-            if (consumer.is_covered and consumer.class_key is not None) or orders != (None, None):
+        for consumer in context.checks.consumers.values():
+            # An input that arises could share a class with another component.
+            if consumer.is_covered and consumer.class_key is not None:
                 self.reductions.discard(Reduction.INDEPENDENCE)
+        operations = self._operation_rows.build_table()
+        if not (operations.get_column("can_fuse").any() or context.relevance.unobserved_tables):
+            self.reductions.discard(Reduction.RELAXATION)
         self.model = Model(
             reductions=sum(1 << each for each in self.reductions),
             lists=Vector.from_values(self._lists.words),
-            operations=self._operation_rows.build_table(),
+            operations=operations,
             **steps.model_members,
             **self._lower_environment(),
         )
@@ -198,6 +216,13 @@ class LoweredSearch:
         ]
         self._operation_rows.add_row(
             **members,
+            can_fuse=can_fuse(
+                self.scenario_search.slice,
+                operation,
+                runtime,
+                operation.name in self._context.checks.consumers,
+                operation.name in self._environment.retry_windows,
+            ),
             retry_window=self._environment.retry_windows.get(operation.name, NONE),
             member_limit=NONE if runtime.member_limit is None else runtime.member_limit,
             sharing=self._lists.add_list(sharing),

@@ -1,11 +1,11 @@
-"""Describe the rows that only a prefix read sees with finitely many variables.
+"""Describe the initial rows that a prefix read does not list with finitely many variables.
 
-Under each prefix they form *groups*. A group is a count and one row, and stands for that row and
-for copies of it in which the summed column is `filler`. This yields every count and sum that any
-rows can have, under the conditions that `describe_other_rows` tests.
+They form *groups*. A group is a count, one of its rows, and the sum over its other rows. Every
+scenario has values for these, but not all values have a scenario (docs/kernel.md).
 """
 
 from collections.abc import Container
+from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -15,6 +15,7 @@ from retrycheck.model.expressions import (
     InputField,
     RowColumn,
     Unary,
+    iter_nodes,
     iter_subexpressions,
 )
 from retrycheck.model.steps import PrefixRead, TableStatement, iter_steps
@@ -23,6 +24,8 @@ from retrycheck.plan.slices import Slice
 from retrycheck.schema.values import Value
 from retrycheck.semantics.bounds.counters import Column, is_fixed
 from retrycheck.semantics.bounds.domain_types import ValueDomain, create_type_domain
+
+_MAX_BOUND = 1 << 16
 
 FixedRow = tuple[str, tuple[Expression, ...]]
 
@@ -36,44 +39,107 @@ def list_fixed_rows(slice_: Slice, operation: Operation, tables: Container[str])
     return [(table, key) for table, key in rows if table in tables and all(map(is_fixed, key))]
 
 
-class OtherRowGroups(Value, frozen=True):
-    """The default has no group, and means that the kernel cannot search the table's reads."""
+class ReadGroups(NamedTuple):
+    """The groups that one read adds up, of which there are some for each value of `parameters`.
 
-    group_count: int = 0
-    columns: dict[str, ValueDomain] = {}
-    summed_column: str | None = None
-    filler: int = 0
+    Each row adds a value within `addends` to the sum.
+    """
+
+    groups: range
+    parameters: tuple[Expression, ...]
+    addends: ValueDomain
+
+
+class OtherRowGroups(Value, frozen=True):
+    """`reads` has a read for each group. `members` has the key and then the columns of a row.
+
+    With `is_partition`, all reads share the groups. Otherwise a group has the rows of one read.
+    """
+
+    reads: tuple[PrefixRead, ...] = ()
+    members: dict[str, ValueDomain] = {}
+    is_partition: bool = False
+
+    def describe_read(self, read: PrefixRead) -> ReadGroups:
+        index = (
+            list(map(_get_read_signature, self.reads)).index(_get_read_signature(read))
+            if not self.is_partition
+            else 0
+        )
+        groups = range(len(self.reads)) if self.is_partition else range(index, index + 1)
+        summed = (
+            self.members.get(read.summand.name) if isinstance(read.summand, RowColumn) else None
+        )
+        return ReadGroups(groups, _list_parameters(read), _bound_addends(summed))
 
 
 def describe_other_rows(slice_: Slice, name: str) -> OtherRowGroups:
-    """Rows that meet a condition and rows that do not are one group each."""
+    """Reads that differ only in having the one `where` or `sum` partition the rows by `where`."""
     table, operations = slice_.tables[name], (slice_.operation, *slice_.peers)
     steps = (step for each in operations for step in iter_steps(each.steps))
     reads = [step for step in steps if isinstance(step, PrefixRead) and step.table == name]
-    conditions = list({repr(read.where): read.where for read in reads}.values())
-    summands = list({repr(read.summand): read.summand for read in reads if read.summand}.values())
-    tests = [each for each in conditions if each is not None]
-    nodes = [node for each in (*tests, *table.invariant) for node in iter_subexpressions(each)]
-    plain_columns = [RowColumn(column) for column in table.columns]
-    if (
-        len({len(read.prefix) for read in reads} | {len(table.key)}) != 2
-        or any(len(read.prefix) == len(table.key) for read in reads)
-        or max(len(tests), len(summands)) > 1
-        or not all(isinstance(n, Binary | Unary | Constant) or n in plain_columns for n in nodes)
-    ):
-        return OtherRowGroups()
+    terms = [*table.invariant, *(term for read in reads for term in _list_terms(read))]
     null_tested = collect_null_tested_columns(operations)
-    columns = {
+    members = {part: _create_key_domain(RowColumn(part), terms, reads) for part in table.key} | {
         column: create_type_domain(type_, Column(name, column) in null_tested)
         for column, type_ in table.columns.items()
     }
-    if not summands:
-        return OtherRowGroups(len(conditions), columns)
-    if not isinstance(summand := summands[0], RowColumn) or summand not in plain_columns:
-        return OtherRowGroups()
-    domain = columns[summand.name]
-    filler = domain.minimum or 0
-    has_gaps = filler != 0 and None in domain.literals
-    if summand in nodes or not domain.has_integers or domain.maximum is not None or has_gaps:
-        return OtherRowGroups()
-    return OtherRowGroups(len(conditions), columns, summand.name, filler)
+    lengths, conditions, summands = map(set, zip(*map(_get_read_signature, reads), strict=True))
+    if any(len(each - {repr(None)}) > 1 for each in (lengths, conditions, summands)) or any(
+        map(_list_parameters, reads)
+    ):
+        return OtherRowGroups(
+            tuple({_get_read_signature(read): read for read in reads}.values()), members
+        )
+    summing_read = max(reads, key=lambda read: read.summand is not None)
+    return OtherRowGroups((summing_read,) * len(conditions), members, is_partition=True)
+
+
+def _get_read_signature(read: PrefixRead) -> tuple[str, str, str]:
+    return repr(len(read.prefix)), repr(read.where), repr(read.summand)
+
+
+def _list_terms(read: PrefixRead) -> list[Expression]:
+    return [each for each in (read.where, read.summand) if each is not None]
+
+
+def _list_parameters(read: PrefixRead) -> tuple[Expression, ...]:
+    """Return the largest subexpressions that depend on the attempt, and not on the row."""
+    parameters, pending = [], _list_terms(read)
+    while pending:
+        nodes = list(iter_subexpressions(expression := pending.pop()))
+        if not any(isinstance(node, RowColumn) for node in nodes):
+            is_constant = all(isinstance(node, Constant | Unary | Binary) for node in nodes)
+            parameters += [] if is_constant else [expression]
+        elif isinstance(expression, Binary):
+            pending += (expression.left, expression.right)
+        elif isinstance(expression, Unary):
+            pending.append(expression.operand)
+    return tuple(parameters)
+
+
+def _create_key_domain(
+    part: RowColumn, terms: list[Expression], reads: list[PrefixRead]
+) -> ValueDomain:
+    """A key has no type, so the use of `part` in `terms` gives it one."""
+    nodes = list(iter_nodes(terms))
+    uses = [node for node in nodes if isinstance(node, Binary) and part in (node.left, node.right)]
+    if part not in nodes or any(use.orders_strings for use in uses):
+        return ValueDomain(has_strings=True)
+    is_summed = any(read.summand == part for read in reads) or Unary("-", part) in nodes
+    if is_summed or any(use.operator not in ("==", "!=", "and", "or") for use in uses):
+        return ValueDomain(has_integers=True)
+    return ValueDomain((False, True), has_strings=True, has_integers=True)
+
+
+def _bound_addends(summed: ValueDomain | None) -> ValueDomain:
+    """`null` adds 0. A bound that is too large to be a coefficient is left open."""
+    if summed is None or not (summed.has_integers or summed.literals):
+        return ValueDomain(has_integers=True)
+    values = [each if type(each) is int else 0 for each in summed.literals]
+    ends = (summed.minimum, summed.maximum) if summed.has_integers else (values[0], values[0])
+    minimum, maximum = (
+        None if end is None or abs(bound := select([end, *values])) > _MAX_BOUND else bound
+        for end, select in zip(ends, (min, max), strict=True)
+    )
+    return ValueDomain(has_integers=True, minimum=minimum, maximum=maximum)

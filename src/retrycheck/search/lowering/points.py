@@ -5,13 +5,15 @@ from typing import assert_never
 from retrycheck.model import steps as syntax
 from retrycheck.model.expressions import Binding, Constant, Exists, Expression
 from retrycheck.schema.goals import StepReference
-from retrycheck.search.kernel.tables import NONE, Conflict, Lifetime, Output, PointKind, ReplyKind
+from retrycheck.search.kernel.points import Conflict, Lifetime, Output, PointKind, ReplyKind
+from retrycheck.search.kernel.tables import NONE
 from retrycheck.search.lowering.builders import Members
 from retrycheck.search.lowering.calls import CallLowering
 from retrycheck.search.lowering.context import LoweringContext
 from retrycheck.search.lowering.expressions import ExpressionLowering, get_aggregate_output
 from retrycheck.semantics.bounds.counters import Column
 from retrycheck.semantics.execution import program as points
+from retrycheck.semantics.execution.dataflow import compute_live_registers
 from retrycheck.semantics.execution.program import Variable, is_silent, uses_connection
 
 _STATEMENT_KINDS = {
@@ -42,10 +44,16 @@ class PointLowering:
 
     def add_rows(self) -> None:
         context, program = self._context, self._program
+        unjudged_registers = program.live_registers
+        if context.checks.races:
+            unjudged_registers = compute_live_registers(
+                program.points, program.registers, program.handlers
+            )
         for index, point in enumerate(program.points):
             common = {
                 "step": self.expressions.get_step_row(point.step),
                 "live_registers": context.lists.add_list(sorted(program.live_registers[index])),
+                "unjudged_registers": context.lists.add_list(sorted(unjudged_registers[index])),
                 "next_point": self._get_point(getattr(point, "next_point", None)),
                 "is_silent": is_silent(point),
                 "is_decision": isinstance(point, _DECISIONS),
@@ -135,7 +143,8 @@ class PointLowering:
             return {}
         tables = sorted(self._context.table_indexes[name] for name in scope.tables)
         return {
-            "scope_tables": self._context.lists.add_list(tables),
+            # List 0 stands for no snapshot, so a scope without tables needs another list.
+            "scope_tables": self._context.lists.add_list(tables or [NONE]),
             "is_serializable": scope.isolation == "serializable",
         }
 
@@ -157,6 +166,7 @@ class PointLowering:
             **self._lower_scope(point.scope),
             "is_serializable": point.is_serializable,
             "is_lagging": point.is_lagging,
+            **self._lower_ambiguity(step),
         }
         if isinstance(step, syntax.Read):
             return members | {"is_for_update": step.for_update, "can_wait": step.for_update}
@@ -167,10 +177,12 @@ class PointLowering:
             "is_immediate": point.scope is None,
             "skips_unchanged": isolation == "mysql_repeatable_read",
         }
-        if context.result_members:
+        if any(context.result_members.values()):
             members["result_parts"] = context.lists.add_list(point.result_parts)
         reference = StepReference(self._operation.name, step.index)
         members["expression"] = self.expressions.lower_node(step.where, step)
+        members["is_inert"] = reference in context.relevance.inert_steps
+        members["is_relaxed_inert"] = step.table in context.relevance.unobserved_tables
         members["always_changes"] = reference in context.relevance.changing_steps
         if isinstance(step, syntax.Update):
             members["assignments"] = self._lower_columns(step, step.assignments)
@@ -198,6 +210,16 @@ class PointLowering:
             "needs_snapshot": point.needs_snapshot,
             **self._lower_scope(point.scope),
             "is_serializable": point.is_serializable,
+            "is_lagging": point.is_lagging,
+            **self._lower_ambiguity(point.step),
+        }
+
+    def _lower_ambiguity(self, step: syntax.Step) -> Members:
+        reads = self._context.checks.ambiguous_reads
+        reference = StepReference(self._operation.name, step.index)
+        return {
+            "follows_reinsert": reference in reads.reinserts,
+            "can_add_version": reference in reads.unchanged_writes,
         }
 
     def _lower_columns(self, step: syntax.Write, assignments: dict[str, Expression]) -> int:
@@ -263,6 +285,7 @@ class PointLowering:
             "lifetime": Lifetime[step.lifetime.upper()],
             "other_point": self._get_point(point.busy_point),
             "is_mover": is_mover,
+            "is_plain_lease": step.name in self._context.plain_leases,
             "can_wait": point.busy_point is None,
             "can_take_snapshot": point.can_take_snapshot,
             **self._lower_scope(point.scope),

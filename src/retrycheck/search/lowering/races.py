@@ -30,6 +30,8 @@ class RaceLowering:
     def add_rows(self) -> None:
         for step in self._context.list_steps(self._expressions.operation):
             members = self._lower_relations(step)
+            if self._expressions.operation is self._context.slice.operation:
+                members |= self._lower_copies(step)
             if isinstance(step, Executable):
                 members |= self._lower_executable(step)
             if isinstance(step, syntax.Write):
@@ -47,9 +49,9 @@ class RaceLowering:
             return NONE
         return self._expressions.get_step_row(self._analysis.steps[step_index])
 
-    def _get_touch(self, way: str) -> int:
-        """Each other way of assigning commutes with itself alone."""
-        return _TOUCHES.get(way, len(Touch) + self._context.names.get_number(way))
+    def _get_touch(self, touch_kind: str) -> int:
+        """Each other kind of assignment commutes with itself alone."""
+        return _TOUCHES.get(touch_kind, len(Touch) + self._context.names.get_number(touch_kind))
 
     def _lower_nodes(self, step: syntax.Step, expressions: Iterable[Expression]) -> int:
         """A step that no other input can outdate is never evaluated again."""
@@ -63,14 +65,14 @@ class RaceLowering:
         return {
             "reliance": add_list(
                 item
-                for use, way in sorted(races.reliance[index])
-                for item in (self._get_row(use.step_index), use.position, self._get_touch(way))
+                for use, touch_kind in sorted(races.reliance[index])
+                for item in (
+                    self._get_row(use.step_index),
+                    use.position,
+                    self._get_touch(touch_kind),
+                )
             ),
-            "tested_cells": add_list(
-                item
-                for use in sorted(races.tested_cells[index])
-                for item in (self._get_row(use.step_index), use.position)
-            ),
+            "tested_cells": self._lower_step_pairs(races.tested_cells[index]),
             "used_positions": add_list(sorted(races.used_positions.get(index, ()))),
             "condition_nodes": self._lower_nodes(step, analysis.list_conditions(step)),
             "committing_step": self._get_row(
@@ -83,11 +85,35 @@ class RaceLowering:
             "is_noticed": index in races.noticed_steps,
         }
 
+    def _lower_copies(self, step: syntax.Step) -> Members:
+        copies, add_list, index = (
+            self._context.checks.copies,
+            self._context.lists.add_list,
+            step.index,
+        )
+        cells = (copies.read_backs | copies.written_cells).get(index, frozenset())
+        return {
+            "copied_cells": self._lower_step_pairs(cells),
+            "source_steps": add_list(
+                map(self._get_row, sorted(copies.source_steps.get(index, ())))
+            ),
+            "earlier_calls": self._lower_step_pairs(copies.list_earlier_calls(index)),
+            "is_source": copies.is_source(index),
+            "is_lagging": getattr(step, "lagging", False),
+        }
+
+    def _lower_step_pairs(self, pairs: Iterable[tuple[int, int]]) -> int:
+        """Lower pairs of the index of a step and a position."""
+        return self._context.lists.add_list(
+            item for index, position in sorted(pairs) for item in (self._get_row(index), position)
+        )
+
     def _lower_executable(self, step: Executable) -> Members:
         context, target = self._context, get_step_target(step)
         dependencies = self._analysis.dependencies.work_dependencies.get(step.index, ())
         members = {
             "target": context.names.get_number(target),
+            "is_working": step in self._analysis.working_steps,
             "has_raced_target": target in context.checks.raced_targets,
             "dependencies": context.lists.add_list(map(self._get_row, sorted(dependencies))),
         }
@@ -100,8 +126,8 @@ class RaceLowering:
         members = {
             name: add_list(
                 item
-                for position, way in races.list_assignments(step, is_new_row).items()
-                for item in (position, self._get_touch(way))
+                for position, touch_kind in races.list_assignments(step, is_new_row).items()
+                for item in (position, self._get_touch(touch_kind))
             )
             for name, is_new_row in (("inserted_cells", True), ("updated_cells", False))
         }

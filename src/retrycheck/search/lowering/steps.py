@@ -42,11 +42,15 @@ class StepLowering:
             self._context.steps.add_row(**members)
 
     def _lower_prefix_read(self, step: syntax.PrefixRead) -> Members:
-        columns = list(self._context.slice.tables[step.table].columns)
-        name = step.summand and self._context.other_rows[step.table].summed_column
+        groups, parameters, addends = self._context.other_rows[step.table].describe_read(step)
         return {
             "condition": self._expressions.lower_node(step.where, step),
-            "summed_column": columns.index(name) if name else NONE,
+            "summand": self._expressions.lower_node(step.summand, step),
+            "parameters": self._expressions.lower_list(parameters, step),
+            "first_group": groups.start,
+            "group_count": len(groups),
+            "minimum_addend": self._context.codec.encode_value(addends.minimum),
+            "maximum_addend": self._context.codec.encode_value(addends.maximum),
         }
 
     def _lower_executable(self, step: Executable) -> Members:
@@ -57,11 +61,15 @@ class StepLowering:
         }
         if isinstance(step, syntax.Write):
             return members | {"is_write": True, "version_columns": self._lower_versions(step)}
+        is_unrepeatable = self._get_reference(step) in context.relevance.inert_steps
+        is_read = context.checks.monitor == "keeps_identity" or bool(context.checks.consumers)
         return members | {
             "target": context.names.get_number(target),
             "identity": self._lower_identity(step, target),
             "is_publish": isinstance(step, syntax.Publish),
-            "is_tracked": target in context.checks.tracked_topics,
+            "is_tracked": target in context.checks.tracked_topics
+            and (is_read or not is_unrepeatable),
+            "is_unrepeatable": is_unrepeatable,
         }
 
     def _get_reference(self, step: Executable) -> StepReference:

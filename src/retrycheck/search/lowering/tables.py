@@ -23,24 +23,29 @@ def lower_tables(context: LoweringContext) -> Table[TableType]:
             for item in (index, context.codec.encode_value(limit))
         )
         raced = (position for each, position in checks.raced_cells if each == name)
+        watched = {position for each, position in checks.copies.watched_cells if each == name}
         other_rows = context.other_rows.get(name, OtherRowGroups())
         rows.add_row(
             key_length=len(table.key),
             column_count=len(table.columns),
             counter_limits=add_list(limits),
             closed_violations=context.lower_closed_violations(name),
+            contention_limit=checks.ambiguous_reads.contention_limits.get(name, 0),
             raced_positions=add_list(sorted(raced)),
-            followed_positions=add_list(_list_followed_positions(context, name)),
+            followed_positions=add_list(sorted(_collect_read_positions(context, name))),
+            watched_positions=add_list(sorted(watched)),
             is_unique=table.unique,
             is_written=name in context.written_tables,
             can_be_shared=name in checks.written_tables,
             is_lagging=name in checks.lagging_tables,
             is_polled=name in context.polled_tables,
             is_retained=table.retention is not None,
+            is_expiring=name in checks.expiring_tables,
             has_any_initial_row=table.initial == "any",
+            can_lack_initial_row=table.initial != "present",
             is_aggregated=name in context.other_rows,
-            other_group_count=other_rows.group_count,
-            filler=other_rows.filler,
+            shares_groups=other_rows.is_partition,
+            shortest_prefix_length=min((len(read.prefix) for read in other_rows.reads), default=0),
             **_lower_conditions(context, name, table),
         )
     return rows.build_table()
@@ -77,13 +82,13 @@ def lower_used_retentions(context: LoweringContext, operation_name: str) -> int:
     return context.lists.add_list(index for index, (_, name, _) in retentions if name in names)
 
 
-def _list_followed_positions(context: LoweringContext, table: str) -> list[int]:
+def _collect_read_positions(context: LoweringContext, table: str) -> set[int]:
     races, positions = context.checks.races.get(context.slice.operation.name), set[int]()
     if races is not None:
         for index, used in races.used_positions.items():
             if getattr(races.steps[index], "table", None) == table:
                 positions |= {EXISTENCE, *used}
-    return sorted(positions)
+    return positions
 
 
 def _lower_conditions(context: LoweringContext, name: str, table: Declaration) -> Members:

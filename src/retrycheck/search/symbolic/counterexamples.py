@@ -1,10 +1,11 @@
 """Turns the witness of a leaf into a scenario with concrete values."""
 
 from collections.abc import Callable, Iterator
+from itertools import islice, product
 
 from msgspec.structs import replace
 
-from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.expressions import Constant, InputField, RowColumn
 from retrycheck.schema.traces import (
     CallResult,
     KeyedRow,
@@ -14,7 +15,7 @@ from retrycheck.schema.traces import (
     ScenarioInput,
     Symbol,
 )
-from retrycheck.search.kernel.terms import TAG_BITS, TAG_MASK, TRUE
+from retrycheck.search.kernel.terms import TAG_BITS, TAG_MASK, TRUE, ZERO
 from retrycheck.search.lowering.context import LoweringContext
 from retrycheck.search.lowering.other_rows import list_fixed_rows
 from retrycheck.search.symbolic.atoms import LESS, SYMBOL, AtomTable, Valuation
@@ -22,9 +23,14 @@ from retrycheck.search.symbolic.constraints import sort_strings
 from retrycheck.search.symbolic.spaces import Leaf, ValueSpace
 from retrycheck.semantics.traces.default_rows import repair_default_rows
 
+_MAX_COMBINATION_COUNT = 1000
 
-def build_scenario(space: ValueSpace, leaf: Leaf, trail: list[int]) -> Scenario:
-    """Return the witness of `leaf`. A row that `trail` does not inspect has the default values."""
+
+def iter_scenarios(space: ValueSpace, leaf: Leaf, trail: list[int]) -> Iterator[Scenario]:
+    """Yield the witness of `leaf`. A row that `trail` does not inspect has the default values.
+
+    Groups of other rows can overlap each other and named rows, so they give further candidates.
+    """
     layout, table, valuation = space.layout, space.table, space.create_valuation(leaf)
     table_names = list(layout.context.slice.tables)
     symbols: dict[int, Symbol] = {}
@@ -51,41 +57,54 @@ def build_scenario(space: ValueSpace, leaf: Leaf, trail: list[int]) -> Scenario:
         for operation, fields in zip(layout.domain.inputs.operations, layout.fields, strict=True)
     )
     rows: dict[tuple[str, tuple[int, ...]], dict[int, int]] = {}
+    groups: dict[tuple[str, tuple[int, ...]], dict[int, int]] = {}
     for variable in table.list_row_variables(trail):
         row = table.rows[variable]
         row_id = (table_names[row.table], tuple(map(valuation.evaluate_term, row.key)))
-        rows.setdefault(row_id, {})[row.column] = valuation.evaluate_term(variable)
+        is_in_group = any(start <= row.column for start in layout.group_starts[row_id[0]])
+        (groups if is_in_group else rows).setdefault(row_id, {})[row.column] = (
+            valuation.evaluate_term(variable)
+        )
     default_rows = {name: decode_row(name, {}) for name in layout.table_starts}
     keyed_rows = [
         KeyedRow(name, tuple(map(decode_word, key)), decode_row(name, words))
         for (name, key), words in rows.items()
-        if len(key) == len(layout.context.slice.tables[name].key)
     ]
-    other_rows = tuple(
-        each
-        for (name, key), words in rows.items()
-        if len(key) < len(layout.context.slice.tables[name].key)
-        for each in _iter_other_rows(space, name, key, words, decode_word)
-    )
+    choices = [
+        _list_group_choices(space, name, group, key, words, decode_word)
+        for (name, key), words in groups.items()
+        for group, start in enumerate(layout.group_starts[name])
+        if words.get(start, ZERO) != ZERO
+    ]
     results = tuple(
         CallResult(
-            input_index,
-            step_index,
+            each.input_index,
+            each.step_index,
             {
-                name: decode_word(
-                    valuation.evaluate_term(layout.results[input_index][step_index, name])
-                )
-                for name in members
+                name: decode_word(valuation.evaluate_term(variable))
+                for name, variable in layout.get_result_variables(each).items()
             },
+            each.consumer,
         )
-        for input_index, step_index, members, *_ in layout.domain.results
+        for each in layout.domain.results
     )
     strings = map(decode_word, _order_strings(table, valuation, trail))
     string_order = tuple(each for each in strings if isinstance(each, str | Symbol))
-    scenario = Scenario(inputs, default_rows, tuple(keyed_rows), results, string_order, other_rows)
+    scenario = Scenario(inputs, default_rows, tuple(keyed_rows), results, string_order)
     scenario = repair_default_rows(layout.context.slice, scenario, layout.domain.tables)
-    exceptions = (each for each in keyed_rows if each.row != scenario.initial_rows[each.table])
-    return add_aggregated_rows(layout.context, replace(scenario, keyed_rows=tuple(exceptions)))
+    exceptions = (
+        each
+        for each in keyed_rows
+        if each.row != scenario.initial_rows[each.table]
+        or (each.row and layout.group_starts[each.table])
+    )
+    scenario = add_aggregated_rows(layout.context, replace(scenario, keyed_rows=tuple(exceptions)))
+    indexes = islice(product(*(range(len(each)) for each in choices)), _MAX_COMBINATION_COUNT)
+    for chosen in sorted(indexes, key=sum):
+        other_rows = (
+            row for each, index in zip(choices, chosen, strict=True) for row in each[index]
+        )
+        yield replace(scenario, other_rows=tuple(other_rows))
 
 
 def add_aggregated_rows(context: LoweringContext, scenario: Scenario) -> Scenario:
@@ -106,30 +125,33 @@ def add_aggregated_rows(context: LoweringContext, scenario: Scenario) -> Scenari
     return replace(scenario, keyed_rows=tuple(rows.values()))
 
 
-def _iter_other_rows(
+def _list_group_choices(
     space: ValueSpace,
     name: str,
-    prefix: tuple[int, ...],
+    group: int,
+    key: tuple[int, ...],
     words: dict[int, int],
     decode_word: Callable[[int], SampleValue],
-) -> Iterator[OtherRows]:
-    """Yield the groups under `prefix`. The rest of their keys is a symbol of no variable."""
-    layout, defaults = space.layout, space.table.defaults
-    groups, key_length = layout.context.other_rows[name], len(layout.context.slice.tables[name].key)
-    key = (*prefix, *[-1 << TAG_BITS | SYMBOL] * (key_length - len(prefix)))
-    for group in range(groups.group_count):
-        start = layout.table_starts[name] + (1 + group) * (1 + len(groups.columns))
-        row = {
-            column: decode_word(words.get(index, defaults[index]))
-            for index, column in enumerate(groups.columns, start + 1)
-        }
-        count = words.get(start, defaults[start]) >> TAG_BITS
-        parts = [(row, count)]
-        if groups.summed_column is not None:
-            parts = [(row, min(count, 1)), (row | {groups.summed_column: groups.filler}, count - 1)]
-        for values, row_count in parts:
-            if row_count > 0:
-                yield OtherRows(name, tuple(map(decode_word, key)), values, row_count)
+) -> list[tuple[OtherRows, ...]]:
+    """Return the rows of a group, and then fewer of them, in case other rows belong to it."""
+    context, start = space.layout.context, space.layout.group_starts[name][group]
+    table, read = context.slice.tables[name], context.other_rows[name].reads[group]
+    count, rest, *members = (
+        words.get(index, space.table.defaults[index])
+        for index in range(start, start + 2 + len(table.key) + len(table.columns))
+    )
+    members[: len(read.prefix)] = key[: len(read.prefix)]
+    values = list(map(decode_word, members))
+    row = dict(zip(table.columns, values[len(table.key) :], strict=True))
+    first = OtherRows(name, tuple(values[: len(table.key)]), row)
+    count, rest, choices = count >> TAG_BITS, rest >> TAG_BITS, []
+    if start + 1 in words and isinstance(read.summand, RowColumn) and read.summand.name in row:
+        addend, excess = divmod(rest, max(count - 1, 1))
+        smaller, larger = (row | {read.summand.name: each} for each in (addend, addend + 1))
+        parts = ((row, 1), (smaller, count - 1 - excess), (larger, excess))
+        choices.append(tuple(replace(first, row=each, count=n) for each, n in parts if n > 0))
+    counts = dict.fromkeys(each for each in (count, count - 1, 0, count - 2) if each >= 0)
+    return choices + [(replace(first, count=each),) * (each > 0) for each in counts]
 
 
 def _order_strings(table: AtomTable, valuation: Valuation, trail: list[int]) -> tuple[int, ...]:

@@ -2,9 +2,11 @@
 
 from collections import Counter, deque
 
+from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.symbolic.images import ImageSet
 from retrycheck.search.symbolic.spaces import Cube, Leaf, ValueSpace, list_literals
 from retrycheck.search.symbolic.work_lists import (
+    LeafMode,
     PendingCube,
     SymmetryLevel,
     WorkList,
@@ -40,13 +42,13 @@ class CubeQueue:
     def __bool__(self) -> bool:
         return bool(self._pending)
 
-    def take_leaf(self) -> tuple[Leaf, SymmetryLevel] | None:
+    def take_leaf(self) -> tuple[Leaf, LeafMode] | None:
         """Remove the next cube. Return `None` if it is empty, or an image covers its witness."""
-        cube, symmetry = self._pending.popleft()
+        cube, mode = self._pending.popleft()
         if (leaf := self._space.create_leaf(cube)) is None:
             return None
         if (image := self._images.find_image(leaf)) is None:
-            return leaf, symmetry
+            return leaf, mode
         self.split_leaf(leaf, image)
         return None
 
@@ -58,23 +60,28 @@ class CubeQueue:
         self.split_counts.update(split.deciding_literals)
         return split.agreeing
 
-    def restart_leaf(self, leaf: Leaf, trail: list[int], symmetry: SymmetryLevel) -> None:
+    def restart_leaf(self, leaf: Leaf, trail: list[int], mode: LeafMode) -> None:
         """Queue a leaf again whose `trail` has an atom that a permutation does not preserve."""
-        cube = self.split_leaf(leaf, trail)
+        cube, symmetry = self.split_leaf(leaf, trail), mode.symmetry
         narrowed = self._space.create_leaf(cube)
         if narrowed is None or narrowed.substitution == leaf.substitution:
             assert symmetry != SymmetryLevel.NONE, "a leaf without permutations cannot restart"
             has_subgroups = symmetry == SymmetryLevel.FULL and len(self._space.layout.fields) > 2
             symmetry = SymmetryLevel.EQUAL_WITNESSES if has_subgroups else SymmetryLevel.NONE
-        self._pending.appendleft(PendingCube(cube, symmetry))
+        self._pending.appendleft(PendingCube(cube, mode._replace(symmetry=symmetry)))
 
-    def delegate_leaf(self, leaf: Leaf, trail: list[int], symmetry: SymmetryLevel) -> None:
+    def refine_leaf(self, leaf: Leaf, mode: LeafMode) -> None:
+        """Queue a leaf again with the next `Precision`."""
+        refined = mode._replace(precision=Precision(mode.precision + 1))
+        self._pending.appendleft(PendingCube(leaf.cube, refined))
+
+    def delegate_leaf(self, leaf: Leaf, trail: list[int], mode: LeafMode) -> None:
         """Give the scenarios that agree with the unfinished `trail` a subtask of their own.
 
         That subtask gets no region, so the images of its cube never cover the cube itself.
         """
         cube = self.split_leaf(leaf, trail)
-        self._large_cubes.append(PendingCube(cube, symmetry))
+        self._large_cubes.append(PendingCube(cube, mode))
         self._images.add_region(list_literals(cube))
 
     def add_images(self, leaf: Leaf, trail: list[int]) -> None:

@@ -5,6 +5,7 @@ from itertools import combinations, product
 from math import inf
 
 from retrycheck.model.expressions import BindingMember, Constant, Expression, InputField
+from retrycheck.schema.traces import CallResult
 from retrycheck.search.kernel.tables import NONE
 from retrycheck.search.kernel.terms import FALSE, NULL, TAG_BITS, TAG_MASK, TRUE
 from retrycheck.search.kernel.values import CAN_BE_INTEGER, CAN_BE_NULL, CAN_BE_OTHER
@@ -25,12 +26,14 @@ from retrycheck.semantics.bounds.counters import Column
 from retrycheck.semantics.bounds.value_domains import (
     DistinctElements,
     MessageField,
+    ResultDomain,
     ScenarioDomain,
     TableDomain,
     ValueDomain,
 )
 
 _STRINGS = ValueDomain(has_strings=True)
+_INTEGERS = ValueDomain(has_integers=True)
 _COUNTS = ValueDomain(has_integers=True, minimum=0)
 
 
@@ -47,7 +50,7 @@ def _get_flags(domain: Domain) -> int:
 class VariableLayout:
     """The columns are the fields and results of each input, then the row of each table.
 
-    The row of a table with prefix reads is followed by the count and the row of each group.
+    The row of a table with prefix reads is followed by its groups, at `group_starts`.
 
     `names`, `values` and `flags` have an item for each column. A value is the column's variable,
     or a constant. `input_variables` has those of `fields` and `results` for each input. Inputs that
@@ -64,10 +67,11 @@ class VariableLayout:
         self._defaults: list[int] = []
         self._messages: dict[int, dict[str, int]] = {}
         self.fields: list[dict[str, int]] = []
-        self.results: list[dict[tuple[int, str], int]] = []
+        self.results: list[dict[tuple[str, int, str], int]] = []
         self.input_variables: list[list[int]] = []
         for input_index, message_index in enumerate(domain.inputs.message_indexes):
             self._add_input(input_index, message_index)
+        self.group_starts: dict[str, list[int]] = {}
         self.table_starts = {name: self._add_table(name, t) for name, t in domain.tables.items()}
         self.table_columns = [self.table_starts.get(name, NONE) for name in context.slice.tables]
 
@@ -85,6 +89,12 @@ class VariableLayout:
             *(self._list_cases(table, each) for each in self.domain.list_distinctions())
         ):
             yield [*common, *(literal for case in chosen for literal in case)]
+
+    def get_result_variables(self, result: ResultDomain | CallResult) -> dict[str, int]:
+        variables = self.results[result.input_index]
+        return {
+            name: variables[result.consumer, result.step_index, name] for name in result.members
+        }
 
     def _get_variable(self, field: MessageField) -> int:
         return self._messages[field.message_index][field.name]
@@ -104,10 +114,7 @@ class VariableLayout:
     def _iter_result_literals(self, table: AtomTable) -> Iterator[int]:
         distinct = []
         for result in self.domain.results:
-            index = result.input_index
-            members = {
-                name: self.results[index][result.step_index, name] for name in result.members
-            }
+            index, members = result.input_index, self.get_result_variables(result)
             distinct += [members.values()] if result.is_distinct else []
             for name, key in result.inserts:
                 terms = tuple(self._encode_key_part(each, index, members) for each in key)
@@ -135,7 +142,9 @@ class VariableLayout:
             sources = (variable >> TAG_BITS for variable in shared.values())
             self.aliases.update(enumerate(sources, start))
         results = {
-            (result.step_index, name): self._add_column(f"the result {name}", _STRINGS, 0)
+            (result.consumer, result.step_index, name): self._add_column(
+                f"the result {name}", _STRINGS, 0
+            )
             for result in self.domain.results
             if result.input_index == input_index
             for name in result.members
@@ -153,10 +162,13 @@ class VariableLayout:
                 erased = {CAN_BE_INTEGER: make_integer(0), CAN_BE_OTHER: FALSE}
                 self.values[-1] = erased.get(self.flags[-1], self.values[-1])
         other_rows = self.context.other_rows.get(name, OtherRowGroups())
-        for _ in range(other_rows.group_count):
+        self.group_starts[name] = []
+        for _ in other_rows.reads:
+            self.group_starts[name].append(len(self.values))
             self._add_column(f"the count of rows of {name}", _COUNTS, 0)
-            for column, domain in other_rows.columns.items():
-                self._add_column(f"{name}.{column}", domain, 0)
+            self._add_column(f"the sum over rows of {name}", _INTEGERS, 0)
+            for member, domain in other_rows.members.items():
+                self._add_column(f"{name}.{member}", domain, 0)
         return start
 
     def _add_column(self, name: str, values: ValueDomain, preferred_integer: int) -> int:

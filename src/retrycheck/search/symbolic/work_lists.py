@@ -8,6 +8,7 @@ import msgspec
 import zstandard
 
 from retrycheck.schema.values import Value
+from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.symbolic.atoms import Atom, RowVariable
 from retrycheck.search.symbolic.spaces import Cube, ValueSpace, list_literals
 
@@ -20,9 +21,14 @@ class SymmetryLevel(IntEnum):
     FULL = 2
 
 
+class LeafMode(NamedTuple):
+    symmetry: SymmetryLevel = SymmetryLevel.FULL
+    precision: Precision = Precision.RELAXED
+
+
 class PendingCube(NamedTuple):
     cube: Cube
-    symmetry: SymmetryLevel = SymmetryLevel.FULL
+    mode: LeafMode = LeafMode()
 
 
 class WorkList(NamedTuple):
@@ -41,7 +47,7 @@ class _EncodedWorkList(Value, frozen=True, array_like=True):
 
     rows: list[RowVariable]
     atoms: list[Atom]
-    cubes: list[tuple[list[int], SymmetryLevel]]
+    cubes: list[tuple[list[int], LeafMode]]
     covered_regions: list[list[int]]
     is_large: bool
 
@@ -55,7 +61,7 @@ def encode_work_list(space: ValueSpace, work: WorkList) -> bytes:
     def encode_literals(literals: Iterable[int]) -> list[int]:
         return [2 * indexes.setdefault(each >> 1, len(indexes)) + (each & 1) for each in literals]
 
-    cubes = [(encode_literals(list_literals(cube)), symmetry) for cube, symmetry in work.cubes]
+    cubes = [(encode_literals(list_literals(cube)), mode) for cube, mode in work.cubes]
     regions = list(map(encode_literals, work.covered_regions))
     rows = [table.rows[each] for each in table.list_row_variables(2 * atom for atom in indexes)]
     atoms = [table.atoms[number] for number in indexes]
@@ -72,8 +78,8 @@ def decode_work_list(space: ValueSpace, content: bytes) -> WorkList:
         space.table.add_row_variable(row)
     literals = [space.table.add_literal(atom, truth) for atom in encoded.atoms for truth in (0, 1)]
     cubes = [
-        PendingCube(space.create_cube(literals[index] for index in indexes), symmetry)
-        for indexes, symmetry in encoded.cubes
+        PendingCube(space.create_cube(literals[index] for index in indexes), mode)
+        for indexes, mode in encoded.cubes
     ]
     regions = [[literals[index] for index in region] for region in encoded.covered_regions]
     return WorkList(cubes, regions, encoded.is_large)

@@ -4,7 +4,7 @@ Any other member is generated: it equals nothing else, and no initial row has it
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
@@ -67,7 +67,16 @@ def list_result_members(slice_: Slice) -> dict[str, list[tuple[int, str]]]:
     }
 
 
-def is_read_only(slice_: Slice, target: str) -> bool:
+def list_consumers(slice_: Slice) -> list[str]:
+    """Return the pollers and continuations. Their inputs arise, so they share their results."""
+    operations = (slice_.operation, *slice_.peers)
+    return [each.name for each in operations if each.poll or each.name in slice_.continuations]
+
+
+def can_repeat_values(slice_: Slice, target: str) -> bool:
+    """Tell whether two applied calls of `target` can return the same value."""
+    if target in slice_.callees:
+        return slice_.callees[target].has_shared_values
     return target in slice_.externals and slice_.externals[target].idempotency == "read_only"
 
 
@@ -86,8 +95,9 @@ def iter_result_inserts(
 class _ResultFlows:
     """Over-approximates where members can flow, whatever the order and conditions of steps."""
 
-    def __init__(self, slice_: Slice, operations: Iterable[Operation]) -> None:
+    def __init__(self, slice_: Slice, operations: Sequence[Operation]) -> None:
         self._slice = slice_
+        self._operations = operations
         self._steps = [(each, step) for each in operations for step in iter_steps(each.steps)]
         self._members = defaultdict[_Location, set[_Member]](set)
         targets = defaultdict[tuple[str, str | None], list[str]](list)
@@ -124,7 +134,7 @@ class _ResultFlows:
                 keys[position].append((step, self._find_members(operation, step, expression)))
         for position, uses in keys.items():
             members = set[_Member]().union(*(each for _, each in uses))
-            repeatable = {each for each in members if is_read_only(self._slice, each.target)}
+            repeatable = {each for each in members if can_repeat_values(self._slice, each.target)}
             inspected |= members if self._can_meet_other_value(position, uses) else repeatable
         return inspected
 
@@ -161,6 +171,18 @@ class _ResultFlows:
         for operation, step in self._steps:
             for expression in get_expressions(step):
                 yield from ((operation, step, node) for node in iter_subexpressions(expression))
+        for operation, table, condition in self._iter_row_conditions():
+            reader = Read(0, table, ())  # It tells whose columns the condition names.
+            yield from ((operation, reader, node) for node in iter_subexpressions(condition))
+
+    def _iter_row_conditions(self) -> Iterator[tuple[Operation, str, Expression]]:
+        for operation in self._operations:
+            if (poll := operation.poll) is not None:
+                conditions = filter(None, (poll.where, poll.abandoned))
+                yield from ((operation, poll.table, each) for each in conditions)
+        for name, table in self._slice.tables.items():
+            assertions = (*table.invariant, *table.final_state)
+            yield from ((self._slice.operation, name, each) for each in assertions)
 
     def _find_members(self, operation: Operation, step: Step, value: Expression) -> set[_Member]:
         return self._members.get(_locate_value(operation, step, value), set())
@@ -172,6 +194,10 @@ class _ResultFlows:
         if isinstance(step, Let):
             for name, value in step.bindings:
                 yield _locate_value(operation, step, value), (operation.name, Binding(name))
+        elif isinstance(step, Publish):
+            for each in self._operations:
+                for name, value in step.values.items() if each.topic == step.topic else ():
+                    yield _locate_value(operation, step, value), (each.name, InputField(name))
         elif isinstance(step, TableStatement):
             table = self._slice.tables[step.table]
             assignments = [*get_updates(step).items()]

@@ -1,15 +1,27 @@
-"""The rows of later times, which a search covers by other initial rows or by one more input."""
+"""The rows of later times, which a search covers by other initial rows or by further inputs."""
+
+from collections import defaultdict
+from itertools import combinations_with_replacement, starmap
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from retrycheck.model.declarations import Table
-from retrycheck.model.expressions import InputField
+from retrycheck.model.declarations import Operation, Table
+from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import Delete, Insert, PrefixRead, TableStatement, Write, iter_steps
 from retrycheck.plan.footprints import Column
 from retrycheck.plan.nullability import make_columns_optional
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.semantics.bounds.generated_keys import collect_generated_tables
+
+MAX_SETUP_INPUT_COUNT = 2
+
+
+class _Access(NamedTuple):
+    operation: Operation
+    key: tuple[Expression, ...]
 
 
 def relax_initial_rows(slice_: Slice) -> Slice:
@@ -18,22 +30,33 @@ def relax_initial_rows(slice_: Slice) -> Slice:
     Every scenario of `slice_` is one of the result. A table of the result can have
     `initial_values` although its rows may be absent.
     """
-    steps = (step for each in (slice_.operation, *slice_.peers) for step in iter_steps(each.steps))
-    writes = [step for step in steps if isinstance(step, Write)]
+    writes, accesses = defaultdict[str, list[Write]](list), defaultdict[str, list[_Access]](list)
+    for operation in (slice_.operation, *slice_.peers):
+        for step in iter_steps(operation.steps):
+            if isinstance(step, TableStatement | PrefixRead):
+                if isinstance(step, Write):
+                    writes[step.table].append(step)
+                if isinstance(step, Insert) or operation is slice_.operation:
+                    key = step.key if isinstance(step, TableStatement) else ()
+                    accesses[step.table].append(_Access(operation, key))
     tables = {
         name: table
-        if name in slice_.foreign_written_tables or _holds_only_own_rows(slice_, name)
-        else _relax_table(table, [step for step in writes if step.table == name])
+        if name in slice_.foreign_written_tables or _holds_only_own_rows(table, accesses[name])
+        else _relax_table(table, writes[name])
         for name, table in open_foreign_tables(slice_).tables.items()
     }
     return replace(slice_, tables=tables)
 
 
 def open_foreign_tables(slice_: Slice) -> Slice:
-    """Return `slice_` with any content in the tables that an operation outside it writes."""
+    """Return `slice_` with any content in the tables that an operation outside it writes.
+
+    No input of a scenario names a generated key, so a row under one counts as written outside.
+    """
+    names = {*slice_.foreign_written_tables, *collect_generated_tables(slice_)}
     tables = {
         name: _open_columns(replace(table, initial="any"), set(table.columns))
-        if name in slice_.foreign_written_tables
+        if name in names
         else table
         for name, table in slice_.tables.items()
     }
@@ -52,28 +75,33 @@ def admit_later_rows(slice_: Slice) -> Slice:
     return replace(slice_, tables=tables)
 
 
-def add_setup_input(slice_: Slice) -> Slice:
-    """Return `slice_` with one more input, if a write can produce rows that `initial` excludes."""
+def add_setup_inputs(slice_: Slice, count: int = MAX_SETUP_INPUT_COUNT) -> Slice:
+    """Return `slice_` with `count` more inputs, if writes produce rows that `initial` excludes."""
     if admit_later_rows(slice_).tables == slice_.tables:
         return slice_
-    return replace(slice_, bounds=replace(slice_.bounds, inputs=slice_.bounds.inputs + 1))
+    return replace(slice_, bounds=replace(slice_.bounds, inputs=slice_.bounds.inputs + count))
 
 
-def _holds_only_own_rows(slice_: Slice, name: str) -> bool:
-    """Tell whether the table is like an inbox: a row that an input names can come only from it."""
-    keys = {
-        (operation.name, step.key if isinstance(step, TableStatement) else None)
-        for operation in (slice_.operation, *slice_.peers)
-        for step in iter_steps(operation.steps)
-        if isinstance(step, TableStatement | PrefixRead)
-        and step.table == name
-        and (isinstance(step, Insert) or operation is slice_.operation)
-    }
-    if slice_.tables[name].initial != "absent" or len(keys) != 1:
-        return False
-    ((owner, key),) = keys
-    operation = next(each for each in (slice_.operation, *slice_.peers) if each.name == owner)
-    return operation.poll is None and {*map(InputField, operation.input.identity)} <= {*(key or ())}
+def _holds_only_own_rows(table: Table, accesses: list[_Access]) -> bool:
+    """Tell whether `table` is like an inbox: a row that an input names can come only from it.
+
+    `accesses` has every insert, and every statement of the checked operation.
+    """
+    pairs = combinations_with_replacement(accesses, 2)
+    return table.initial == "absent" and all(starmap(_separates_inputs, pairs))
+
+
+def _separates_inputs(first: _Access, second: _Access) -> bool:
+    """Tell whether two accesses can name one row only for the same input."""
+    parts = list(zip(first.key, second.key, strict=False))
+    if any(type(left) is type(right) is Constant and left != right for left, right in parts):
+        return True
+    identity = set(map(InputField, first.operation.input.identity))
+    return (
+        first.operation is second.operation
+        and first.operation.poll is None
+        and identity <= {left for left, right in parts if left == right}
+    )
 
 
 def _relax_table(table: Table, writes: list[Write]) -> Table:

@@ -19,8 +19,9 @@ from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Semantics
 from retrycheck.schema.values import Scalar, Value
 from retrycheck.semantics.bounds.call_results import (
-    is_read_only,
+    can_repeat_values,
     iter_result_inserts,
+    list_consumers,
     list_result_members,
 )
 from retrycheck.semantics.bounds.domain_types import TableDomain, ValueDomain, create_type_domain
@@ -74,6 +75,7 @@ class ResultDomain(NamedTuple):
 
     If `is_distinct`, they differ from those of all other such calls. Each of `inserts` is a table
     and a key, made of members, fields of the input and literals, whose row is absent at first.
+    `consumer` is as in `CallResult`.
     """
 
     input_index: int
@@ -81,6 +83,7 @@ class ResultDomain(NamedTuple):
     members: tuple[str, ...]
     is_distinct: bool
     inserts: tuple[tuple[str, tuple[Expression, ...]], ...]
+    consumer: str = ""
 
 
 class ScenarioDomain(Value, frozen=True):
@@ -154,21 +157,28 @@ class SliceDomains:
         return [each for owner in owners for domain in owner.values() for each in domain.literals]
 
     def _iter_result_domains(self, inputs: InputList) -> Iterator[ResultDomain]:
+        """Each input has results for its own calls, and then for those of the consumers."""
+        consumers = list_consumers(self._slice)
         for input_index, name in enumerate(inputs.operations):
-            operation = self._operations[name]
-            for step_index, pairs in groupby(self._result_members[name], itemgetter(0)):
-                members = tuple(member for _, member in pairs)
-                call = next(
-                    step for step in iter_steps(operation.steps) if step.index == step_index
-                )
-                assert isinstance(call, Call)
-                is_distinct = not is_read_only(self._slice, call.target)
-                inserts = tuple(
-                    (step.table, step.key)
-                    for step in iter_result_inserts(operation, call, members)
-                    if is_distinct and len(self.tables[step.table].presences) > 1
-                )
-                yield ResultDomain(input_index, step_index, members, is_distinct, inserts)
+            if name not in consumers:
+                yield from self._iter_call_domains(input_index, name)
+            for consumer in consumers:
+                for each in self._iter_call_domains(input_index, consumer):
+                    yield each._replace(inserts=(), consumer=consumer)
+
+    def _iter_call_domains(self, input_index: int, name: str) -> Iterator[ResultDomain]:
+        operation = self._operations[name]
+        for step_index, pairs in groupby(self._result_members[name], itemgetter(0)):
+            members = tuple(member for _, member in pairs)
+            call = next(step for step in iter_steps(operation.steps) if step.index == step_index)
+            assert isinstance(call, Call)
+            is_distinct = not can_repeat_values(self._slice, call.target)
+            inserts = tuple(
+                (step.table, step.key)
+                for step in iter_result_inserts(operation, call, members)
+                if is_distinct and len(self.tables[step.table].presences) > 1
+            )
+            yield ResultDomain(input_index, step_index, members, is_distinct, inserts)
 
     def _create_message_domain(self, receivers: list[Operation]) -> dict[str, ValueDomain]:
         nullable = set[str]().union(*(self._nullable_fields[each.name] for each in receivers))

@@ -30,7 +30,7 @@ class Arrivals:
         for row_id in sorted(frozenset[RowId]().union(*lineage.rows), key=repr):
             self._refresh_row(row_id, None, None)
 
-    def follow_transition(self, is_baseline: bool) -> None:
+    def update_consumer_inputs(self, is_baseline: bool) -> None:
         transition, context = self._transition, self._context
         writer = None if transition.action.slot is None else transition.attempt.input_index
         for row_id in sorted(
@@ -86,7 +86,7 @@ class Arrivals:
             if is_monitored and is_abandoned and context.checks.monitor == "recoverability":
                 transition.update_history(is_abandoned=True)
             if transition.state.have_faults_stopped:
-                self._note_progress(consumer, row_id, row, new is not None)
+                self._record_progress(consumer, row_id, row, new is not None)
 
     def _select_row(self, consumer: Consumer, row_id: RowId, row: Row) -> Data | None:
         """Return the identity under which the poller selects the row, if it does."""
@@ -145,7 +145,7 @@ class Arrivals:
             deliveries=(*state.deliveries, delivery),
         )
 
-    def _note_progress(
+    def _record_progress(
         self, consumer: Consumer, row_id: RowId, row: Row, is_selected: bool
     ) -> None:
         """A polled row makes progress if it has not had this stage since faults stopped."""

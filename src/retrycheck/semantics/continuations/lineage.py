@@ -25,8 +25,8 @@ class ArisenInput(Record, frozen=True):
 class Lineage:
     """`rows` has, for each input, the rows of polled tables that it polls or that it names.
 
-    `has_foreign_copy` is true if an input of the scenario has the operation and the identity of a
-    message that a continuation received. That peer would do a part of the continuation's work.
+    `copies` has the inputs of the scenario with the operation and the identity of a message that a
+    continuation received. Such a peer does a part of the continuation's work.
     """
 
     def __init__(
@@ -46,9 +46,9 @@ class Lineage:
             else None
             for each, values in zip(operations, fields, strict=True)
         ]
-        self.has_foreign_copy = any(
-            each in messages[: self.root_count] for each in messages[self.root_count :] if each
-        )
+        received = set(filter(None, messages[self.root_count :]))
+        self.copies = [index for index in range(self.root_count) if messages[index] in received]
+        self._messages = messages
         polled = {poll.table for each in consumers.values() if (poll := each.operation.poll)}
         self.rows = [
             frozenset(row for row in _list_rows(slice_, *pair) if row.table in polled)
@@ -70,6 +70,9 @@ class Lineage:
         has_poller = any(each.poll is not None for each in operations)
         shares_row = has_poller and not self.rows[first].isdisjoint(self.rows[second])
         return shares_row or self.list_ancestors(first)[-1] == self.list_ancestors(second)[-1]
+
+    def is_copy_of(self, copy: int, input_index: int) -> bool:
+        return copy in self.copies and self._messages[copy] == self._messages[input_index]
 
     def list_inputs(self, operation: Operation, row_id: RowId) -> list[int]:
         """Return the inputs of the poller `operation` for a row, those of the scenario first."""

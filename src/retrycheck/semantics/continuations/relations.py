@@ -19,6 +19,7 @@ class Consumer(NamedTuple):
     monitored too. With `shares_job`, the rows that the checked operation names are its rows from
     the start. At most `capacity` of its inputs arise, and a step that needs more is disabled.
     `class_key` is the `key` of its own requirement, unless each of its inputs is a class.
+    With `has_other_publisher`, an input of the scenario can be a *copy* of one of its messages.
     """
 
     operation: Operation
@@ -27,6 +28,7 @@ class Consumer(NamedTuple):
     shares_job: bool
     capacity: int
     class_key: tuple[str, ...] | None
+    has_other_publisher: bool
 
 
 def find_consumers(slice_: Slice, monitor: str, delivers_messages: bool) -> dict[str, Consumer]:
@@ -63,6 +65,10 @@ def find_consumers(slice_: Slice, monitor: str, delivers_messages: bool) -> dict
             class_key=None
             if key == operation.input.identity and not (is_member and slice_.goal.joined)
             else key,
+            has_other_publisher=is_judged
+            and monitor == "recoverability"
+            and operation.topic is not None
+            and slice_.topic_sources[operation.topic].has_other_publisher,
         )
     return consumers
 

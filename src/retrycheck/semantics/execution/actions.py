@@ -18,6 +18,7 @@
 | `lag` | `slot`, `index` | at a `lagging` read: misses the commits of `list_lags(...)[index]` |
 | `forget_keys` | `input_index`, `choice` | the external `choice` forgets the keys of the input |
 | `forget_rows` | `input_index`, `choice` | the table `choice` loses the rows of the input |
+| `forget_table` | `choice` | the table `choice` loses its initial rows |
 | `disconnect` | `slot` | the attempt loses its connection to the database |
 | `deadlock` | `slot` | at `Acquire`: the attempt waits in a cycle, which is a violation |
 | `stop_faults` | | only with `Checks.has_recovery` |
@@ -30,7 +31,10 @@ Where real systems differ, `Environment.has_alternatives` adds these:
 | `replay` | `slot` | at `Send`: a repeat with other values yields the stored result |
 | `ignore_key` | `slot` | with `null` in the key: `Acquire` takes no lock, or an insert adds a row |
 | `snapshot` | `slot` | at `Acquire`: takes the snapshot of the transaction |
-| `miss` | `slot`, `choice` | at `Statement`: sees the row of `Attempt.replaced_rows` |
+| `miss` | `slot`, `choice` | at `Statement`: misses a row of `Attempt.replaced_rows` |
+| `other_row` | `slot`, `choice`, `index` | sees `KeyHistory.rows[index]`, and takes no lock |
+| `deleted_row` | `slot` | at a read: sees the snapshot's row in place of its own new one |
+| `new_version` | `slot`, `choice` | in MySQL: stores a version of a row that stays as it is |
 | `commit` | `slot` | at a serializable `Commit`: commits in spite of a read-write conflict |
 
 The `choice` of a `step` at a `Send` is `None` for a lookup and for a plain repeat, and
@@ -40,7 +44,7 @@ bit n is the value of the nth evaluation; all bits are set once faults have stop
 `None`, as it is for a snapshot.
 
 A fault is offered only where it can be observed: `expire` at an `Acquire`, and the others as
-`offers.py` states.
+`attempt_actions.py` states.
 """
 
 DELIVER = "deliver"
@@ -63,12 +67,16 @@ DEADLOCK = "deadlock"
 LAG = "lag"
 FORGET_KEYS = "forget_keys"
 FORGET_ROWS = "forget_rows"
+FORGET_TABLE = "forget_table"
 STOP_FAULTS = "stop_faults"
 REJECT = "reject"
 REPLAY = "replay"
 IGNORE_KEY = "ignore_key"
 SNAPSHOT = "snapshot"
 MISS = "miss"
+OTHER_ROW = "other_row"
+DELETED_ROW = "deleted_row"
+NEW_VERSION = "new_version"
 COMMIT = "commit"
 
 START_KINDS = frozenset((DELIVER, RETRY, REDELIVER))
@@ -85,4 +93,5 @@ FAULT_KINDS = CALL_FAULT_KINDS | {
     LAG,
     FORGET_KEYS,
     FORGET_ROWS,
+    FORGET_TABLE,
 }

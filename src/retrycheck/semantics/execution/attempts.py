@@ -4,10 +4,10 @@ from typing import assert_never
 
 from retrycheck.model.steps import Let, Write
 from retrycheck.semantics.execution import actions, calls, commits, locks, prefix_reads, tables
+from retrycheck.semantics.execution.attempt_actions import lacks_snapshot
 from retrycheck.semantics.execution.evaluation import Evaluator
 from retrycheck.semantics.execution.messages import run_publish
 from retrycheck.semantics.execution.notes import BranchNote, FailureNote, ReturnNote
-from retrycheck.semantics.execution.offers import lacks_snapshot
 from retrycheck.semantics.execution.program import (
     Abort,
     Acquire,

@@ -126,6 +126,8 @@ def apply_late_call(transition: Transition, monitor: Monitor, call: LateCall) ->
         monitor.record_effect(transition, point.step)
     _apply_call(transition, monitor, point, request, str(transition.action.choice))
     monitor.record_late_call(transition, point.step)
+    if call.is_interleaved:
+        monitor.record_overtaken_call(transition, point.step)
 
 
 def _look_up_call(transition: Transition, point: Send, request: Request) -> int:
@@ -169,9 +171,12 @@ def _apply_call(
 ) -> CallValues:
     step, is_failed = point.step, outcome in point.failed_outcomes
     _add_note(transition, point, request, "failed" if is_failed else "applied")
-    result = _choose_result(transition, point, is_distinct=not point.is_read_only)
+    result = _choose_result(transition, point, is_distinct=not point.has_shared_values)
     if point.storage == "first" or not is_failed:
-        _store_application(transition, point, request, outcome, result)
+        replaced = _find_application(transition.state, point, request)
+        is_stored = _store_application(transition, point, request, outcome, result)
+        if is_stored and point.storage == "latest":
+            monitor.record_overwrite(transition, step, request.key, replaced is not None)
     if is_failed:
         _record_failure(transition, monitor, point, outcome)
     elif not step.bookkeeping and not point.is_read_only:
@@ -182,16 +187,18 @@ def _apply_call(
 
 def _store_application(
     transition: Transition, point: Send, request: Request, outcome: str, result: CallValues
-) -> None:
+) -> bool:
+    """Return whether the target stores it."""
     state, target, key = transition.state, point.step.target, _get_stored_key(point, request)
     if key is None or find_repeated_application(state, point, request) is not None:
-        return
+        return False
     is_retained = get_provider(transition.context.slice, point.step).retention is not None
     input_index = transition.attempt.input_index if is_retained else None
     owner = _create_owner(transition, point, request)
     application = Application(target, key, request.values, outcome, result, owner, input_index)
     others = state.applications - {_find_application(state, point, request)}
     transition.update_state(applications=others | {application})
+    return True
 
 
 def _choose_result(transition: Transition, point: Send, is_distinct: bool) -> CallValues:

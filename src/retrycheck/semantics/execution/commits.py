@@ -63,6 +63,16 @@ def _is_named(transaction: OpenTransaction, row_id: RowId) -> bool:
     return any(covers_row(named, row_id) for named in transaction.named_rows)
 
 
+def _list_locked_names(transaction: OpenTransaction) -> list[RowId]:
+    """Return the named rows whose conflicts PostgreSQL is certain to notice.
+
+    A predicate lock stays on the version that was read, so a weaker writer takes the row from it.
+    """
+    replaced = [each.row_id for each in transaction.overwrites if each.is_first_weak]
+    names = transaction.named_rows
+    return [name for name in names if not any(covers_row(name, each) for each in replaced)]
+
+
 def _validate_reads(transition: Transition, scope: TransactionScope) -> None:
     """A `step` aborts on any read-write conflict, and `commit` on one in both directions."""
     transaction = transition.attempt.transaction
@@ -72,9 +82,10 @@ def _validate_reads(transition: Transition, scope: TransactionScope) -> None:
         if overwrite.by_serializable and _is_named(transaction, overwrite.row_id)
     ]
     if transition.action.kind == actions.COMMIT:
-        writes = dict(transaction.writes)
+        writes, names = dict(transaction.writes), _list_locked_names(transaction)
         if not outdated_rows or any(
-            _is_named(transaction, written) and any(covers_row(named, each) for each in writes)
+            any(covers_row(each, written) for each in names)
+            and any(covers_row(named, each) for each in writes)
             for written, named in transaction.concurrent_accesses
         ):
             raise StepDisabledError
@@ -91,7 +102,7 @@ def _publish_dependencies(transition: Transition) -> None:
             accesses = other.transaction.concurrent_accesses | {
                 (written, named)
                 for written, _ in own.writes
-                for named in own.named_rows
+                for named in _list_locked_names(own)
                 if written.table in tables and named.table in tables
             }
             transaction = replace(other.transaction, concurrent_accesses=accesses)
@@ -101,21 +112,13 @@ def _publish_dependencies(transition: Transition) -> None:
 def _notify_waiting_statements(transition: Transition) -> None:
     """Tell each statement that may be waiting for a locked row that this commit replaces it."""
     own = transition.attempt.transaction
-    others = transition.list_other_attempts()
-    for row_id, row in own.replaced_rows:
-        holders = (own, *(other.transaction for _, other in others))
-        if dict(own.writes).get(row_id) is None or all(row_id not in t.row_locks for t in holders):
+    for row_id in own.replaced_rows:
+        if dict(own.writes).get(row_id) is None:
             continue
         for slot, other in transition.list_other_attempts():
             point = transition.context.programs[other.input_index].points[other.point]
-            if (
-                isinstance(point, Statement)
-                and point.can_miss
-                and point.step.table == row_id.table
-                and row_id not in other.transaction.row_locks
-                and row_id not in dict(other.replaced_rows)
-            ):
-                replaced_rows = other.replaced_rows | {(row_id, row)}
+            if isinstance(point, Statement) and point.can_miss and point.step.table == row_id.table:
+                replaced_rows = other.replaced_rows | {row_id}
                 transition.set_slot(slot, replace(other, replaced_rows=replaced_rows))
 
 
@@ -125,7 +128,7 @@ def store_row(
     """Make `row` the committed one. `writer` is its input, or `None` if the row has expired."""
     context, state = transition.context, transition.state
     old_row = context.get_committed_row(state, row_id)
-    rows = state.rows - {(row_id, old_row)}
+    rows = frozenset(entry for entry in state.rows if entry[0] != row_id)
     transition.update_state(
         rows=rows if row == context.get_initial_row(row_id) else rows | {(row_id, row)}
     )
@@ -151,7 +154,7 @@ def _commit_row(
         if row_id.table in (transaction.snapshot_tables or ()):
             is_append = row_id in own.appended_rows
             first = find_overwrite(transaction, row_id) or Overwrite(
-                row_id, old_row, False, is_append
+                row_id, old_row, False, is_append, is_first_weak=not by_serializable
             )
             latest = replace(first, by_serializable=first.by_serializable or by_serializable)
             if is_superseded:

@@ -1,6 +1,5 @@
 """Translate the nested steps of an operation into a `Program`."""
 
-from collections.abc import Iterable, Iterator
 from typing import Literal, NamedTuple
 
 from retrycheck.model import steps as syntax
@@ -15,10 +14,12 @@ from retrycheck.model.expressions import (
     Expression,
     Fresh,
     Unary,
-    iter_subexpressions,
+    iter_nodes,
 )
 from retrycheck.model.steps import Call, Step, get_expressions, iter_steps
 from retrycheck.plan.slices import Slice
+from retrycheck.schema.identity_memo import memoize_by_identity
+from retrycheck.semantics.execution.dataflow import compute_live_registers, find_abandoning_points
 from retrycheck.semantics.execution.program import (
     IMPLICIT_RETURN_INDEX,
     NOT_FOUND,
@@ -43,10 +44,8 @@ from retrycheck.semantics.execution.program import (
     is_silent,
     list_successor_points,
 )
-from retrycheck.semantics.execution.providers import get_provider as get_provider
-from retrycheck.semantics.execution.providers import get_status
-from retrycheck.semantics.execution.providers import is_keyed_call as is_keyed_call
-from retrycheck.semantics.properties.checks import Checks, build_checks
+from retrycheck.semantics.execution.providers import get_provider, get_status, is_keyed_call
+from retrycheck.semantics.properties.checks import Checks, build_checks, list_static_parts
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import find_source_cell, resolve_aliases
 
@@ -61,11 +60,12 @@ class _Enclosure(NamedTuple):
     handler: Handler | None = None
 
 
-def build_programs(slice_: Slice, checks: Checks | None = None) -> dict[str, Program]:
+@memoize_by_identity(8, list_static_parts)
+def build_programs(slice_: Slice) -> dict[str, Program]:
     """Return the programs of the checked operation and its peers, by qualified name."""
     operations = (slice_.operation, *slice_.peers)
     opaque_targets = {target for each in operations for target in _list_opaque_targets(each)}
-    checks = checks or build_checks(slice_)
+    checks = build_checks(slice_)
     return {
         each.name: _Builder(slice_, checks, each, opaque_targets).build() for each in operations
     }
@@ -74,29 +74,15 @@ def build_programs(slice_: Slice, checks: Checks | None = None) -> dict[str, Pro
 def find_replaceable_tables(slice_: Slice, operation: Operation) -> frozenset[str]:
     """Return the tables in which `operation` can replace a row for which a statement waits.
 
-    It appends to the key, or deletes and inserts it in one transaction.
+    It deletes and inserts the row in one transaction. `contention.py` covers the other tables.
     """
-    steps = list(iter_steps(operation.steps))
-    tables = {
-        s.table for s in steps if isinstance(s, syntax.Insert) and not slice_.tables[s.table].unique
-    }
-    for transaction in (step for step in steps if isinstance(step, syntax.Transaction)):
-        nested = list(iter_steps(transaction.steps))
-        inserted = {step.table for step in nested if isinstance(step, syntax.Insert)}
-        tables |= inserted & {step.table for step in nested if isinstance(step, syntax.Delete)}
-    return frozenset(
-        step.table
-        for each in (slice_.operation, *slice_.peers)
-        for step in iter_steps(each.steps)
-        if isinstance(step, syntax.Update | syntax.Delete)
-        or (isinstance(step, syntax.Read) and step.for_update)
-        if step.table in tables
-    )
-
-
-def iter_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
-    for expression in expressions:
-        yield from iter_subexpressions(expression)
+    tables = set[str]()
+    for transaction in iter_steps(operation.steps):
+        if isinstance(transaction, syntax.Transaction):
+            nested = list(iter_steps(transaction.steps))
+            inserted = {step.table for step in nested if isinstance(step, syntax.Insert)}
+            tables |= inserted & {step.table for step in nested if isinstance(step, syntax.Delete)}
+    return frozenset(table for table in tables if slice_.tables[table].unique)
 
 
 def _list_nodes(operation: Operation) -> list[Expression]:
@@ -168,7 +154,7 @@ class _Builder:
         retained = {self._registers[variable] for variable in self._retained}
         live_registers = tuple(
             live | retained
-            for live in _compute_live_registers(points, self._registers, self._handlers)
+            for live in compute_live_registers(points, self._registers, self._handlers)
         )
         name, steps = self._operation.name, tuple(iter_steps(self._operation.steps))
         return Program(
@@ -181,7 +167,7 @@ class _Builder:
             frozenset(self._error_points),
             find_replaceable_tables(self._slice, self._operation),
             self._handlers,
-            _find_abandoning_points(points),
+            find_abandoning_points(points),
             frozenset(self._pause_points),
         )
 
@@ -202,7 +188,7 @@ class _Builder:
     def _add_block(self, block: tuple[Step, ...], after: int, enclosure: _Enclosure) -> int:
         for step in reversed(block):
             after = self._add_step(step, after, enclosure)
-            if enclosure.scope is None and _is_compensating(step):
+            if enclosure.scope is None and is_compensating(step):
                 self._add_pause_points(after)
         return after
 
@@ -357,8 +343,9 @@ class _Builder:
             step=step,
             key=tuple(map(rewrite, step.key)),
             values={name: rewrite(value) for name, value in step.values.items()},
-            is_keyed=is_keyed,
             is_read_only=is_read_only,
+            has_shared_values=is_read_only
+            or (step.calls_operation and self._slice.callees[step.target].has_shared_values),
             outcomes=provider.outcomes,
             on_duplicate=on_duplicate,
             site=self._first_call_site + step.index if has_result else None,
@@ -398,73 +385,6 @@ def convert_lookup(step: syntax.Lookup) -> Call:
     )
 
 
-def _is_compensating(step: Step) -> bool:
+def is_compensating(step: Step) -> bool:
     steps = iter_steps(step.steps) if isinstance(step, syntax.Transaction) else (step,)
     return any(getattr(each, "compensates", ()) for each in steps)
-
-
-def _find_abandoning_points(points: tuple[Point, ...]) -> frozenset[int]:
-    found = {
-        i for i, point in enumerate(points) if isinstance(point, Finish) and point.step.abandoned
-    }
-    successors = {
-        index: set(point.answered_points.values())
-        if isinstance(point, Send)
-        else {point.next_point}
-        if isinstance(point, Reply)
-        else set(list_successor_points(point))
-        for index, point in enumerate(points if found else ())
-        if not isinstance(point, Commit | Finish | Abort)
-        and not isinstance(point.step, syntax.Write)
-    }
-    while added := {index for index, each in successors.items() if each <= found} - found:
-        found |= added
-    return frozenset(found)
-
-
-def list_point_expressions(point: Point) -> tuple[Expression, ...]:
-    """Return the expressions that running `point` can evaluate."""
-    match point:
-        case Assign():
-            return (point.expression,)
-        case Send():
-            return (*point.key, *point.values.values(), *point.source_row)
-        case Reply() | Commit() | Release():
-            return ()
-    return get_expressions(point.step)
-
-
-def _list_defined_registers(point: Point) -> set[int | None]:
-    match point:
-        case Assign():
-            return {point.register}
-        case Statement() | Aggregate():
-            return {register for register, _ in point.outputs}
-        case Send():
-            return {register for register, _ in point.members}
-    return set()
-
-
-def _compute_live_registers(
-    points: tuple[Point, ...], registers: dict[Variable, int], handlers: dict[int, Handler]
-) -> tuple[frozenset[int], ...]:
-    live = [
-        frozenset(
-            registers[node]
-            for node in iter_nodes(list_point_expressions(point))
-            if isinstance(node, Binding | BindingMember | Exists)
-        )
-        for point in points
-    ]
-    edges = [(list_successor_points(point), _list_defined_registers(point)) for point in points]
-    for index, handler in handlers.items():
-        edges[index][0].append(handler.point)
-    has_changed = bool(registers)
-    while has_changed:
-        has_changed = False
-        for index, (successors, defined) in enumerate(edges):
-            for successor in successors:
-                if missing := live[successor] - defined - live[index]:
-                    live[index] |= missing
-                    has_changed = True
-    return tuple(live)

@@ -5,9 +5,9 @@ from collections.abc import Iterator
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Action, Scenario, Semantics
 from retrycheck.semantics.execution import actions
+from retrycheck.semantics.execution.attempt_actions import AttemptActions
 from retrycheck.semantics.execution.environment import resolve_environment
 from retrycheck.semantics.execution.machine import Machine
-from retrycheck.semantics.execution.offers import Offers
 from retrycheck.semantics.execution.program import Acquire, Send
 from retrycheck.semantics.execution.retention import iter_expirations
 from retrycheck.semantics.execution.runtime import InputRuntime, build_runtime_table, resolve_facts
@@ -76,14 +76,14 @@ class Interpreter(Machine):
         is_final = self.runtime[input_index].is_drop_final
         return (is_final and state.deliveries[input_index].is_started) or (
             self.context.checks.monitor == "recoverability"
-            and input_index in self.context.monitored_inputs
+            and input_index in (*self.context.monitored_inputs, *self.context.possible_copies)
         )
 
-    def offer_actions(self, state: State) -> Iterator[Action]:
-        running = self.list_offers(state)
-        attempts = [offers.attempt for offers in running]
-        for offers in running:
-            yield from offers.iter_steps()
+    def iter_candidate_actions(self, state: State) -> Iterator[Action]:
+        running = self.list_attempt_actions(state)
+        attempts = [acting.attempt for acting in running]
+        for acting in running:
+            yield from acting.iter_steps()
         if len(attempts) < (1 if state.have_faults_stopped else len(state.slots)):
             for input_index in range(len(state.deliveries)):
                 kind = self._get_start_kind(state, attempts, input_index)
@@ -93,9 +93,9 @@ class Interpreter(Machine):
             return
         if not attempts and self.context.checks.has_recovery:
             yield Action(actions.STOP_FAULTS)
-        yield from iter_expirations(state)
-        for offers in running:
-            yield from self._iter_faults(offers)
+        yield from iter_expirations(self.context, state)
+        for acting in running:
+            yield from self._iter_faults(acting)
         for input_index, delivery in enumerate(state.deliveries):
             is_idle = not delivery.is_settled and not _is_running(attempts, input_index)
             if is_idle and self.runtime[input_index].transitions.can_drop:
@@ -107,14 +107,14 @@ class Interpreter(Machine):
                     if outcome not in point.failed_outcomes:
                         yield Action(actions.LATE, input_index, None, outcome, index)
 
-    def _iter_faults(self, offers: Offers) -> Iterator[Action]:
-        slot, attempt = offers.slot, offers.attempt
+    def _iter_faults(self, acting: AttemptActions) -> Iterator[Action]:
+        slot, attempt = acting.slot, acting.attempt
         yield Action(actions.CRASH, None, slot)
-        yield from offers.iter_call_faults()
-        yield from offers.iter_errors(includes_effects=True)
-        yield from offers.iter_disconnections()
-        yield from offers.iter_lags()
-        if isinstance(offers.point, Acquire):
+        yield from acting.iter_call_faults()
+        yield from acting.iter_errors(includes_effects=True)
+        yield from acting.iter_disconnections()
+        yield from acting.iter_lags()
+        if isinstance(acting.point, Acquire):
             yield Action(actions.EXPIRE, None, slot)
             if self.environment.can_deadlock and not self.monitor.masks.is_closed("deadlock"):
                 yield Action(actions.DEADLOCK, None, slot)

@@ -13,17 +13,13 @@ from retrycheck.schema.traces import Action
 from retrycheck.semantics.continuations.arrivals import Arrivals
 from retrycheck.semantics.continuations.lineage import ArisenInput
 from retrycheck.semantics.execution import actions
-from retrycheck.semantics.execution.attempts import (
-    advance_attempt,
-    crash_attempt,
-    run_attempt,
-)
+from retrycheck.semantics.execution.attempt_actions import AttemptActions
+from retrycheck.semantics.execution.attempts import advance_attempt, crash_attempt, run_attempt
 from retrycheck.semantics.execution.calls import apply_late_call
 from retrycheck.semantics.execution.environment import Environment
 from retrycheck.semantics.execution.locks import lose_connection
 from retrycheck.semantics.execution.notes import DeadlockNote, MonitorViolation
-from retrycheck.semantics.execution.offers import Offers
-from retrycheck.semantics.execution.retention import forget_entries
+from retrycheck.semantics.execution.retention import forget_entries, forget_initial_rows
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import Attempt, Delivery, HeldLock, RowId, State
 from retrycheck.semantics.execution.transition import StepDisabledError, StepWaitsError, Transition
@@ -79,7 +75,7 @@ class Machine(ABC):
 
     def iter_actions(self, state: State) -> Iterator[Action]:
         """Yield the enabled actions, and some that wait or do not apply, in a stable order."""
-        return self.select_machine(state).offer_actions(state)
+        return self.select_machine(state).iter_candidate_actions(state)
 
     def check_state(self, state: State) -> MonitorViolation | None:
         return self.select_machine(state).monitor.check_state(state)
@@ -89,7 +85,7 @@ class Machine(ABC):
         """Return the monitor for `self.context`."""
 
     @abstractmethod
-    def offer_actions(self, state: State) -> Iterator[Action]:
+    def iter_candidate_actions(self, state: State) -> Iterator[Action]:
         """Implement `iter_actions` for a state of `self.context`."""
 
     @abstractmethod
@@ -100,10 +96,10 @@ class Machine(ABC):
         """Return whether the state must remember that the input is dropped."""
         return False
 
-    def list_offers(self, state: State) -> list[Offers]:
-        """Return the offers of each running attempt."""
+    def list_attempt_actions(self, state: State) -> list[AttemptActions]:
+        """Return the candidate actions of each running attempt."""
         slots = (slot for slot, attempt in enumerate(state.slots) if attempt)
-        return [Offers(self.context, self.environment, state, slot) for slot in slots]
+        return [AttemptActions(self.context, self.environment, state, slot) for slot in slots]
 
     def iter_transitions(self, state: State) -> Iterator[Transition]:
         for action in self.iter_actions(state):
@@ -115,7 +111,7 @@ class Machine(ABC):
         try:
             transition = self.select_machine(state)._run_action(state, action)
             if self.context.checks.consumers:
-                Arrivals(transition, self.new_delivery).follow_transition(self.is_baseline)
+                Arrivals(transition, self.new_delivery).update_consumer_inputs(self.is_baseline)
         except StepDisabledError:
             return None
         return transition
@@ -124,6 +120,8 @@ class Machine(ABC):
         transition = Transition(self.context, self.environment, state, action)
         if action.slot is not None:
             self._apply_to_attempt(transition, action.slot)
+        elif action.kind == actions.FORGET_TABLE:
+            forget_initial_rows(transition)
         elif action.input_index is None:
             _stop_faults(transition)
         elif action.kind == actions.LATE:
@@ -172,7 +170,9 @@ class Machine(ABC):
         current: int | None = slot
         while current is not None and current not in waits:
             waiter, current = current, None
-            for action in Offers(self.context, self.environment, state, waiter).iter_steps():
+            for action in AttemptActions(
+                self.context, self.environment, state, waiter
+            ).iter_steps():
                 try:
                     if action.kind == actions.STEP:
                         self._run_action(state, action)

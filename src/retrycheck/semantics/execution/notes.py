@@ -32,6 +32,9 @@ Alternative = Literal[
     "null_insert",
     "lock_snapshot",
     "replaced_row",
+    "other_row",
+    "deleted_row",
+    "new_version",
     "read_conflict",
     "varying_callee",
 ]

@@ -16,6 +16,9 @@ from retrycheck.semantics.execution.transition import StepDisabledError, Transit
 from retrycheck.semantics.execution.values import Datum, Truth
 from retrycheck.semantics.properties.monitors import Monitor
 
+# A read that has this entry among its rows sees none of the rows that no input names.
+_OTHER_ROWS = RowId("", ())
+
 
 def run_aggregate(transition: Transition, monitor: Monitor, point: Aggregate) -> None:
     step = point.step
@@ -23,7 +26,9 @@ def run_aggregate(transition: Transition, monitor: Monitor, point: Aggregate) ->
     prefix = RowId(step.table, evaluator.evaluate_all(step.prefix))
     missed = select_missed_versions(transition, prefix)
     transaction = transition.attempt.transaction
-    rows = dict(transition.context.keyed_rows) | dict(transition.state.rows)
+    context, state = transition.context, transition.state
+    row_ids = (*context.keyed_rows, *dict(state.rows), *dict(state.retained_rows))
+    rows = {row_id: context.get_committed_row(state, row_id) for row_id in row_ids}
     if point.needs_snapshot:
         rows |= {each.row_id: each.snapshot_row for each in transaction.overwrites}
     rows |= dict(transaction.writes) if not step.lagging else get_lagging_rows(missed)
@@ -32,7 +37,15 @@ def run_aggregate(transition: Transition, monitor: Monitor, point: Aggregate) ->
         for row_id, row in rows.items()
         if row is not None and covers_row(prefix, row_id)
     }
-    count, total = aggregate_rows(transition.context, evaluator, step, prefix, visible)
+    if _OTHER_ROWS in rows or step.table in state.expired_tables:
+        visible[_OTHER_ROWS] = ()
+    count, total = aggregate_rows(context, evaluator, step, prefix, visible)
+    if transition.get_reference(step.index) in context.checks.ambiguous_reads.reinserts:
+        # PostgreSQL shows a deleted row of the snapshot beside the one that has replaced it.
+        writes, overwrites = dict(transaction.writes), transaction.overwrites
+        deleted = {each.row_id: each.snapshot_row for each in overwrites if each.row_id in writes}
+        added = aggregate_rows(context, evaluator, step, prefix, deleted | {_OTHER_ROWS: ()})
+        count, total = count + added[0], total + added[1]
     note = PrefixNote(step, prefix, frozenset(visible.items()), count, total, missed)
     transition.notes.append(note)
     for register, variable in point.outputs:
@@ -52,7 +65,7 @@ def aggregate_rows(
     """Return the count and the sum over `rows` and over the rows that no input names."""
     count = total = 0
     named = ((row_id, row, 1) for row_id, row in sorted(rows.items(), key=repr))
-    for row_id, row, weight in (*named, *context.other_rows):
+    for row_id, row, weight in (*named, *(() if _OTHER_ROWS in rows else context.other_rows)):
         if row is not None and covers_row(prefix, row_id):
             evaluator.set_row(row_id, row)
             if evaluator.evaluate_condition(step.where):
@@ -76,14 +89,19 @@ def get_aggregate_member(variable: Variable, count: int, total: int) -> Datum:
 def list_lags(context: ScenarioContext, state: State, prefix: RowId) -> list[tuple[Version, ...]]:
     """Return each nonempty set of commits that a lagging read under `prefix` can miss.
 
-    Of one row it misses the latest ones. With `initial: any`, it can also miss the row's creation.
+    Of one row it misses the latest ones. With `initial: any`, it can also miss the row's creation,
+    and that of all rows that no input names. With `initial: absent`, an initial row is one that
+    earlier inputs created (may semantics only), so the read can miss its creation too.
     """
     histories: dict[RowId, list[Version]] = {}
-    if context.slice.tables[prefix.table].initial == "any":
+    initial = context.slice.tables[prefix.table].initial
+    if initial != "present":
         is_key = len(prefix.key) == len(context.slice.tables[prefix.table].key)
         for row_id in [prefix] if is_key else sorted(context.keyed_rows, key=repr):
             if covers_row(prefix, row_id) and (row := context.get_initial_row(row_id)) is not None:
                 histories[row_id] = [Version(row_id, None, row, None)]
+        if initial == "any" and not is_key and None not in prefix.key:
+            histories[_OTHER_ROWS] = [Version(_OTHER_ROWS, None, (), None)]
     for version in state.versions:
         if covers_row(prefix, version.row_id):
             histories.setdefault(version.row_id, []).append(version)

@@ -14,7 +14,6 @@ from retrycheck.model.steps import (
     Call,
     Fail,
     If,
-    Insert,
     Isolation,
     Let,
     Lock,
@@ -27,6 +26,7 @@ from retrycheck.model.steps import (
     Transaction,
 )
 from retrycheck.schema.values import Value
+from retrycheck.semantics.execution.ambiguous_reads import waits_for_row_lock
 from retrycheck.semantics.properties.provider_keys import SourceCell
 
 # What an expression can read of a binding. The register of `Exists` holds true or `None`.
@@ -80,12 +80,8 @@ class Statement(Value, frozen=True):
     @property
     def can_miss(self) -> bool:
         """Whether the statement, after a wait, can overlook a row that was inserted meanwhile."""
-        waits = (
-            self.step.for_update
-            if isinstance(self.step, Read)
-            else not isinstance(self.step, Insert)
-        )
-        return waits and (self.scope is None or self.scope.isolation == "read_committed")
+        is_read_committed = self.scope is None or self.scope.isolation == "read_committed"
+        return is_read_committed and waits_for_row_lock(self.step)
 
     @property
     def is_lagging(self) -> bool:
@@ -150,11 +146,10 @@ class Send(Value, frozen=True):
     """The first half of a call, which continues at one of its `Reply` points.
 
     `key` and `values` replace those of `step`: with `retry`, a preceding `Assign` evaluates each
-    `fresh()`, so that a resend evaluates to the same arguments. `is_keyed` tells whether the target
-    stores and deduplicates this call. An application generates a result at `site`, which is `None`
-    if no operation of the slice reads an opaque member of a call of this target. Each register of
-    `members` receives that member of the applied or stored result; it receives `None` from
-    `on_duplicate` and from every reply that is not `answered`.
+    `fresh()`, so that a resend evaluates to the same arguments. An application generates a result
+    at `site`, which is `None` if no operation of the slice reads an opaque member of a call of this
+    target. Each register of `members` receives that member of the applied or stored result; it
+    receives `None` from `on_duplicate` and from every reply that is not `answered`.
 
     `answered_points` covers `outcomes` and `on_duplicate`. `refused_point`, for a repeat with other
     values, is set for a keyed call of an external. `outcomes`, `failed_outcomes` and `on_mismatch`
@@ -169,8 +164,8 @@ class Send(Value, frozen=True):
     step: Call
     key: tuple[Expression, ...]
     values: dict[str, Expression]
-    is_keyed: bool
     is_read_only: bool
+    has_shared_values: bool
     outcomes: tuple[str, ...]
     on_duplicate: str | None
     site: int | None

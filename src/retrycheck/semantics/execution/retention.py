@@ -7,12 +7,13 @@ from msgspec.structs import replace
 from retrycheck.schema.traces import Action
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.commits import store_row
-from retrycheck.semantics.execution.state import State
+from retrycheck.semantics.execution.scenario_context import ScenarioContext
+from retrycheck.semantics.execution.state import RowId, State
 from retrycheck.semantics.execution.transition import StepDisabledError, Transition
 
 
-def iter_expirations(state: State) -> Iterator[Action]:
-    """Yield an action for each input and each target that has retained something of it."""
+def iter_expirations(context: ScenarioContext, state: State) -> Iterator[Action]:
+    """Yield an action for each target that has retained something of an input, or initial rows."""
     if any(state.slots) or state.have_faults_stopped:
         return
     keys = {
@@ -23,6 +24,18 @@ def iter_expirations(state: State) -> Iterator[Action]:
     rows = {(input_index, row_id.table) for row_id, input_index in state.retained_rows}
     for kind, pairs in ((actions.FORGET_KEYS, keys), (actions.FORGET_ROWS, rows)):
         yield from (Action(kind, index, None, target) for index, target in sorted(pairs))
+    tables = (name for name in context.checks.expiring_tables if name not in state.expired_tables)
+    yield from (Action(actions.FORGET_TABLE, choice=name) for name in tables)
+
+
+def forget_initial_rows(transition: Transition) -> None:
+    """Their age is unknown, so no retry window protects them. Pollers learn of their own rows."""
+    state, table = transition.state, str(transition.action.choice)
+    polled_rows = frozenset[RowId]().union(*transition.context.lineage.rows)
+    for row_id in polled_rows - dict(state.retained_rows).keys():
+        if row_id.table == table:
+            store_row(transition, row_id, None, None)
+    transition.update_state(expired_tables=state.expired_tables | {table})
 
 
 def forget_entries(transition: Transition, input_index: int) -> None:

@@ -92,8 +92,11 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
                 other.name: _resolve_sharing(facts, operation, other, is_may)
                 for other in operations
             },
-            ordering=_resolve_ordering(slice_, facts, operation, semantics),
-            waiting=_resolve_ordering(slice_, facts, operation, "must" if is_may else "may"),
+            ordering=_resolve_production_order(slice_, facts, operation, semantics),
+            # A blocked topic holds back later messages in whichever order they were produced.
+            waiting=_resolve_topic_order(facts, operation, "must")
+            if is_may
+            else _resolve_production_order(slice_, facts, operation, "may"),
         )
     return resolved
 
@@ -158,22 +161,28 @@ def _resolve_sharing(facts: _Facts, first: Operation, second: Operation, is_may:
     return None
 
 
-def _resolve_ordering(
-    slice_: Slice, facts: _Facts, operation: Operation, semantics: Semantics
-) -> Ordering:
+def _resolve_topic_order(facts: _Facts, operation: Operation, semantics: Semantics) -> Ordering:
+    """Return the ordering of inputs that reach the topic in the order of their indexes."""
     path = ("operations", operation.name, "after_failure")
     blocks = resolve_fact(facts, path, semantics) == "block"
     if operation.topic is None:
-        return Ordering(None, blocks)
-    sources = _get_sources(slice_, operation)
-    if slice_.goal.order != "published" and not _preserves_publish_order(
-        facts, operation.topic, sources, semantics
-    ):
         return Ordering(None, blocks)
     order = resolve_fact(facts, ("topics", operation.topic, "ordering"), semantics)
     if isinstance(order, KeyFields):
         return Ordering(tuple((field, field) for field in order.key), blocks)
     return Ordering(() if order == "total" else None, blocks)
+
+
+def _resolve_production_order(
+    slice_: Slice, facts: _Facts, operation: Operation, semantics: Semantics
+) -> Ordering:
+    """Return the ordering of the topic, or none if messages can reach it in another order."""
+    ordering = _resolve_topic_order(facts, operation, semantics)
+    if operation.topic is None or slice_.goal.order == "published":
+        return ordering
+    if _preserves_publish_order(facts, operation.topic, _get_sources(slice_, operation), semantics):
+        return ordering
+    return ordering._replace(condition=None)
 
 
 def _preserves_publish_order(

@@ -10,7 +10,7 @@ from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import SampleValue, Scenario, ScenarioInput, Symbol
 from retrycheck.semantics.continuations.lineage import ArisenInput, Lineage
 from retrycheck.semantics.execution.flatten import build_programs
-from retrycheck.semantics.execution.state import Row, RowId, State
+from retrycheck.semantics.execution.state import Row, RowId, State, TotalEntry
 from retrycheck.semantics.execution.values import Data, Datum, Generated, NamedData, convert_sample
 from retrycheck.semantics.properties.checks import (
     build_checks,
@@ -36,8 +36,8 @@ class ScenarioContext:
     | `required_steps` | the steps that it owes |
 
     `shared_messages` maps a peer's input to the monitored input that is the same message. The work
-    of `row_sharing_peers` counts for recoverability. `result_indexes` indexes
-    `Scenario.call_results` by input and step.
+    of `row_sharing_peers` is recorded for recoverability. They include the `possible_copies`, whose
+    work counts only once a continuation has received their message.
     """
 
     def __init__(self, slice_: Slice, scenario: Scenario) -> None:
@@ -45,13 +45,8 @@ class ScenarioContext:
         self.scenario = scenario
         self.checks = build_checks(slice_)
         self.masks = build_masks(slice_)
-        self._programs = build_programs(slice_, self.checks)
+        self._programs = build_programs(slice_)
         self.shared_messages = find_shared_messages(slice_, scenario)
-        self.result_indexes: dict[tuple[int, int], list[int]] = {}
-        for index, result in enumerate(scenario.call_results):
-            self.result_indexes.setdefault((result.input_index, result.step_index), []).append(
-                index
-            )
         self._initial_rows = {
             table: self._convert_row(table, row) for table, row in scenario.initial_rows.items()
         }
@@ -96,7 +91,10 @@ class ScenarioContext:
         self.classes = _number_groups([self._get_class_key(index) for index in indexes])
         self.monitored_inputs = tuple(i for i in indexes if self.classes[i] is not None)
         self.owner_classes = _number_groups([self._get_owner_key(index) for index in indexes])
-        self.row_sharing_peers = frozenset(filter(self._shares_row, indexes))
+        sharing_peers = frozenset(filter(self._shares_row, indexes))
+        self.possible_copies = frozenset(filter(self._can_be_copy, indexes))
+        self.row_sharing_peers = sharing_peers | self.possible_copies
+        self._uncounted_peers = self.possible_copies.difference(sharing_peers, self.lineage.copies)
         self.counted_steps = tuple(map(self._find_counted_steps, indexes))
         self.required_steps = tuple(map(self._list_required_steps, indexes))
 
@@ -107,6 +105,19 @@ class ScenarioContext:
     def list_row_fields(self, row_id: RowId, row: Data) -> NamedData:
         table = self.slice.tables[row_id.table]
         return tuple(zip((*table.key, *table.columns), (*row_id.key, *row), strict=True))
+
+    def list_result_indexes(self, input_index: int, step_index: int) -> list[int]:
+        """Return the indexes of the `Scenario.call_results` that a call of an input can return."""
+        callers = (input_index, self.inputs[input_index].operation)
+        return [
+            index
+            for index, each in enumerate(self.scenario.call_results)
+            if each.step_index == step_index and (each.consumer or each.input_index) in callers
+        ]
+
+    def get_counted_total(self, state: State) -> frozenset[TotalEntry]:
+        total, excluded = state.history.total, self._uncounted_peers
+        return frozenset(e for e in total if e.class_index not in excluded) if excluded else total
 
     def can_name_row(self, row_id: RowId) -> bool:
         """Return whether the scenario tells a read by prefix all about the row."""
@@ -121,6 +132,8 @@ class ScenarioContext:
         return self.keyed_rows.get(row_id, self._initial_rows.get(row_id.table))
 
     def get_committed_row(self, state: State, row_id: RowId) -> Row:
+        if row_id.table in state.expired_tables and row_id not in dict(state.retained_rows):
+            return None
         for other_id, row in state.rows:
             if other_id == row_id:
                 return row
@@ -168,6 +181,11 @@ class ScenarioContext:
             )
         owners = (i for i in self.monitored_inputs if i < lineage.root_count)
         return any(not lineage.rows[index].isdisjoint(lineage.rows[owner]) for owner in owners)
+
+    def _can_be_copy(self, index: int) -> bool:
+        consumer = self.checks.consumers.get(self.inputs[index].operation)
+        is_peer = index < self.lineage.root_count and self.classes[index] is None
+        return is_peer and consumer is not None and consumer.has_other_publisher
 
     def _find_counted_steps(self, input_index: int) -> frozenset[int]:
         checks = self.checks

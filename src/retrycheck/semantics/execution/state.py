@@ -15,7 +15,7 @@ from retrycheck.semantics.execution.rows import RowId as RowId
 from retrycheck.semantics.execution.values import Data, Datum, Generated, NamedData, Record
 from retrycheck.semantics.properties.labels import Label
 from retrycheck.semantics.properties.provider_keys import SourceCell
-from retrycheck.semantics.races.state import Touch, Trail
+from retrycheck.semantics.races.state import Cell, RaceState, Touch
 
 # What serialization counts as accessed: a row, or the calls and publishes of a class.
 CLASS_WIDE = None
@@ -83,7 +83,8 @@ class Application(Record, frozen=True):
 class LateCall(Record, frozen=True):
     """A lost call, from the `Send` at `point`, that can still be applied.
 
-    `is_interleaved` is set under serialization by a later call or publish of its class.
+    `is_interleaved` is set under serialization by a later call or publish of another attempt of its
+    class, and under race freedom by a later call that stores its key at one of `Copies.targets`.
     """
 
     point: int
@@ -95,13 +96,23 @@ class LateCall(Record, frozen=True):
 class Overwrite(Record, frozen=True):
     """A row that a matched write committed since a snapshot, and its value in the snapshot.
 
-    `is_append` tells that the first such commit only appended a newer row, which aborts nobody.
+    `is_append` tells that the first such commit only appended a newer row, which aborts nobody, and
+    `is_first_weak` that it was not serializable.
     """
 
     row_id: RowId
     snapshot_row: Row
     by_serializable: bool
     is_append: bool = False
+    is_first_weak: bool = False
+
+
+class KeyHistory(Record, frozen=True):
+    """The initial row of a key, and each that a statement has written (see `contention.py`)."""
+
+    row_id: RowId
+    rows: tuple[Row, ...]
+    is_contended: bool = False
 
 
 class Version(Record, frozen=True):
@@ -147,7 +158,7 @@ class OpenTransaction(Record, frozen=True):
 
     With `Environment.has_alternatives`, `concurrent_accesses` pairs each row that a serializable
     transaction has written since the snapshot with each row that it named, and `replaced_rows`
-    holds what a waiting statement would see of each row that this one has deleted or appended to.
+    holds the rows that this one has deleted, in the `Program.replaceable_tables`.
 
     For tables without a unique constraint, `appended_rows` holds the keys whose first write was an
     append, and `newest_appends` those to which no other attempt has appended since this one.
@@ -162,7 +173,7 @@ class OpenTransaction(Record, frozen=True):
     named_rows: frozenset[RowId] = frozenset()
     effects: tuple[PendingEffect, ...] = ()
     concurrent_accesses: frozenset[tuple[RowId, RowId]] = frozenset()
-    replaced_rows: frozenset[tuple[RowId, Row]] = frozenset()
+    replaced_rows: frozenset[RowId] = frozenset()
     appended_rows: frozenset[RowId] = frozenset()
     newest_appends: frozenset[RowId] = frozenset()
     inserted_rows: frozenset[RowId] = frozenset()
@@ -187,8 +198,8 @@ class Interruption(Record, frozen=True):
 class Footprint(Record, frozen=True):
     """What an attempt has done, for serialization, to the rows of `Checks.written_tables`.
 
-    `written` holds the rows of its committed writes, and `pending` the rows that its open
-    serializable transaction has named.
+    `written` holds the resources of its effects, and `pending` the rows that its open serializable
+    transaction has named.
     """
 
     accesses: Resources = frozenset()
@@ -203,7 +214,7 @@ class Attempt(Record, frozen=True):
     `point` indexes `Program.points`. A register outside `Program.live_registers[point]` is `None`.
     `locks` has one entry for each enclosing `lock` step, outermost first, which is `None` if the
     lock is not held. `ran_statement` records a table statement, bookkeeping aside, under the
-    ordering monitor. `footprint` is for serialization, and `trail` for race freedom.
+    ordering monitor. `footprint` is for serialization, and `race_state` for race freedom.
 
     `replaced_rows` holds the entries of `OpenTransaction.replaced_rows` that
     were committed while the attempt stood at its statement. `follows_work` tells that a rejection
@@ -220,9 +231,9 @@ class Attempt(Record, frozen=True):
     is_stale: bool = False
     ran_statement: bool = False
     footprint: Footprint = Footprint()
-    trail: Trail = Trail()
+    race_state: RaceState = RaceState()
     is_disconnected: bool = False
-    replaced_rows: frozenset[tuple[RowId, Row]] = frozenset()
+    replaced_rows: frozenset[RowId] = frozenset()
     follows_work: bool = False
     missing_keys: frozenset[tuple[str, Data]] = frozenset()
     selected_row: Row = None
@@ -282,6 +293,7 @@ class History(Record, frozen=True):
     | ordering | `advanced_inputs`: those that executed a step, or returned after a statement |
     | result replay | `results` |
     | race freedom | `touches`, and `worked_targets`: pairs of an input and a target of its work |
+    | its `Copies` | `changed_cells`: (input, cell) if another input changed it after the first |
     | identity | `sent_values`: what the checked operation has sent to the target |
     | serialization, repeat | none |
     """
@@ -304,7 +316,23 @@ class History(Record, frozen=True):
     early_inputs: frozenset[int] = frozenset()
     sent_values: frozenset[NamedData] = frozenset()
     touches: frozenset[Touch] = frozenset()
+    changed_cells: frozenset[tuple[int, Cell]] = frozenset()
     worked_targets: frozenset[tuple[int, str]] = frozenset()
+
+
+class ValueHistory(Record, frozen=True):
+    """What only a replay keeps, for `mixed-values`.
+
+    `current` maps a slot and a register to its value. `worked` maps an input, a step and a register
+    to the slot of the step's last work, while that attempt has it, and to the value then.
+    `violation` is an input and its two steps. `unfinished` holds those of which an attempt has done
+    only the first, under a new key, each with its slot, or with `None` once it has failed.
+    """
+
+    current: frozenset[tuple[tuple[int, int], Datum]] = frozenset()
+    worked: frozenset[tuple[tuple[int, int, int], tuple[int | None, Datum]]] = frozenset()
+    violation: tuple[int, int, int] | None = None
+    unfinished: frozenset[tuple[int | None, tuple[int, int, int]]] = frozenset()
 
 
 class State(Record, frozen=True):
@@ -318,6 +346,7 @@ class State(Record, frozen=True):
     `Checks.counter_limits`, as they were at the end of faults or at the last `return` since.
     `versions` holds the commits to `Checks.lagging_tables`, grouped by row and then in order.
     `retained_rows` holds the inserted rows of tables with `retention`, each with its input.
+    In `expired_tables`, all other rows have vanished, whatever `rows` holds.
     `arisen` holds the inputs of pollers and continuations, which follow the others in `deliveries`.
     """
 
@@ -333,4 +362,7 @@ class State(Record, frozen=True):
     counter_rows: frozenset[tuple[RowId, Row]] = frozenset()
     versions: tuple[Version, ...] = ()
     retained_rows: frozenset[tuple[RowId, int]] = frozenset()
+    expired_tables: frozenset[str] = frozenset()
+    value_history: ValueHistory = ValueHistory()
     arisen: tuple[ArisenInput, ...] = ()
+    key_histories: frozenset[KeyHistory] = frozenset()

@@ -10,6 +10,7 @@ from retrycheck.semantics.execution.commits import (
     commit_transaction,
     find_overwrite,
 )
+from retrycheck.semantics.execution.contention import find_key_history, store_key_history
 from retrycheck.semantics.execution.evaluation import Evaluator
 from retrycheck.semantics.execution.notes import AlternativeNote, FailureNote, StatementNote
 from retrycheck.semantics.execution.prefix_reads import select_missed_versions
@@ -40,6 +41,8 @@ def run_statement(transition: Transition, monitor: Monitor, point: Statement) ->
             access.insert_row(step)
         case Update() | Delete():
             access.change_row(step)
+    if transition.action.kind == actions.NEW_VERSION:
+        access.store_unchanged_row()
     note = StatementNote(
         step,
         row_id,
@@ -51,11 +54,10 @@ def run_statement(transition: Transition, monitor: Monitor, point: Statement) ->
     )
     transition.notes.append(note)
     access.bind_outputs()
-    # An append, and an insert that ignores a conflict, take no predicate lock.
-    is_unnamed = isinstance(step, Insert) and (
-        not access.table.unique or (step.on_conflict == "ignore" and not access.is_match)
-    )
-    if point.is_serializable and not is_unnamed and None not in row_id.key:
+    if access.key_history is not None:
+        store_key_history(transition, access.key_history, [access.new_row] * access.is_match)
+    # An insert takes no predicate lock.
+    if point.is_serializable and not isinstance(step, Insert) and None not in row_id.key:
         named_rows = transition.attempt.transaction.named_rows
         transition.update_transaction(named_rows=named_rows | {row_id})
     monitor.record_statement(transition, point, note)
@@ -67,7 +69,7 @@ class _RowAccess:
     """One statement on one row. `old_row` is the row as the statement sees it.
 
     A write to a *hidden* row matches and can be work, but no later statement sees it. That is a row
-    with `null` in its key, or one that a newer row has replaced.
+    with `null` in its key, or another than the newest of its key.
     """
 
     def __init__(
@@ -81,27 +83,36 @@ class _RowAccess:
         transaction, kind = transition.attempt.transaction, transition.action.kind
         if kind == actions.IGNORE_KEY and None not in row_id.key:
             raise StepDisabledError
-        self._is_hidden = None in row_id.key or kind == actions.MISS
+        self._is_hidden = None in row_id.key or kind in (actions.MISS, actions.OTHER_ROW)
+        self.key_history = find_key_history(transition, point.step, row_id)
         self._is_owned = row_id in transaction.row_locks or row_id in dict(transaction.writes)
+        self._is_owned |= kind == actions.OTHER_ROW
         self._overwrite = find_overwrite(transaction, row_id) if point.needs_snapshot else None
         self.missed_versions = select_missed_versions(transition, row_id)
         self.old_row = self._find_visible_row()
         if self._overwrite is not None and self._overwrite.is_append:
             is_appended = isinstance(point.step, Insert) or row_id in dict(transaction.writes)
-            self._is_hidden, self._overwrite = not is_appended, None
+            self._is_hidden, self._overwrite = self._is_hidden or not is_appended, None
         self.new_row: Row = None
         self.is_match = self.is_new_row = False
         evaluator.set_row(row_id, self.old_row)
 
     def _find_visible_row(self) -> Row:
         transition, row_id = self._transition, self._row_id
-        if transition.action.kind == actions.MISS:
-            replaced_rows = dict(transition.attempt.replaced_rows)
-            if row_id not in replaced_rows:
-                raise StepDisabledError
-            transition.notes.append(AlternativeNote("replaced_row", self._point.step))
-            return replaced_rows[row_id]
         own_writes = dict(transition.attempt.transaction.writes)
+        history, overwrite, step = self.key_history, self._overwrite, self._point.step
+        match transition.action.kind, transition.action.index:
+            case actions.MISS, _ if row_id in transition.attempt.replaced_rows:
+                transition.notes.append(AlternativeNote("replaced_row", step))
+                return None
+            case actions.OTHER_ROW, int(index) if history and history.is_contended:
+                transition.notes.append(AlternativeNote("other_row", step))
+                return history.rows[index]
+            case actions.DELETED_ROW, _ if overwrite and row_id in own_writes:
+                transition.notes.append(AlternativeNote("deleted_row", step))
+                return overwrite.snapshot_row
+            case actions.MISS | actions.OTHER_ROW | actions.DELETED_ROW, _:
+                raise StepDisabledError
         if self.missed_versions:
             return self.missed_versions[0].old_row
         if row_id in own_writes and not self._point.is_lagging:
@@ -167,6 +178,17 @@ class _RowAccess:
             # By assumption, no initial row has a call's result as the key that is inserted.
             raise StepDisabledError
 
+    def store_unchanged_row(self) -> None:
+        """Make the latest commit of a row that the statement has locked visible to later reads."""
+        transition, row_id = self._transition, self._row_id
+        transaction = transition.attempt.transaction
+        is_outdated = find_overwrite(transaction, row_id) is not None
+        is_unwritten = row_id in transaction.row_locks and row_id not in dict(transaction.writes)
+        if not is_outdated or not is_unwritten:
+            raise StepDisabledError
+        transition.notes.append(AlternativeNote("new_version", self._point.step))
+        transition.update_transaction(writes=transaction.writes | {(row_id, self.old_row)})
+
     def bind_outputs(self) -> None:
         is_read = isinstance(self._point.step, Read)
         for register, variable in self._point.outputs:
@@ -214,8 +236,8 @@ class _RowAccess:
                 )
             if is_append:
                 self._rank_append(is_first_write=self._row_id not in dict(transaction.writes))
-            if row is None or is_append:
-                self._remember_replaced_row(self.old_row if is_append else None)
+            if row is None:
+                self._remember_deleted_row()
         if transition.is_counted(step):
             if transition.context.checks.monitor == "serialization":
                 effect = PendingEffect(step.index, row_id=self._row_id)
@@ -236,13 +258,11 @@ class _RowAccess:
             transaction = replace(other.transaction, newest_appends=newest_appends)
             transition.set_slot(slot, replace(other, transaction=transaction))
 
-    def _remember_replaced_row(self, row: Row) -> None:
+    def _remember_deleted_row(self) -> None:
         transition = self._transition
         replaced_rows = transition.attempt.transaction.replaced_rows
         if (
             transition.environment.has_alternatives
             and self._row_id.table in transition.program.replaceable_tables
-            and self.old_row is not None
-            and self._row_id not in dict(replaced_rows)
         ):
-            transition.update_transaction(replaced_rows=replaced_rows | {(self._row_id, row)})
+            transition.update_transaction(replaced_rows=replaced_rows | {self._row_id})

@@ -1,6 +1,6 @@
 """One transition while the interpreter computes it."""
 
-from collections.abc import Iterator
+from functools import lru_cache
 
 from msgspec.structs import astuple, replace
 
@@ -13,6 +13,8 @@ from retrycheck.semantics.execution.program import Program
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import Attempt, HeldLock, RowId, State
 from retrycheck.semantics.execution.values import Datum, Generated, Record
+
+_Container = Record | tuple[object, ...] | frozenset[object]
 
 
 class AttemptFailedError(Exception):
@@ -38,11 +40,13 @@ class Transition:
     """`state` starts as `source`, and ends as the successor.
 
     While an attempt acts, `attempt` is its current value and `state.slots[slot]` is outdated.
-    `reached_step` and `repeats` are the findings of the transition.
+    `reached_step` and `repeats` are the findings of the transition. `assignments` has the
+    registers that it sets, and `worked_steps`, for recoverability, the steps that do work in it.
     """
 
     __slots__ = (
         "action",
+        "assignments",
         "attempt",
         "context",
         "environment",
@@ -55,6 +59,7 @@ class Transition:
         "source",
         "state",
         "violation",
+        "worked_steps",
     )
 
     attempt: Attempt
@@ -73,6 +78,8 @@ class Transition:
         self.generated_values: tuple[Generated, ...] = ()
         self.reached_step: int | None = None
         self.repeats: tuple[StepReference, ...] = ()
+        self.assignments: tuple[tuple[int, Datum], ...] = ()
+        self.worked_steps: tuple[int, ...] = ()
 
     def select_attempt(self, slot: int, attempt: Attempt) -> None:
         self.slot = slot
@@ -118,6 +125,7 @@ class Transition:
 
     def set_register(self, register: int, value: Datum) -> None:
         registers = self.attempt.registers
+        self.assignments += ((register, value),)
         self.update_attempt(registers=(*registers[:register], value, *registers[register + 1 :]))
 
     def generate_value(self, site: int) -> Generated:
@@ -125,7 +133,7 @@ class Transition:
         input_index = self.attempt.input_index
         used_serials = {
             value.serial
-            for value in _iter_generated_values(self.source)
+            for value in _collect_generated_values(self.source)
             if value.input_index == input_index and value.site == site
         }
         serial = min(set(range(len(used_serials) + 1)) - used_serials)
@@ -145,13 +153,11 @@ class Transition:
         return step.index in self.context.counted_steps[self.attempt.input_index]
 
 
-def _iter_generated_values(root: object) -> Iterator[Generated]:
-    pending = [root]
-    while pending:
-        value = pending.pop()
-        if isinstance(value, Generated):
-            yield value
-        elif isinstance(value, Record):
-            pending += astuple(value)
-        elif isinstance(value, tuple | frozenset):
-            pending += value
+@lru_cache(maxsize=4096)
+def _collect_generated_values(value: _Container) -> frozenset[Generated]:
+    """Successive states share most of their parts, whose results the cache holds."""
+    if isinstance(value, Generated):
+        return frozenset((value,))
+    parts = astuple(value) if isinstance(value, Record) else value
+    containers = (part for part in parts if part and isinstance(part, (Record, tuple, frozenset)))
+    return frozenset[Generated]().union(*map(_collect_generated_values, containers))

@@ -10,20 +10,22 @@ from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Action, Scenario
 from retrycheck.semantics.continuations.baseline import can_run_early, has_shared_target, is_due
 from retrycheck.semantics.execution import actions
+from retrycheck.semantics.execution.attempt_actions import AttemptActions
 from retrycheck.semantics.execution.environment import create_baseline_environment
 from retrycheck.semantics.execution.machine import Machine
-from retrycheck.semantics.execution.offers import Offers
 from retrycheck.semantics.execution.program import Acquire, Branch, Emit, Finish, Reply, Send
 from retrycheck.semantics.execution.retention import iter_expirations
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import OpenTransaction, State, TotalEntry
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.properties.comparison import Total
+from retrycheck.semantics.properties.labels import Label
 from retrycheck.semantics.properties.monitors import Monitor
 from retrycheck.semantics.properties.totals import (
     ObservationCounter,
     WorkCounter,
     count_total,
+    group_labels,
 )
 
 
@@ -56,18 +58,18 @@ class BaselineMachine(Machine):
     def choose_slot(self, state: State, input_index: int) -> int:
         return input_index
 
-    def offer_actions(self, state: State) -> Iterator[Action]:
-        running = self.list_offers(state)
+    def iter_candidate_actions(self, state: State) -> Iterator[Action]:
+        running = self.list_attempt_actions(state)
         can_start = not self._is_serial or all(map(self._can_pause, running))
         paused_inputs = state.history.paused_inputs
         running = [each for each in running if each.slot not in paused_inputs] or running
-        for offers in running:
-            yield from (each for each in offers.iter_steps() if not self._is_unseen(offers, each))
+        for acting in running:
+            yield from (each for each in acting.iter_steps() if not self._is_unseen(acting, each))
         if can_start:
             yield from self._iter_starts(state)
-        for offers in running:
-            yield from self._iter_faults(offers)
-        yield from iter_expirations(state)
+        for acting in running:
+            yield from self._iter_faults(acting)
+        yield from iter_expirations(self.context, state)
 
     def apply_action(self, state: State, action: Action) -> Transition | None:
         context, history = self.select_machine(state).context, state.history
@@ -93,17 +95,17 @@ class BaselineMachine(Machine):
             return None if is_excluded else transition
         return transition
 
-    def _can_pause(self, offers: Offers) -> bool:
+    def _can_pause(self, acting: AttemptActions) -> bool:
         """Another input may run just before a compensation, which then has to do work."""
-        attempt = offers.attempt
+        attempt = acting.attempt
         is_idle = not any(attempt.locks) and attempt.transaction == OpenTransaction()
         is_monitored = attempt.input_index in self.context.monitored_inputs
         pause_points = self.context.programs[attempt.input_index].pause_points
         return is_idle and is_monitored and attempt.point in pause_points
 
-    def _is_unseen(self, offers: Offers, action: Action) -> bool:
+    def _is_unseen(self, acting: AttemptActions, action: Action) -> bool:
         """Return whether `action` is a callee's rejection that no complete total may rest on."""
-        point = offers.point
+        point = acting.point
         return (
             self._is_serial
             and isinstance(point, Send)
@@ -131,20 +133,20 @@ class BaselineMachine(Machine):
             if is_monitored and is_checked and context.checks.can_reject:
                 yield Action(actions.REJECT, input_index)
 
-    def _iter_faults(self, offers: Offers) -> Iterator[Action]:
-        slot, point = offers.slot, offers.point
+    def _iter_faults(self, acting: AttemptActions) -> Iterator[Action]:
+        slot, point = acting.slot, acting.point
         yield Action(actions.CRASH, None, slot)
         if not self._is_serial:
-            yield from offers.iter_errors(includes_effects=False)
-            yield from offers.iter_disconnections()
-            yield from offers.iter_lags()
+            yield from acting.iter_errors(includes_effects=False)
+            yield from acting.iter_disconnections()
+            yield from acting.iter_lags()
         if isinstance(point, Acquire):
             yield Action(actions.EXPIRE, None, slot)
-        elif isinstance(point, Send | Reply) and self._meets_call_faults(point):
+        elif isinstance(point, Send | Reply) and self._allows_call_faults(point):
             # No input has a retry left, so no call is sent again.
-            yield from offers.iter_call_faults()
+            yield from acting.iter_call_faults()
 
-    def _meets_call_faults(self, point: Send | Reply) -> bool:
+    def _allows_call_faults(self, point: Send | Reply) -> bool:
         if point.step.reconciles:
             return True
         if self._is_serial:
@@ -165,20 +167,20 @@ class ReducedBaselineMachine(BaselineMachine):
     - An attempt that holds no lock never crashes, because it can stand still to the same effect.
     """
 
-    def offer_actions(self, state: State) -> Iterator[Action]:
+    def iter_candidate_actions(self, state: State) -> Iterator[Action]:
         context = self.context
-        offers = list(super().offer_actions(state))
-        for action in offers:
+        candidates = list(super().iter_candidate_actions(state))
+        for action in candidates:
             if action.input_index is not None and self._is_alone(action.input_index):
                 return iter([action])
-        offers = [action for action in offers if not _is_idle_crash(state, action)]
+        candidates = [action for action in candidates if not _is_idle_crash(state, action)]
         for slot, attempt in enumerate(state.slots):
             if attempt is not None and not attempt.locks:
                 point = context.programs[slot].points[attempt.point]
                 is_buffered = isinstance(point, Emit) and point.is_deferred
                 if is_buffered or isinstance(point, Reply | Finish | Branch):
-                    return (action for action in offers if action.slot == slot)
-        return iter(offers)
+                    return (action for action in candidates if action.slot == slot)
+        return iter(candidates)
 
     def _is_alone(self, input_index: int) -> bool:
         class_index = self.context.classes[input_index]
@@ -192,10 +194,21 @@ def _is_idle_crash(state: State, action: Action) -> bool:
     return attempt is not None and not attempt.locks and not attempt.transaction.row_locks
 
 
+def create_baseline_machine(context: ScenarioContext) -> BaselineMachine:
+    """Return the reduced machine only if its argument covers the slice of `context`."""
+    retentions = [each.retention for each in context.slice.tables.values()]
+    retentions += (each.retention for each in context.slice.externals.values())
+    is_serial = context.checks.monitor == "recoverability"
+    if is_serial or context.checks.consumers or any(retentions):
+        return BaselineMachine(context)
+    return ReducedBaselineMachine(context)
+
+
 class _Completions(NamedTuple):
     """`returning_inputs` are those of the scenario. `returning_operations` covers every input."""
 
     totals: list[Total]
+    input_labels: set[frozenset[Label]]
     returning_inputs: set[int]
     returning_operations: set[str]
 
@@ -206,16 +219,7 @@ class Baseline:
     def __init__(self, slice_: Slice, scenario: Scenario) -> None:
         self.context = ScenarioContext(slice_, scenario)
         self._reached_totals: dict[frozenset[TotalEntry], Total] = {}
-        is_serial = self.context.checks.monitor == "recoverability"
-        has_retention = any(t.retention for t in slice_.tables.values()) or any(
-            e.retention for e in slice_.externals.values()
-        )
-        machine = (
-            BaselineMachine
-            if is_serial or has_retention or self.context.checks.consumers
-            else ReducedBaselineMachine
-        )(self.context)
-        self._states = machine.iter_states()
+        self._states = create_baseline_machine(self.context).iter_states()
 
     @property
     def is_skipped(self) -> bool:
@@ -238,6 +242,9 @@ class Baseline:
     def list_complete_totals(self) -> list[Total]:
         return self._completions.totals
 
+    def collect_complete_labels(self) -> set[frozenset[Label]]:
+        return self._completions.input_labels
+
     def _iter_reached_totals(self) -> Iterator[Total]:
         yield from self._reached_totals.values()
         for state in self._states:
@@ -250,6 +257,7 @@ class Baseline:
     def _completions(self) -> _Completions:
         is_atomic = self.context.slice.goal.level == "atomic"
         totals: dict[frozenset[TotalEntry], Total] = {}
+        input_labels: set[frozenset[Label]] = set()
         returning_inputs, returning_operations = set(), set()
         for state in self._states:
             context, history = self.context.add_arisen(state.arisen), state.history
@@ -257,13 +265,19 @@ class Baseline:
                 i for i in self.context.monitored_inputs if state.deliveries[i].is_settled
             }
             returning_operations |= {context.inputs[i].operation for i in history.returned_inputs}
-            if history.is_abandoned or history.paused_inputs:
+            copies = context.possible_copies.intersection(context.lineage.copies)
+            has_copy_run = any(state.deliveries[index].is_started for index in copies)
+            if history.is_abandoned or history.paused_inputs or has_copy_run:
                 continue
             if all(
                 _is_complete(context, state, index, is_atomic) for index in context.monitored_inputs
             ):
-                totals[history.total] = count_total(history.total)
-        return _Completions(list(totals.values()), returning_inputs, returning_operations)
+                entries = context.get_counted_total(state)
+                totals[entries] = count_total(entries)
+                input_labels.update(group_labels(context, entries).values())
+        return _Completions(
+            list(totals.values()), input_labels, returning_inputs, returning_operations
+        )
 
 
 def _is_complete(context: ScenarioContext, state: State, input_index: int, is_atomic: bool) -> bool:

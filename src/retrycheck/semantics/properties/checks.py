@@ -2,11 +2,12 @@
 
 from typing import Literal
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import (
     Call,
+    Insert,
     Lookup,
     PrefixRead,
     Publish,
@@ -17,19 +18,23 @@ from retrycheck.model.steps import (
 )
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import Goal
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.traces import Scenario
 from retrycheck.schema.values import Value
 from retrycheck.semantics.bounds.counter_starts import collect_counter_literals
 from retrycheck.semantics.bounds.counters import Column
 from retrycheck.semantics.continuations.relations import Consumer, find_consumers
+from retrycheck.semantics.execution.ambiguous_reads import AmbiguousReads, find_ambiguous_reads
 from retrycheck.semantics.execution.providers import get_provider, list_working_steps
 from retrycheck.semantics.execution.values import convert_sample
 from retrycheck.semantics.properties.compensation import Compensation, find_compensations
 from retrycheck.semantics.properties.endings import find_steps_before_ending
 from retrycheck.semantics.properties.findings import Executable, get_step_target
+from retrycheck.semantics.properties.followers import find_followers
 from retrycheck.semantics.properties.labels import Label, create_outcome_label, create_work_label
 from retrycheck.semantics.properties.provider_keys import CallPair, KeyRelation, relate_calls
 from retrycheck.semantics.races.analysis import RaceAnalysis
+from retrycheck.semantics.races.copies import Copies, find_copies
 
 MonitorKind = Literal[
     "idempotency",
@@ -54,9 +59,9 @@ class Checks(Value, frozen=True):
     |---|---|
     | `required_steps` | the steps that each monitored input must execute |
     | `can_reject` | whether the baseline may reject a monitored input at once |
-    | `denied_steps` | the steps whose work a rejection denies; empty without a rejection |
-    | `refusal_steps` | the writes and publishes after which every path rejects, which are exempt |
+    | `denied_steps` | the steps whose work a rejection denies, without `find_refusal_steps` |
     | `fallback_outcomes` | for each call with a fallback, the labels for which its faults count |
+    | `followers` | for each label of work, those of the steps that take effect later |
     | `shared_labels` | the labels, without an outcome, that a peer can earn for the same message |
     | `key_relations` | the pairs of calls whose keys can collide |
     | `collision_targets` | their externals, whose applications have an owner |
@@ -64,8 +69,9 @@ class Checks(Value, frozen=True):
 
     For serialization, only the rows of `written_tables` can be shared, and `has_keyless_peers`
     tells whether the peers outside `Goal.joined` take part. For race freedom, `races` has the
-    analysis of each operation. `raced_cells` holds each table and position that the checked
-    operation can assign, and `raced_targets` the targets of its work, if it can ignore a miss.
+    analysis of each operation, and `copies` is that of the checked one. `raced_cells` holds each
+    table and position that it can assign, and `raced_targets` the targets of its work, if it can
+    ignore a miss.
 
     With `has_recovery`, faults can stop. `consumers` holds the operations whose inputs can arise.
     With any, `required_labels` holds the labels of the `required` steps. `compensations` and
@@ -80,8 +86,8 @@ class Checks(Value, frozen=True):
     required_steps: tuple[int, ...] = ()
     can_reject: bool = False
     denied_steps: frozenset[int] = frozenset()
-    refusal_steps: frozenset[int] = frozenset()
     fallback_outcomes: dict[int, tuple[Label, ...]] = {}
+    followers: dict[Label, frozenset[Label]] = {}
     shared_labels: frozenset[Label] = frozenset()
     key_relations: dict[CallPair, KeyRelation] = {}
     collision_targets: frozenset[str] = frozenset()
@@ -91,14 +97,17 @@ class Checks(Value, frozen=True):
     races: dict[str, RaceAnalysis] = {}
     raced_cells: frozenset[tuple[str, int]] = frozenset()
     raced_targets: frozenset[str] = frozenset()
+    copies: Copies = Copies()
     has_recovery: bool = False
     consumers: dict[str, Consumer] = {}
     required_labels: frozenset[Label] = frozenset()
     compensations: dict[str, dict[int, Compensation]] = {}
     abandoning_steps: dict[str, frozenset[int]] = {}
+    ambiguous_reads: AmbiguousReads = AmbiguousReads()
     stateful_targets: frozenset[str] = frozenset()
     looked_up_targets: frozenset[str] = frozenset()
     lagging_tables: frozenset[str] = frozenset()
+    expiring_tables: tuple[str, ...] = ()
     prefix_tables: frozenset[str] = frozenset()
 
     @property
@@ -121,6 +130,13 @@ def get_monitor_kind(goal: Goal) -> MonitorKind:
     return "idempotency" if goal.property == "absorbs_duplicates" else goal.property
 
 
+def list_static_parts(slice_: Slice) -> tuple[object, ...]:
+    """Return the members that all searches and replays of one check share."""
+    goal = replace(slice_.goal, closed_findings=())
+    return (*astuple(goal), *astuple(replace(slice_, goal=None, facts=())))
+
+
+@memoize_by_identity(8, list_static_parts)
 def build_checks(slice_: Slice) -> Checks:
     goal, operation = slice_.goal, slice_.operation
     monitor = get_monitor_kind(goal)
@@ -154,8 +170,10 @@ def build_checks(slice_: Slice) -> Checks:
             each.name: find_steps_before_ending(each.steps, lambda step: step.abandoned)
             for each in operations
         },
+        ambiguous_reads=find_ambiguous_reads(slice_),
         stateful_targets=find_stateful_targets(slice_),
         looked_up_targets=_find_looked_up_targets(slice_),
+        expiring_tables=_list_expiring_tables(slice_),
         lagging_tables=frozenset(step.table for step in reads if step.lagging),
         prefix_tables=frozenset(step.table for step in reads if isinstance(step, PrefixRead)),
     )
@@ -169,6 +187,18 @@ def build_checks(slice_: Slice) -> Checks:
     if monitor == "race_freedom":
         return _add_race_checks(slice_, checks)
     return _add_recovery_checks(slice_, checks) if monitor == "recoverability" else checks
+
+
+def _list_expiring_tables(slice_: Slice) -> tuple[str, ...]:
+    """Return the tables whose initial rows can vanish. Elsewhere an inserted row shows that."""
+    steps = (step for each in list_operations(slice_) for step in iter_steps(each.steps))
+    inserted = {step.table for step in steps if isinstance(step, Insert)}
+    return tuple(
+        name
+        for name, table in slice_.tables.items()
+        if table.retention is not None and table.initial != "absent"
+        if table.initial == "present" or name not in inserted
+    )
 
 
 def _find_looked_up_targets(slice_: Slice) -> frozenset[str]:
@@ -203,6 +233,7 @@ def _add_race_checks(slice_: Slice, checks: Checks) -> Checks:
     return replace(
         checks,
         races=races,
+        copies=find_copies(slice_),
         raced_cells=frozenset(
             (step.table, position)
             for step in writes
@@ -221,7 +252,6 @@ def _add_recovery_checks(slice_: Slice, checks: Checks) -> Checks:
     steps, working_steps = list(iter_steps(operation.steps)), list_working_steps(slice_, operation)
     required_steps = tuple(s.index for s in steps if isinstance(s, Executable) and s.required)
     can_reject = any(isinstance(step, Return) and step.rejected for step in steps)
-    refusal_steps = find_refusal_steps(slice_)
     key_relations = relate_calls(slice_)
     colliding_steps = {pair.step_index for pair in key_relations}
     shares_topic = any(peer.topic == operation.topic is not None for peer in slice_.peers)
@@ -236,8 +266,8 @@ def _add_recovery_checks(slice_: Slice, checks: Checks) -> Checks:
             if step.required and checks.consumers
         ),
         denied_steps=frozenset(s.index for s in working_steps if can_reject and not s.compensates)
-        - refusal_steps,
-        refusal_steps=refusal_steps,
+        - find_refusal_steps(slice_),
+        followers=find_followers(slice_),
         fallback_outcomes=_find_fallback_outcomes(slice_),
         shared_labels=frozenset(create_work_label(s) for s in working_steps if shares_topic),
         key_relations=key_relations,

@@ -42,6 +42,15 @@ def find_shortfall(total: Total, complete_totals: Sequence[Total]) -> list[Total
     return None
 
 
+def find_orphans(
+    labels: Collection[Label], total: Total, complete_totals: Sequence[Total]
+) -> list[Total] | None:
+    """The third test for lost work. `labels` are those of one input that lack their followers."""
+    contained = [complete for complete in complete_totals if complete <= total]
+    unexplained = (each for each in labels if all(total[each] > c[each] for c in contained))
+    return [Counter([label]) for label in unexplained if total[label]] or None
+
+
 def add_fallbacks(
     total: Total, fallbacks: Iterable[Mapping[Label, bool]], complete_totals: Sequence[Total]
 ) -> Total:

@@ -1,7 +1,8 @@
 """Whether an input can return for some content of the tables.
 
 The answer errs toward "can return": whatever a row, a call or `expired()` decides is taken to go
-either way. Only the rows that the operation inserts under its whole identity are followed.
+either way. Only the rows that the operation inserts under its whole identity are followed, and
+those that it inserts twice.
 """
 
 from collections import Counter
@@ -24,7 +25,8 @@ from retrycheck.model.expressions import (
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.execution import program as points
-from retrycheck.semantics.execution.flatten import build_programs, list_point_expressions
+from retrycheck.semantics.execution.dataflow import list_point_expressions
+from retrycheck.semantics.execution.flatten import build_programs
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
 
 _TRUE, _FALSE, _NULL = Constant(True), Constant(False), Constant(None)
@@ -38,12 +40,14 @@ class _Position(NamedTuple):
     """A register holds an expression of the input's fields, or `None` if it can be anything.
 
     `written_rows` holds the own rows that may exist, and `locks` the enclosing locks.
+    `existing_rows` holds the table and key of rows that certainly exist.
     """
 
     point: int
     registers: tuple[Expression | None, ...]
     written_rows: frozenset[str] = frozenset()
     locks: tuple[tuple[str, _Key | None], ...] = ()
+    existing_rows: frozenset[tuple[str, _Key]] = frozenset()
 
 
 class _Choice(NamedTuple):
@@ -76,6 +80,7 @@ class _ProbeBuilder:
         self._program = build_programs(slice_)[slice_.operation.name]
         self._nullable_fields = collect_nullable_fields(slice_.operation)
         self._own_keys = dict(self._iter_own_keys())
+        self._reinserted_rows = set(self._iter_reinserted_rows())
         self._variant_counts: Counter[int] = Counter()
         self._futures: dict[_Position, _Future] = {}
         self._conditions: dict[_Position, Expression] = {}
@@ -108,6 +113,21 @@ class _ProbeBuilder:
                 key = tuple(resolve_aliases(operation, part) for part in step.key)
                 if identity <= set(key):
                     yield step.table, key
+
+    def _iter_reinserted_rows(self) -> Iterator[tuple[str, _Key]]:
+        """Yield the rows that nothing removes, and on which a second insert can fail."""
+        operation = self._slice.operation
+        operations = (operation, *self._slice.peers)
+        steps = (step for each in operations for step in syntax.iter_steps(each.steps))
+        deleted_tables = {step.table for step in steps if isinstance(step, syntax.Delete)}
+        inserted_rows = set()
+        for step in self._program.steps:
+            if isinstance(step, syntax.Insert) and step.table not in deleted_tables:
+                row = step.table, tuple(resolve_aliases(operation, part) for part in step.key)
+                is_unique = self._slice.tables[step.table].unique
+                if is_unique and step.on_conflict == "fail" and row in inserted_rows:
+                    yield row
+                inserted_rows.add(row)
 
     def _fold_future(self, future: _Future) -> Expression:
         if isinstance(future, bool):
@@ -193,9 +213,15 @@ class _ProbeBuilder:
 
     def _run_statement(self, position: _Position, point: points.Statement) -> _Future:
         step = point.step
-        is_absent = step.table not in position.written_rows and self._own_keys.get(
-            step.table, ()
-        ) == self._substitute_key(position, step.key)
+        key = self._substitute_key(position, step.key)
+        is_absent = (
+            step.table not in position.written_rows and self._own_keys.get(step.table, ()) == key
+        )
+        if isinstance(step, syntax.Insert) and key and not any(map(self._can_be_null, key)):
+            if step.on_conflict == "fail" and (step.table, key) in position.existing_rows:
+                return False
+            rows = self._reinserted_rows & {(step.table, key)}
+            position = position._replace(existing_rows=position.existing_rows | rows)
         outputs: dict[int | None, Expression | None] = {}
         for register, variable in point.outputs:
             is_matched = isinstance(variable, Binding) and isinstance(step, syntax.Insert)

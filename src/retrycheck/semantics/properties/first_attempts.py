@@ -28,6 +28,14 @@ from retrycheck.semantics.properties.findings import Executable
 from retrycheck.semantics.properties.monitors import Monitor
 from retrycheck.semantics.properties.totals import WorkCounter
 
+_EXCLUDED_KINDS = (
+    actions.CRASH,
+    actions.REJECT,
+    actions.FORGET_KEYS,
+    actions.FORGET_ROWS,
+    actions.FORGET_TABLE,
+)
+
 
 def list_awaited_tables(slice_: Slice, peer: Operation) -> list[str]:
     """Return the tables through which an input of `peer` can make one of the operation early."""
@@ -159,10 +167,10 @@ class _FirstAttempts(BaselineMachine):
     def create_monitor(self) -> Monitor:
         return _HandlingRecorder(self.context, self.context.masks)
 
-    def offer_actions(self, state: State) -> Iterator[Action]:
-        for action in super().offer_actions(state):
+    def iter_candidate_actions(self, state: State) -> Iterator[Action]:
+        for action in super().iter_candidate_actions(state):
             is_selected = action.input_index in (None, *self._input_indexes)
-            if is_selected and action.kind not in (actions.CRASH, actions.REJECT):
+            if is_selected and action.kind not in _EXCLUDED_KINDS:
                 yield action
 
 

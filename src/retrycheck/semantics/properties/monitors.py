@@ -11,7 +11,7 @@ from retrycheck.semantics.execution.program import Aggregate, Statement
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import CallOwner, OpenTransaction, Result, State
 from retrycheck.semantics.execution.transition import Transition
-from retrycheck.semantics.execution.values import NamedData
+from retrycheck.semantics.execution.values import Data, NamedData
 from retrycheck.semantics.properties.findings import Executable, FindingMasks, get_step_target
 from retrycheck.semantics.properties.labels import Label
 
@@ -72,6 +72,14 @@ class Monitor:
 
     def record_late_call(self, transition: Transition, step: Call) -> None:
         """A lost call has been applied. Its work has been reported."""
+
+    def record_overtaken_call(self, transition: Transition, step: Call) -> None:
+        """That lost call was `LateCall.is_interleaved`."""
+
+    def record_overwrite(
+        self, transition: Transition, step: Call, key: Data, is_replacing: bool
+    ) -> None:
+        """A call stores values under a `key` that, if `is_replacing`, held others."""
 
     def record_abandonment(self, transition: Transition) -> None:
         """The attempt reaches an `abandoned` end, or has made the last commit before one."""

@@ -4,10 +4,11 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binding, BindingMember, Expression
-from retrycheck.model.steps import Call, Let, Read, iter_steps, map_iterations
+from retrycheck.model.steps import Call, Let, Read, Step, iter_steps, map_iterations
 from retrycheck.plan.key_patterns import KeyAnalysis, relate_keys
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import Value
 
 
@@ -74,13 +75,22 @@ def relate_calls(slice_: Slice) -> dict[CallPair, KeyRelation]:
 
 def resolve_aliases(operation: Operation, expression: Expression) -> Expression:
     """Follow each binding that exactly one `let` defines."""
-    lets = [step for step in iter_steps(operation.steps) if isinstance(step, Let)]
     while isinstance(expression, Binding):
-        values = [value for let in lets for name, value in let.bindings if name == expression.name]
+        values = map_definitions(operation.steps).get(expression.name, ())
         if len(values) != 1:
             break
         expression = values[0]
     return expression
+
+
+@memoize_by_identity(64)
+def map_definitions(steps: tuple[Step, ...]) -> dict[str, list[Expression]]:
+    """Return the values that the `let` steps give each name."""
+    definitions: dict[str, list[Expression]] = {}
+    for step in iter_steps(steps):
+        for name, value in step.bindings if isinstance(step, Let) else ():
+            definitions.setdefault(name, []).append(value)
+    return definitions
 
 
 def find_source_cell(

@@ -16,11 +16,13 @@ from retrycheck.semantics.execution.values import NamedData
 from retrycheck.semantics.properties.comparison import (
     add_fallbacks,
     find_difference,
+    find_orphans,
     find_shortfall,
     select_labels,
 )
 from retrycheck.semantics.properties.completion import is_finished
 from retrycheck.semantics.properties.findings import Executable, FindingMasks, get_step_target
+from retrycheck.semantics.properties.followers import collect_orphaned_labels
 from retrycheck.semantics.properties.labels import Label, create_work_label
 from retrycheck.semantics.properties.monitors import Monitor
 from retrycheck.semantics.properties.provider_keys import CallPair
@@ -30,6 +32,7 @@ from retrycheck.semantics.properties.totals import (
     PeerMonitor,
     count_total,
     create_rejection_entry,
+    group_labels,
 )
 
 
@@ -59,6 +62,7 @@ class RecoverabilityMonitor(ObservationCounter):
 
     def record_work(self, transition: Transition, step: Executable, outcome: str | None) -> None:
         super().record_work(transition, step, outcome)
+        transition.worked_steps += (step.index,)
         if step.compensates or transition.get_reference(step.index) in self._denied_steps:
             transition.update_attempt(follows_work=any(self._iter_denied_work(transition)))
 
@@ -166,14 +170,22 @@ class RecoverabilityMonitor(ObservationCounter):
                 yield self._denied_steps[entry.step]
 
     def _find_loss(self, state: State) -> MonitorViolation | None:
-        has_drop = any(state.deliveries[i].is_dropped for i in self.context.monitored_inputs)
+        context = self.context
+        # A message that only this operation publishes has no copy, and its repeats are delivered.
+        if not all(
+            index in context.possible_copies and state.deliveries[index].is_settled
+            for index in context.lineage.copies
+        ):
+            return None
+        judged_inputs = (*context.monitored_inputs, *context.lineage.copies)
+        has_drop = any(state.deliveries[i].is_dropped for i in judged_inputs)
         skip = self._find_skipped_step(
             state, "dropped-input" if has_drop else "required-step-skipped"
         )
-        if skip or state.history.has_peer_duplicate or self.context.lineage.has_foreign_copy:
+        if skip or state.history.has_peer_duplicate:
             return skip
         return self._find_lost_work(
-            state.history.total, "dropped-input" if has_drop else "lost-work"
+            context.get_counted_total(state), "dropped-input" if has_drop else "lost-work"
         )
 
     def _compute_lost_work(
@@ -184,8 +196,17 @@ class RecoverabilityMonitor(ObservationCounter):
 
         complete_totals = [select_labels(t, is_open) for t in self._baseline.list_complete_totals()]
         total = add_fallbacks(count_total(entries), self._list_fallbacks(entries), complete_totals)
-        loss = find_difference(find_shortfall, total, complete_totals, self.masks, code)
-        return loss and MonitorViolation(code, loss.target, labels=loss.labels)
+        if loss := find_difference(find_shortfall, total, complete_totals, self.masks, code):
+            return MonitorViolation(code, loss.target, labels=loss.labels)
+        followers = self.context.checks.followers
+        examples = self._baseline.collect_complete_labels()
+        for index, labels in group_labels(self.context, entries).items() if followers else ():
+            test = functools.partial(
+                find_orphans, collect_orphaned_labels(followers, labels, examples)
+            )
+            if loss := find_difference(test, total, complete_totals, self.masks, code):
+                return MonitorViolation(code, loss.target, index, labels=loss.labels)
+        return None
 
     def _list_fallbacks(self, entries: frozenset[TotalEntry]) -> list[dict[Label, bool]]:
         """Return the outcomes of each call that met a fault, and whether it has observed them."""
@@ -221,12 +242,14 @@ class RecoverabilityMonitor(ObservationCounter):
         return None
 
     def _has_executed(self, state: State, input_index: int, step: Executable) -> bool:
-        """A linked input can execute a step with the same label instead."""
+        """A linked input or a copy can execute a step with the same label instead."""
+        lineage = self.context.lineage
         for other, reference in state.history.executed:
             executed = self.context.programs[other].steps[reference.index]
             assert isinstance(executed, Executable)
+            is_linked = lineage.are_linked(input_index, other)
             if (other == input_index and executed is step) or (
-                self.context.lineage.are_linked(input_index, other)
+                (is_linked or lineage.is_copy_of(other, input_index))
                 and create_work_label(executed) == create_work_label(step)
             ):
                 return True

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from msgspec.structs import replace
 
 from retrycheck.model.steps import Call, Publish
+from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.notes import InterruptionNote, PrefixNote, StatementNote
 from retrycheck.semantics.execution.program import Aggregate, Statement
 from retrycheck.semantics.execution.rows import RowId, covers_row
@@ -92,8 +93,9 @@ class SerializationMonitor(Monitor):
     ) -> None:
         """`effects` holds the steps of one event, each with its row or with the class."""
         resources = _unite(each for _, each in effects)
+        is_first_in_class = CLASS_WIDE not in transition.attempt.footprint.written
         own = _add_accesses(transition.attempt.footprint, resources)
-        own = replace(own, written=own.written | resources - _CLASS)
+        own = replace(own, written=own.written | resources)
         named = own.accesses | own.pending | _CLASS
         for other in own.interruptions:
             shared = _overlap(_overlap(named, other.named), own.written | other.written | _CLASS)
@@ -109,7 +111,7 @@ class SerializationMonitor(Monitor):
                 transition.set_slot(slot, replace(attempt, footprint=footprint))
                 transition.notes.append(InterruptionNote(slot))
         if CLASS_WIDE in resources:
-            self._interrupt_late_calls(transition)
+            self._interrupt_late_calls(transition, includes_own_input=is_first_in_class)
 
     def _interrupt(
         self, transition: Transition, attempt: Attempt, effects: Resources
@@ -117,7 +119,13 @@ class SerializationMonitor(Monitor):
         """Return what `attempt` must remember of the effects of the acting attempt."""
         own = transition.attempt.footprint
         is_same_class = self._relate_inputs(transition.attempt.input_index, attempt.input_index)
-        if is_same_class is None:
+        is_sender = (
+            transition.action.kind == actions.LATE
+            and not own.interruptions
+            and attempt.input_index == transition.attempt.input_index
+            and CLASS_WIDE in attempt.footprint.written
+        )
+        if is_same_class is None or is_sender:
             return None
         named = own.accesses | own.pending
         named = named | _CLASS if is_same_class else named - _CLASS
@@ -125,11 +133,18 @@ class SerializationMonitor(Monitor):
         has_snapshot = attempt.transaction.snapshot_tables is not None
         if not (effects & named and (accesses or has_snapshot)):
             return None
-        return Interruption(accesses, effects & named, named, own.written, has_snapshot)
+        return Interruption(accesses, effects & named, named, own.written - _CLASS, has_snapshot)
 
-    def _interrupt_late_calls(self, transition: Transition) -> None:
+    def _interrupt_late_calls(self, transition: Transition, includes_own_input: bool) -> None:
+        """Mark the lost calls of the class, but for those that the acting attempt has sent.
+
+        Its first effect has marked all earlier ones. If another attempt of its input has lost a
+        call since, this effect is a violation already.
+        """
+        own_index = transition.attempt.input_index
         for index, delivery in enumerate(transition.state.deliveries):
-            if delivery.late_calls and self._relate_inputs(transition.attempt.input_index, index):
+            is_included = includes_own_input or index != own_index
+            if delivery.late_calls and is_included and self._relate_inputs(own_index, index):
                 late_calls = tuple(replace(c, is_interleaved=True) for c in delivery.late_calls)
                 transition.update_delivery(index, late_calls=late_calls)
 
@@ -151,8 +166,10 @@ class SerializationMonitor(Monitor):
 
 def create_late_footprint(is_interleaved: bool) -> Footprint:
     """Return the footprint of the attempt that stands for the sender of a late call."""
+    if not is_interleaved:
+        return Footprint(written=_CLASS)
     interruption = Interruption(_CLASS, _CLASS, _CLASS, frozenset(), follows_snapshot=False)
-    return Footprint(interruptions=frozenset([interruption] * is_interleaved))
+    return Footprint(interruptions=frozenset([interruption]))
 
 
 def _overlap(first: Resources, second: Resources) -> Resources:

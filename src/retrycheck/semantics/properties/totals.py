@@ -1,13 +1,14 @@
 """Totals, and the monitors that count them. `idempotency.py` and `recoverability.py` judge them."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Protocol
 
 from msgspec.structs import replace
 
 from retrycheck.model.steps import Return, Step, Update, Write
 from retrycheck.semantics.continuations.relations import list_included_labels
+from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import TotalEntry
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.execution.values import NamedData
@@ -28,11 +29,28 @@ class BaselineTotals(Protocol):
 
     def list_complete_totals(self) -> list[Total]: ...
 
+    def collect_complete_labels(self) -> set[frozenset[Label]]:
+        """Return the labels that each input of the checked operation has in each complete total."""
+
     def can_return(self, operation: str) -> bool: ...
 
 
 def count_total(entries: Iterable[TotalEntry]) -> Total:
     return Counter(entry.label for entry in entries)
+
+
+def group_labels(
+    context: ScenarioContext, entries: Collection[TotalEntry]
+) -> dict[int, frozenset[Label]]:
+    """Return the labels of each input of the checked operation, with those of linked inputs."""
+    are_linked = context.lineage.are_linked
+    return {
+        index: frozenset(
+            e.label for e in entries if e.class_index == index or are_linked(index, e.class_index)
+        )
+        for index in context.monitored_inputs
+        if context.inputs[index].operation == context.masks.operation
+    }
 
 
 def create_rejection_entry(input_index: int) -> TotalEntry:
@@ -130,6 +148,10 @@ class PeerCounter(Monitor):
             add_entry(transition, input_index, step, create_work_label(step, outcome))
         elif class_index is not None and create_work_label(step) in context.checks.shared_labels:
             add_entry(transition, class_index, step, create_work_label(step, outcome))
+
+    def record_observation(self, transition: Transition, step: Step, label: Label) -> None:
+        if transition.attempt.input_index in self.context.possible_copies:
+            add_entry(transition, transition.attempt.input_index, step, label)
 
 
 class PeerMonitor(PeerCounter):

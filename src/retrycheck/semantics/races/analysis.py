@@ -4,7 +4,7 @@ A *position* numbers the cells of a row: 0 is its existence, and n its nth colum
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator
+from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -22,7 +22,7 @@ from retrycheck.model.expressions import (
     RowColumn,
     Unary,
     iter_conjuncts,
-    iter_subexpressions,
+    iter_nodes,
 )
 from retrycheck.model.steps import (
     Delete,
@@ -82,10 +82,16 @@ class RaceAnalysis:
 
     def __init__(self, slice_: Slice, operation: Operation, written_tables: frozenset[str]) -> None:
         self._tables = slice_.tables
+        checked_steps = list(iter_steps(slice_.operation.steps))
+        # The checked operation deletes rows of these, as a worker does with its jobs.
+        self._consumed_tables = {s.table for s in checked_steps if isinstance(s, Delete)} - {
+            s.table for s in checked_steps if isinstance(s, Insert)
+        }
         self._is_poller = operation.poll is not None
         selection = _create_selection(slice_, operation)
         self.steps = (*iter_steps(operation.steps), *selection)
-        working = {step.index for step in list_working_steps(slice_, operation)}
+        self.working_steps = list_working_steps(slice_, operation)
+        working = {step.index for step in self.working_steps}
         self.dependencies = StepDependencies(operation.steps, lambda step: step.index in working)
         self._definitions: dict[str, list[Step]] = defaultdict(list)
         self._uses: dict[int, frozenset[Use]] = {}
@@ -93,7 +99,7 @@ class RaceAnalysis:
             for index in relation:
                 relation[index] |= {step.index for step in selection}
         for step in sorted(self.steps, key=lambda step: step.index):
-            self._uses[step.index] = self._find_uses(step, get_expressions(step))
+            self._uses[step.index] = self.find_uses(step, get_expressions(step))
             for name in _list_defined_names(step):
                 self._definitions[name].append(step)
         self.reliance = {step.index: self._find_reliance(step) for step in self.steps}
@@ -118,7 +124,7 @@ class RaceAnalysis:
             node
             for index in self.replayed_steps
             if any(use.step_index in self.used_positions for use in self._uses[index])
-            for node in _iter_nodes(get_expressions(self.steps[index]))
+            for node in iter_nodes(get_expressions(self.steps[index]))
             if isinstance(node, Binding | BindingMember | Exists) and index >= 0
         )
         branches = [step for step in self.steps if isinstance(step, If) and step.index >= 0]
@@ -159,7 +165,7 @@ class RaceAnalysis:
         return {use.position for use in self._uses[step.index] if use.step_index == step.index}
 
     def _classify_assignment(self, step: Write, column: str, value: Expression) -> str:
-        if _is_increment(column, value) or self._find_version_check(step, column):
+        if is_increment(column, value) or self._find_version_check(step, column):
             return INCREMENTS
         if isinstance(value, Fresh):
             return GENERATES
@@ -192,10 +198,10 @@ class RaceAnalysis:
             )
         )
 
-    def _find_uses(self, step: Step, expressions: Iterable[Expression]) -> frozenset[Use]:
+    def find_uses(self, step: Step, expressions: Iterable[Expression]) -> frozenset[Use]:
         """Return the cells that `expressions` of `step` use, also through `let`."""
         uses: set[Use] = set()
-        for node in map(self.resolve_field, _iter_nodes(expressions)):
+        for node in map(self.resolve_field, iter_nodes(expressions)):
             if isinstance(node, RowColumn) and isinstance(step, TableStatement | PrefixRead):
                 uses.add(Use(step.index, get_position(self._tables[step.table], node.name)))
             elif isinstance(node, Binding | BindingMember | Exists):
@@ -220,20 +226,25 @@ class RaceAnalysis:
         for column, value in get_updates(step).items():
             if (check := self._find_version_check(step, column)) is not None:
                 checks.append(check)
-            elif _is_increment(column, value):
+            elif is_increment(column, value):
                 assert isinstance(value, Binary)
                 expressions.append(value.right)
             else:
                 expressions.append(value)
         expressions += (each for each in iter_conjuncts(step.where) if each not in checks)
-        return frozenset(
-            (use, way)
-            for way, group in ((RELIES, expressions), (CHECKS_VERSION, checks))
-            for use in self._find_uses(step, group)
+        is_coalesced = (
+            isinstance(step, Insert)
+            and step.on_conflict == "ignore"
+            and step.table in self._consumed_tables
+        )
+        return frozenset([(Use(step.index, EXISTENCE), RELIES)] * is_coalesced).union(
+            (use, touch_kind)
+            for touch_kind, group in ((RELIES, expressions), (CHECKS_VERSION, checks))
+            for use in self.find_uses(step, group)
         )
 
     def _find_tested_cells(self, step: Step) -> frozenset[Use]:
-        cells = self._find_uses(step, list_conditions(step))
+        cells = self.find_uses(step, list_conditions(step))
         if not isinstance(step, Write):
             return cells
         is_blind = isinstance(step, Insert) and (
@@ -304,10 +315,6 @@ def _list_defined_names(step: Step) -> list[str]:
     )
 
 
-def _iter_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
-    return (node for expression in expressions for node in iter_subexpressions(expression))
-
-
-def _is_increment(column: str, value: Expression) -> bool:
+def is_increment(column: str, value: Expression) -> bool:
     is_sum = isinstance(value, Binary) and value.operator in ("+", "-")
     return is_sum and isinstance(value, Binary) and value.left == RowColumn(column)

@@ -4,7 +4,7 @@ Every attempt records the cells that its input assigns and relies on, and tells 
 checked operation what it changes. Only those are judged.
 """
 
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from msgspec.structs import replace
 
@@ -36,24 +36,25 @@ from retrycheck.semantics.races.analysis import (
     RELIES,
     RaceAnalysis,
 )
+from retrycheck.semantics.races.copy_monitor import CopyMonitor
 from retrycheck.semantics.races.staleness import Staleness
-from retrycheck.semantics.races.state import Cell, Touch, Trail, Visit
-from retrycheck.semantics.races.touches import TouchRecorder, iter_cell_changes, update_trail
+from retrycheck.semantics.races.state import Cell, RaceState, Touch, Visit
+from retrycheck.semantics.races.touches import TouchRecorder, iter_cell_changes, update_race_state
 
 
-class RaceMonitor(TouchRecorder):
+class RaceMonitor(CopyMonitor):
     def create_peer_monitor(self) -> Monitor:
         return TouchRecorder(self.context, self.masks)
 
     def record_step(self, transition: Transition, step: Step, condition: bool = False) -> None:
-        analysis, visits = self.get_analysis(transition), transition.attempt.trail.visits
+        analysis, visits = self.get_analysis(transition), transition.attempt.race_state.visits
         is_new = not visits or visits[-1].step_index != step.index
         if step.index in analysis.replayed_steps and is_new:
             skips = (step.index, condition) in analysis.dependencies.skipping_branches
             visit = Visit(
                 step.index, is_true=skips, expired_bits=_get_expired_bits(transition, step)
             )
-            update_trail(transition, visits=(*visits, visit))
+            update_race_state(transition, visits=(*visits, visit))
         super().record_step(transition, step)
 
     def add_visit(
@@ -61,7 +62,7 @@ class RaceMonitor(TouchRecorder):
         transition: Transition,
         point: Statement | Aggregate,
         visit: Visit,
-        missed: Iterable[Version],
+        missed: Collection[Version],
     ) -> None:
         step, attempt = point.step, transition.attempt
         if step.index not in self.get_analysis(transition).replayed_steps:
@@ -71,43 +72,49 @@ class RaceMonitor(TouchRecorder):
             own_writes = dict(attempt.transaction.writes)
             if point.needs_snapshot:
                 changes = (
-                    c for c in attempt.trail.snapshot_changes if c.cell.row_id not in own_writes
+                    c
+                    for c in attempt.race_state.snapshot_changes
+                    if c.cell.row_id not in own_writes
                 )
-                visit = self.follow_changes(visit, changes)
+                visit = self.apply_cell_changes(visit, changes)
             for version in missed:
                 if version.input_index not in (None, attempt.input_index):
-                    visit = self.follow_changes(visit, iter_cell_changes(version))
+                    visit = self.apply_cell_changes(visit, iter_cell_changes(version))
             unread = {
-                c for c in attempt.trail.overwritten_cells if not covers_row(row_id, c.row_id)
+                c for c in attempt.race_state.overwritten_cells if not covers_row(row_id, c.row_id)
             }
-            update_trail(transition, overwritten_cells=frozenset(unread))
-        update_trail(transition, visits=(*attempt.trail.visits, visit))
+            update_race_state(transition, overwritten_cells=frozenset(unread))
+            self.judge_read_back(transition, step.index, row_id, missed)
+        update_race_state(transition, visits=(*attempt.race_state.visits, visit))
 
     def record_commit(self, transition: Transition, transaction: OpenTransaction) -> None:
-        analysis, trail = self.get_analysis(transition), transition.attempt.trail
+        analysis, race_state = self.get_analysis(transition), transition.attempt.race_state
         committing = transition.program.points[transition.attempt.point].step
         changed = {change.cell for change in self.iter_changes(transition, transaction)}
-        for visit in trail.visits:
+        for visit in race_state.visits:
             step = analysis.steps[visit.step_index]
             if isinstance(step, Write) and committing is analysis.dependencies.transactions.get(
                 step.index, step
             ):
                 if visit.is_true:
                     self._judge_write(transition, step, visit, changed)
+                    self.judge_copied_write(transition, step, changed)
                 else:
                     self._judge_miss(transition, step, visit)
         if isinstance(committing, Transaction):
             self._judge_skips(transition, committing.index)
         assigned = {
-            cell for cell, way in trail.pending_touches if way not in (RELIES, CHECKS_VERSION)
+            cell
+            for cell, touch_kind in race_state.pending_touches
+            if touch_kind not in (RELIES, CHECKS_VERSION)
         }
         transition.update_attempt(
-            trail=_add_assigned_cells(transition.attempt.trail, assigned, analysis)
+            race_state=_add_assigned_cells(transition.attempt.race_state, assigned, analysis)
         )
         super().record_commit(transition, transaction)
 
     def record_rollback(self, transition: Transition) -> None:
-        update_trail(transition, pending_touches=frozenset(), snapshot_changes=())
+        update_race_state(transition, pending_touches=frozenset(), snapshot_changes=())
 
     def record_work(self, transition: Transition, step: Executable, outcome: str | None) -> None:
         staleness = Staleness(transition, self.get_analysis(transition))
@@ -125,71 +132,82 @@ class RaceMonitor(TouchRecorder):
 
     def record_return(self, transition: Transition, step: Return, values: NamedData) -> None:
         self._judge_skips(transition, None)
-        trail, analysis = transition.attempt.trail, self.get_analysis(transition)
-        if trail.has_stale_skip:
-            self._report_steps(transition, "stale-read", [trail.conflicting_step])
-            ignored = trail.missed_steps - analysis.noticed_steps
+        race_state, analysis = transition.attempt.race_state, self.get_analysis(transition)
+        if race_state.has_stale_skip:
+            self._report_steps(transition, "stale-read", [race_state.conflicting_step])
+            ignored = race_state.missed_steps - analysis.noticed_steps
             self._report_steps(transition, "unnoticed-miss", sorted(ignored))
 
     def _record_stale_work(self, transition: Transition, step: Executable) -> None:
-        trail = transition.attempt.trail
-        update_trail(transition, stale_targets=trail.stale_targets | {get_step_target(step)})
-        self._report_steps(transition, "stale-read", [trail.conflicting_step])
+        race_state = transition.attempt.race_state
+        update_race_state(
+            transition, stale_targets=race_state.stale_targets | {get_step_target(step)}
+        )
+        self._report_steps(transition, "stale-read", [race_state.conflicting_step])
         dependencies = self.get_analysis(transition).dependencies.work_dependencies[step.index]
-        self._report_steps(transition, "unnoticed-miss", sorted(trail.missed_steps - dependencies))
+        self._report_steps(
+            transition, "unnoticed-miss", sorted(race_state.missed_steps - dependencies)
+        )
 
     def _judge_write(
         self, transition: Transition, step: Write, visit: Visit, changed: set[Cell]
     ) -> None:
-        analysis, trail = self.get_analysis(transition), transition.attempt.trail
+        analysis, race_state = self.get_analysis(transition), transition.attempt.race_state
         staleness = Staleness(transition, analysis)
         is_new_row = isinstance(step, Insert) and staleness.is_new_row(step)
         assert visit.row_id is not None
-        for position, way in analysis.list_assignments(step, is_new_row).items():
+        for position, touch_kind in analysis.list_assignments(step, is_new_row).items():
             cell = Cell(visit.row_id, position)
             is_blind = position not in analysis.list_own_positions(step) and not step.bookkeeping
-            if is_blind and cell in changed and cell in trail.overwritten_cells:
+            if is_blind and cell in changed and cell in race_state.overwritten_cells:
                 self.report_step(transition, "blind-overwrite", step)
             is_stale_append = (
-                way == APPENDS and not step.bookkeeping and staleness.has_stale_values(step)
+                touch_kind == APPENDS and not step.bookkeeping and staleness.has_stale_values(step)
             )
             touches = self._list_rival_touches(transition, cell)
-            if any(is_conflict(ASSIGNS if is_stale_append else way, each.way) for each in touches):
+            if any(
+                is_conflict(ASSIGNS if is_stale_append else touch_kind, each.touch_kind)
+                for each in touches
+            ):
                 self._record_conflict(transition, step)
+                if staleness.has_stale_earlier_values():
+                    self.report_step(transition, "stale-read", step)
 
     def _record_conflict(self, transition: Transition, step: Write) -> None:
-        trail = transition.attempt.trail
-        if trail.conflicting_step is None and not self.masks.is_step_closed("stale-read", step):
-            update_trail(transition, conflicting_step=step.index)
-            if trail.stale_targets:
+        race_state = transition.attempt.race_state
+        if race_state.conflicting_step is None and not self.masks.is_step_closed(
+            "stale-read", step
+        ):
+            update_race_state(transition, conflicting_step=step.index)
+            if race_state.stale_targets:
                 self.report_step(transition, "stale-read", step)
 
     def _judge_miss(self, transition: Transition, step: Write, visit: Visit) -> None:
-        analysis, trail = self.get_analysis(transition), transition.attempt.trail
+        analysis, race_state = self.get_analysis(transition), transition.attempt.race_state
         assert visit.row_id is not None
         rivals = {
             touch.input_index
             for position in analysis.list_assignments(step, is_new_row=True)
             for touch in self._list_rival_touches(transition, Cell(visit.row_id, position))
-            if touch.way in (RELIES, CHECKS_VERSION)
+            if touch.touch_kind in (RELIES, CHECKS_VERSION)
         }
         if rivals and not self.masks.is_step_closed("unnoticed-miss", step):
-            update_trail(transition, missed_steps=trail.missed_steps | {step.index})
+            update_race_state(transition, missed_steps=race_state.missed_steps | {step.index})
             if step.index not in analysis.noticed_steps and any(
-                rival in rivals and target in trail.stale_targets
+                rival in rivals and target in race_state.stale_targets
                 for rival, target in transition.state.history.worked_targets
             ):
                 self.report_step(transition, "unnoticed-miss", step)
 
     def _judge_skips(self, transition: Transition, scope: int | None) -> None:
         """Judge the `if`s whose scope is the step `scope`, or with `None` all that are left."""
-        analysis, trail = self.get_analysis(transition), transition.attempt.trail
+        analysis, race_state = self.get_analysis(transition), transition.attempt.race_state
         staleness, visits, has_stale_skip = (
             Staleness(transition, analysis),
             [],
-            trail.has_stale_skip,
+            race_state.has_stale_skip,
         )
-        for visit in trail.visits:
+        for visit in race_state.visits:
             step = analysis.steps[visit.step_index]
             is_due = (
                 isinstance(step, If)
@@ -198,11 +216,13 @@ class RaceMonitor(TouchRecorder):
             )
             has_stale_skip |= is_due and staleness.has_stale_skip(step)
             visits.append(replace(visit, is_true=False) if is_due else visit)
-        update_trail(transition, visits=tuple(visits), has_stale_skip=has_stale_skip)
+        update_race_state(transition, visits=tuple(visits), has_stale_skip=has_stale_skip)
 
     def _list_rival_touches(self, transition: Transition, cell: Cell) -> list[Touch]:
         """Return how the inputs that have outdated a read of the acting attempt touched `cell`."""
-        changers = {index for visit in transition.attempt.trail.visits for index in visit.changers}
+        changers = {
+            index for visit in transition.attempt.race_state.visits for index in visit.changers
+        }
         touches = transition.state.history.touches if changers else ()
         return [
             touch
@@ -229,16 +249,18 @@ def _get_expired_bits(transition: Transition, step: Step) -> int:
     return choice if is_acting and isinstance(choice, int) else 0
 
 
-def is_conflict(own_way: str, other_way: str) -> bool:
-    commutes = own_way == other_way != ASSIGNS or (own_way, other_way) == (
+def is_conflict(own_way: str, other_kind: str) -> bool:
+    commutes = own_way == other_kind != ASSIGNS or (own_way, other_kind) == (
         INCREMENTS,
         CHECKS_VERSION,
     )
     return not commutes
 
 
-def _add_assigned_cells(trail: Trail, cells: set[Cell], analysis: RaceAnalysis) -> Trail:
-    """Return `trail` after a commit of its attempt that has assigned `cells`."""
+def _add_assigned_cells(
+    race_state: RaceState, cells: set[Cell], analysis: RaceAnalysis
+) -> RaceState:
+    """Return `race_state` after a commit of its attempt that has assigned `cells`."""
     visits = tuple(
         replace(
             visit,
@@ -247,12 +269,12 @@ def _add_assigned_cells(trail: Trail, cells: set[Cell], analysis: RaceAnalysis) 
         )
         if visit.step_index in analysis.used_positions
         else visit
-        for visit in trail.visits
+        for visit in race_state.visits
     )
     return replace(
-        trail,
+        race_state,
         visits=visits,
         snapshot_changes=(),
-        assigned_cells=trail.assigned_cells | cells,
-        overwritten_cells=trail.overwritten_cells - cells,
+        assigned_cells=race_state.assigned_cells | cells,
+        overwritten_cells=race_state.overwritten_cells - cells,
     )

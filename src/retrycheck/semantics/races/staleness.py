@@ -42,7 +42,7 @@ class Staleness:
     def __init__(self, transition: Transition, analysis: RaceAnalysis) -> None:
         self.transition = transition
         self.analysis = analysis
-        self.visits = {visit.step_index: visit for visit in transition.attempt.trail.visits}
+        self.visits = {visit.step_index: visit for visit in transition.attempt.race_state.visits}
         self._is_outdated = any(visit.current_cells for visit in self.visits.values())
 
     def has_stale_values(self, step: Step) -> bool:
@@ -53,6 +53,15 @@ class Staleness:
             values = step.values if is_new_row and isinstance(step, Insert) else get_updates(step)
             expressions = (*step.key, *values.values())
         return self._differs(step, expressions, frozenset())
+
+    def has_stale_earlier_values(self) -> bool:
+        """Case 1, for each matched write, publish and call so far that is no bookkeeping."""
+        return any(
+            self.has_stale_values(step)
+            for step in self.analysis.working_steps
+            if (visit := self.visits.get(step.index))
+            and (visit.is_true or not isinstance(step, Write))
+        )
 
     def has_stale_conditions(self, step: Step) -> bool:
         """Case 2, for a piece of work."""

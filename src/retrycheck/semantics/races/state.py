@@ -1,7 +1,7 @@
 """What the monitor of race freedom keeps for each attempt and each input."""
 
 from retrycheck.semantics.execution.rows import Row, RowId
-from retrycheck.semantics.execution.values import Datum, Record
+from retrycheck.semantics.execution.values import Data, Datum, Record
 
 
 class Cell(Record, frozen=True):
@@ -15,6 +15,14 @@ class CellChange(Record, frozen=True):
     input_index: int
     cell: Cell
     value: Datum
+
+
+class KeyUse(Record, frozen=True):
+    """A key of an `overwrite` external, and a step of the attempt that remembers it."""
+
+    step_index: int
+    target: str
+    key: Data
 
 
 class Visit(Record, frozen=True):
@@ -39,7 +47,7 @@ class Visit(Record, frozen=True):
     rows: frozenset[tuple[RowId, Row]] = frozenset()
 
 
-class Trail(Record, frozen=True):
+class RaceState(Record, frozen=True):
     """The race state of one attempt. For a peer, only `visits` and `pending_touches` are kept.
 
     | Member | Content |
@@ -53,6 +61,8 @@ class Trail(Record, frozen=True):
     | `has_stale_skip` | whether an `if` has skipped work that the current rows would not |
     | `conflicting_step` | its first write that conflicted, and whose finding is open |
     | `missed_steps` | its misses of a cell on which another input relies |
+    | `own_keys` | the keys to which it has sent the copy of a later write, each with its call |
+    | `replaced_keys` | the keys that another attempt has stored since a source or such a call |
     """
 
     visits: tuple[Visit, ...] = ()
@@ -64,14 +74,16 @@ class Trail(Record, frozen=True):
     has_stale_skip: bool = False
     conflicting_step: int | None = None
     missed_steps: frozenset[int] = frozenset()
+    own_keys: frozenset[KeyUse] = frozenset()
+    replaced_keys: frozenset[KeyUse] = frozenset()
 
 
 class Touch(Record, frozen=True):
-    """Some attempt of an input has assigned or relies on `cell`, in a way of `races.analysis`."""
+    """An attempt of an input has assigned or relies on `cell`. `races.analysis` has the kinds."""
 
     input_index: int
     cell: Cell
-    way: str
+    touch_kind: str
 
 
 def get_cell_value(row: Row, position: int) -> Datum:

@@ -1,18 +1,16 @@
 """Records the cells that an input assigns and relies on, and the changes that it commits."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from msgspec.structs import astuple, replace
 
-from retrycheck.model.steps import (
-    Step,
-    Write,
-)
+from retrycheck.model.steps import Call, Step, Write
 from retrycheck.semantics.execution.notes import PrefixNote, StatementNote
-from retrycheck.semantics.execution.program import Aggregate, Statement
+from retrycheck.semantics.execution.program import Aggregate, Send, Statement
 from retrycheck.semantics.execution.rows import RowId, covers_row
 from retrycheck.semantics.execution.state import OpenTransaction, Version
 from retrycheck.semantics.execution.transition import Transition
+from retrycheck.semantics.execution.values import Data
 from retrycheck.semantics.properties.findings import Executable, get_step_target
 from retrycheck.semantics.properties.monitors import Monitor
 from retrycheck.semantics.races.analysis import (
@@ -23,11 +21,11 @@ from retrycheck.semantics.races.analysis import (
     SELECTION_INDEX,
     RaceAnalysis,
 )
-from retrycheck.semantics.races.state import Cell, CellChange, Touch, Visit, get_cell_value
+from retrycheck.semantics.races.state import Cell, CellChange, KeyUse, Touch, Visit, get_cell_value
 
 
-def update_trail(transition: Transition, **changes: object) -> None:
-    transition.update_attempt(trail=replace(transition.attempt.trail, **changes))
+def update_race_state(transition: Transition, **changes: object) -> None:
+    transition.update_attempt(race_state=replace(transition.attempt.race_state, **changes))
 
 
 class TouchRecorder(Monitor):
@@ -40,7 +38,9 @@ class TouchRecorder(Monitor):
         attempt, analysis = transition.attempt, self.get_analysis(transition)
         if attempt.selected_row is not None and SELECTION_INDEX in analysis.used_positions:
             (row_id,) = self.context.lineage.rows[attempt.input_index]
-            update_trail(transition, visits=(Visit(SELECTION_INDEX, row_id, attempt.selected_row),))
+            update_race_state(
+                transition, visits=(Visit(SELECTION_INDEX, row_id, attempt.selected_row),)
+            )
             self.record_step(transition, analysis.steps[GUARD_INDEX], condition=True)
 
     def record_step(self, transition: Transition, step: Step, condition: bool = False) -> None:
@@ -57,7 +57,10 @@ class TouchRecorder(Monitor):
         self._add_reliance(transition, step, note.row_id)
         if isinstance(step, Write) and note.is_match:
             assignments = self.get_analysis(transition).list_assignments(step, note.is_new_row)
-            cells = ((Cell(note.row_id, position), way) for position, way in assignments.items())
+            cells = (
+                (Cell(note.row_id, position), touch_kind)
+                for position, touch_kind in assignments.items()
+            )
             self._add_touches(transition, cells)
 
     def record_prefix_read(
@@ -71,12 +74,12 @@ class TouchRecorder(Monitor):
         transition: Transition,
         point: Statement | Aggregate,
         visit: Visit,
-        missed: Iterable[Version],
+        missed: Collection[Version],
     ) -> None:
         """`missed` holds the commits that a lagging read has not seen."""
         if visit.step_index in self.get_analysis(transition).used_positions:
-            visits = (*transition.attempt.trail.visits, Visit(visit.step_index, visit.row_id))
-            update_trail(transition, visits=visits)
+            visits = (*transition.attempt.race_state.visits, Visit(visit.step_index, visit.row_id))
+            update_race_state(transition, visits=visits)
 
     def record_work(self, transition: Transition, step: Executable, outcome: str | None) -> None:
         if get_step_target(step) in self.context.checks.raced_targets:
@@ -86,32 +89,81 @@ class TouchRecorder(Monitor):
             )
 
     def record_rollback(self, transition: Transition) -> None:
-        update_trail(transition, pending_touches=frozenset())
+        update_race_state(transition, pending_touches=frozenset())
 
     def record_commit(self, transition: Transition, transaction: OpenTransaction) -> None:
-        self._publish_touches(transition)
         changes = list(self.iter_changes(transition, transaction))
+        if self.context.checks.copies.watched_cells:
+            self._record_watched_changes(transition, {change.cell for change in changes})
+        self._publish_touches(transition)
         input_index, touches = transition.attempt.input_index, transition.state.history.touches
         relied_cells = {
             change.cell
             for change in changes
-            for way in (RELIES, CHECKS_VERSION)
-            if Touch(input_index, change.cell, way) in touches
+            for touch_kind in (RELIES, CHECKS_VERSION)
+            if Touch(input_index, change.cell, touch_kind) in touches
         }
         for slot, other in transition.list_other_attempts() if changes else ():
             if (
                 other.input_index != input_index
                 and self.context.inputs[other.input_index].operation == self.masks.operation
             ):
-                trail, tables = other.trail, other.transaction.snapshot_tables or ()
+                race_state, tables = other.race_state, other.transaction.snapshot_tables or ()
                 missed = (each for each in changes if each.cell.row_id.table in tables)
-                trail = replace(
-                    trail,
-                    visits=tuple(self.follow_changes(visit, changes) for visit in trail.visits),
-                    snapshot_changes=(*trail.snapshot_changes, *missed),
-                    overwritten_cells=trail.overwritten_cells | relied_cells & trail.assigned_cells,
+                race_state = replace(
+                    race_state,
+                    visits=tuple(
+                        self.apply_cell_changes(visit, changes) for visit in race_state.visits
+                    ),
+                    snapshot_changes=(*race_state.snapshot_changes, *missed),
+                    overwritten_cells=race_state.overwritten_cells
+                    | relied_cells & race_state.assigned_cells,
                 )
-                transition.set_slot(slot, replace(other, trail=trail))
+                transition.set_slot(slot, replace(other, race_state=race_state))
+
+    def _record_watched_changes(self, transition: Transition, changed: set[Cell]) -> None:
+        history, own = transition.state.history, transition.attempt.input_index
+        watched, reliances = self.context.checks.copies.watched_cells, (RELIES, CHECKS_VERSION)
+        pending = transition.attempt.race_state.pending_touches
+        assigned = {(own, cell) for cell, touch_kind in pending if touch_kind not in reliances}
+        overtaken = {
+            (index, cell)
+            for index, cell, touch_kind in map(astuple, history.touches)
+            if index != own and cell in changed and touch_kind not in reliances
+            if self.context.inputs[index].operation == self.masks.operation
+            and (cell.row_id.table, cell.position) in watched
+        }
+        transition.update_history(changed_cells=history.changed_cells - assigned | overtaken)
+
+    def record_overwrite(
+        self, transition: Transition, step: Call, key: Data, is_replacing: bool
+    ) -> None:
+        copies = self.context.checks.copies
+        if step.target not in copies.targets:
+            return
+        for slot, other in transition.list_other_attempts():
+            if self.context.inputs[other.input_index].operation == self.masks.operation:
+                race_state = other.race_state
+                keys = {
+                    each for each in race_state.own_keys if astuple(each)[1:] == (step.target, key)
+                }
+                keys.update(
+                    KeyUse(visit.step_index, step.target, key)
+                    for visit in race_state.visits
+                    if copies.is_source(visit.step_index)
+                )
+                race_state = replace(race_state, replaced_keys=race_state.replaced_keys | keys)
+                transition.set_slot(slot, replace(other, race_state=race_state))
+        for index, delivery in enumerate(transition.state.deliveries):
+            points = self.context.programs[index].points
+            late_calls = (
+                replace(call, is_interleaved=True)
+                if isinstance(send := points[call.point], Send)
+                and (send.step.target, call.key) == (step.target, key)
+                else call
+                for call in delivery.late_calls
+            )
+            transition.update_delivery(index, late_calls=tuple(late_calls))
 
     def iter_changes(
         self, transition: Transition, transaction: OpenTransaction
@@ -123,7 +175,7 @@ class TouchRecorder(Monitor):
                 Version(row_id, old_row, new_row, transition.attempt.input_index)
             )
 
-    def follow_changes(self, visit: Visit, changes: Iterable[CellChange]) -> Visit:
+    def apply_cell_changes(self, visit: Visit, changes: Iterable[CellChange]) -> Visit:
         """Return a visit of the checked operation with `changes` applied to its current row."""
         used = self.context.checks.races[self.masks.operation].used_positions.get(visit.step_index)
         for change in changes if used else ():
@@ -143,13 +195,13 @@ class TouchRecorder(Monitor):
         return visit
 
     def _add_reliance(self, transition: Transition, step: Step, own_row: RowId | None) -> None:
-        row_ids = {visit.step_index: visit.row_id for visit in transition.attempt.trail.visits}
+        row_ids = {visit.step_index: visit.row_id for visit in transition.attempt.race_state.visits}
         row_ids[step.index] = own_row
         self._add_touches(
             transition,
             (
-                (Cell(row_id, use.position), way)
-                for use, way in self.get_analysis(transition).reliance[step.index]
+                (Cell(row_id, use.position), touch_kind)
+                for use, touch_kind in self.get_analysis(transition).reliance[step.index]
                 if (row_id := row_ids.get(use.step_index)) is not None
             ),
         )
@@ -158,20 +210,20 @@ class TouchRecorder(Monitor):
         """Only a cell that the checked operation can assign takes part in a conflict."""
         raced = self.context.checks.raced_cells
         added = {
-            (cell, way)
-            for cell, way in touches
+            (cell, touch_kind)
+            for cell, touch_kind in touches
             if (cell.row_id.table, cell.position) in raced and None not in cell.row_id.key
         }
         if added:
-            update_trail(
-                transition, pending_touches=transition.attempt.trail.pending_touches | added
+            update_race_state(
+                transition, pending_touches=transition.attempt.race_state.pending_touches | added
             )
 
     def _publish_touches(self, transition: Transition) -> None:
-        if pending := transition.attempt.trail.pending_touches:
+        if pending := transition.attempt.race_state.pending_touches:
             touches = {Touch(transition.attempt.input_index, *touch) for touch in pending}
             transition.update_history(touches=transition.state.history.touches | touches)
-            update_trail(transition, pending_touches=frozenset())
+            update_race_state(transition, pending_touches=frozenset())
 
 
 def iter_cell_changes(version: Version) -> Iterator[CellChange]:

@@ -12,7 +12,7 @@ from retrycheck.plan.nullability import collect_null_tested_columns
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import SampleValue, Scenario, ScenarioInput, Semantics, Symbol
 from retrycheck.semantics.bounds.input_lists import InputList, count_max_inputs
-from retrycheck.semantics.bounds.relaxation import add_setup_input, relax_initial_rows
+from retrycheck.semantics.bounds.relaxation import add_setup_inputs, admit_later_rows
 from retrycheck.semantics.bounds.value_domains import (
     ScenarioDomain,
     SliceDomains,
@@ -30,10 +30,10 @@ _Values = Mapping[str, SampleValue]
 def find_scenario_error(slice_: Slice, scenario: Scenario, semantics: Semantics) -> str | None:
     """Return why `scenario` is not admissible, or `None` if it is."""
     if len(scenario.inputs) > slice_.bounds.inputs:
-        slice_ = add_setup_input(slice_)
+        slice_ = add_setup_inputs(slice_)
     error = next(_iter_errors(slice_, scenario, semantics), None)
     if error is not None and semantics == "may":
-        relaxed = relax_initial_rows(slice_)
+        relaxed = admit_later_rows(slice_)
         return error if any(_iter_errors(relaxed, scenario, semantics)) else None
     return error
 
@@ -122,7 +122,8 @@ def _iter_result_errors(operations: Mapping[str, Operation], scenario: Scenario)
     for result in scenario.call_results:
         if result.input_index not in range(len(scenario.inputs)):
             yield f"it has a result for input {result.input_index + 1}, which does not exist"
-        steps = iter_steps(operations[scenario.inputs[result.input_index].operation].steps)
+        caller = result.consumer or scenario.inputs[result.input_index].operation
+        steps = iter_steps(operations[caller].steps if caller in operations else ())
         if not any(isinstance(step, Call) and step.index == result.step_index for step in steps):
             yield f"it has a result for step {result.step_index + 1}, which is no call"
         if not all(isinstance(value, str | Symbol) for value in result.members.values()):

@@ -60,6 +60,13 @@ _CALL_SUFFIXES = {
     "lost": ", but the request is lost",
 }
 
+_READ_SUFFIXES = {
+    actions.LAG: "from a replica that lags",
+    actions.OTHER_ROW: "where it finds one of several rows of the key",
+    actions.DELETED_ROW: "which is the deleted row of its snapshot",
+    actions.NEW_VERSION: "which hides the version of its snapshot",
+}
+
 
 class _Action(NamedTuple):
     kind: str
@@ -102,6 +109,8 @@ class EventWriter:
             entries = "keys" if action.kind == actions.FORGET_KEYS else "rows"
             kind, owner = "forget", (input_index or 0) + 1
             text = f"{action.choice} loses the {entries} of input {owner}, after its retention"
+        elif action.kind == actions.FORGET_TABLE:
+            kind, text = "forget", f"{action.choice} loses its initial rows, after its retention"
         elif input_index is not None:
             kind, text = action.kind, _INPUT_TEXTS[action.kind].format(input_index + 1)
         else:
@@ -170,8 +179,8 @@ class EventWriter:
                 text + " (rejected)" * step.rejected + " (abandoned)" * step.abandoned + rollback,
             )
         action = self._describe_note(notes[0], kind)
-        if kind == actions.LAG:
-            return action._replace(text=f"{action.text}, from a replica that lags")
+        if kind in _READ_SUFFIXES:
+            return action._replace(text=f"{action.text}, {_READ_SUFFIXES[kind]}")
         if kind == actions.MISS:
             return action._replace(
                 text=f"waits, misses the row that replaced it, and {action.text}"
@@ -269,12 +278,12 @@ class EventWriter:
         return self._buffered_messages[name]
 
     def _list_changes(self, transition: Transition) -> tuple[str, ...]:
-        old_rows, new_rows = dict(transition.source.rows), dict(transition.state.rows)
+        states = transition.source, transition.state
         changes = []
         appended_rows = self._take_appended_rows(transition)
-        for row_id in sorted({*old_rows, *new_rows, *appended_rows}, key=_get_row_order):
-            initial_row = transition.context.get_initial_row(row_id)
-            old_row, new_row = old_rows.get(row_id, initial_row), new_rows.get(row_id, initial_row)
+        row_ids = {row_id for each in states for row_id, _ in (*each.rows, *each.retained_rows)}
+        for row_id in sorted({*row_ids, *appended_rows}, key=_get_row_order):
+            old_row, new_row = (transition.context.get_committed_row(s, row_id) for s in states)
             if row_id in appended_rows and old_row is not None and new_row is not None:
                 changes.append(f"{self._phrases.format_row_change(row_id, None, new_row)}, again")
             elif old_row != new_row:

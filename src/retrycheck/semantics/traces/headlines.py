@@ -9,7 +9,12 @@ from retrycheck.model.steps import Call, Publish, Step, Write
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.traces import Violation
 from retrycheck.semantics.execution import actions
-from retrycheck.semantics.execution.notes import InterruptionNote, MonitorViolation, StatementNote
+from retrycheck.semantics.execution.notes import (
+    CallNote,
+    InterruptionNote,
+    MonitorViolation,
+    StatementNote,
+)
 from retrycheck.semantics.execution.row_conditions import holds_for_row
 from retrycheck.semantics.execution.rows import RowId
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
@@ -106,6 +111,8 @@ class HeadlineWriter:
             case "stale-read" | "unnoticed-miss" | "blind-overwrite":
                 assert isinstance(step, Write)
                 return self._describe_race(step)
+            case "interleaved-read-back" | "outdated-copy":
+                return self._describe_copy()
             case "broken-invariant" | "illegal-transition":
                 return self._describe_broken_row()
             case "key-collision":
@@ -113,6 +120,12 @@ class HeadlineWriter:
                     f"the call to {violation.target} for {key} was not applied, because another "
                     "call had used its key"
                 )
+            case "mixed-values":
+                assert isinstance(step, Write | Publish | Call)
+                first, second = map(
+                    phrases.format_label, (*violation.labels, create_work_label(step))
+                )
+                return f"{first} and {second} for {key} hold the values of two different attempts"
             case "deadlock":
                 return f"an attempt for {key} waits forever for lock {step and get_target(step)}"
             case "always-fails":
@@ -167,7 +180,7 @@ class HeadlineWriter:
     def _describe_race(self, step: Write) -> str:
         """Name the row of `step`, and the reads that the other input has outdated."""
         last, phrases = self._transitions[-1], self._phrases
-        visits = {visit.step_index: visit for visit in last.attempt.trail.visits}
+        visits = {visit.step_index: visit for visit in last.attempt.race_state.visits}
         row_id = visits[step.index].row_id
         assert row_id is not None
         row, attempt = phrases.format_row_id(row_id), number_attempts(self._transitions)[-1]
@@ -183,10 +196,28 @@ class HeadlineWriter:
         inputs = " and ".join(
             map(str, sorted({index + 1 for v in outdated for index in v.changers}))
         )
-        premise = f"attempt {attempt} acted on {rows} after input {inputs} had changed it"
+        actor = f"attempt {attempt} (input {last.attempt.input_index + 1})"
+        premise = f"{actor} acted on {rows} after input {inputs} had changed it"
+        if not last.attempt.race_state.stale_targets and not last.attempt.race_state.has_stale_skip:
+            premise = f"{actor} did work with {rows} before input {inputs} changed it"
         if self._violation.code == "stale-read":
             return f"{premise}, and wrote {row}, which that input had written or relied on"
         return f"{premise}, and did not notice that its write to {row} matched nothing"
+
+    def _describe_copy(self) -> str:
+        last, target = self._transitions[-1], self._violation.target
+        if last.action.kind == actions.LATE:
+            return f"{target} applied a lost call with an older copy after a newer one"
+        attempt = f"attempt {number_attempts(self._transitions)[-1]}"
+        if self._violation.code == "interleaved-read-back":
+            note = next(each for each in last.notes if isinstance(each, StatementNote))
+            cause = "from a replica that lagged" if note.missed_versions else "after another input"
+            ending = "" if note.missed_versions else " had changed it"
+            row = self._phrases.format_row_id(note.row_id)
+            return f"{attempt} incremented {row}, and read it back {cause}{ending}"
+        if any(isinstance(note, CallNote) for note in last.notes):
+            return f"{attempt} sent {target} an outdated copy of a row, which replaced a newer one"
+        return f"{attempt} committed a row after another attempt had replaced its copy at {target}"
 
     def _describe_surplus(self) -> str:
         total = Counter(sorted((entry.label for entry in self._state.history.total), key=repr))
@@ -199,6 +230,12 @@ class HeadlineWriter:
         return f"{text}, which is impossible without {cause}"
 
     def _describe_lost_work(self) -> str:
+        if (index := self._violation.input_index) is not None:
+            ending = "dropped" if self._state.deliveries[index].is_dropped else "settled"
+            return (
+                f"the input with {self._phrases.format_key(index)} was {ending} after "
+                f"{self._format_labels(self._violation.labels)}, without the work that follows it"
+            )
         inputs = self._context.monitored_inputs
         dropped = [index for index in inputs if self._state.deliveries[index].is_dropped]
         subject = "every input was settled"
@@ -219,7 +256,8 @@ class HeadlineWriter:
         if all(replace(label, is_undone=True) in done for label in missing):
             return f"{subject}, although {self._format_labels(missing)} had been undone"
         if any(label in done for label in missing):
-            return f"{subject}, but {self._format_labels(set(missing))} happened for too few inputs"
+            labels = self._format_labels(list(dict.fromkeys(missing)))
+            return f"{subject}, but {labels} happened for too few inputs"
         is_short = len(set(done)) <= _MAX_LISTED_LABELS
         subject = join_phrases(subject, "after", self._format_labels(done) * is_short)
         return f"{subject}, but {self._format_labels(missing)} never happened"

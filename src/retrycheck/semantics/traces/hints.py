@@ -3,13 +3,15 @@
 from collections.abc import Iterator, Sequence
 from itertools import combinations
 
-from retrycheck.model.expressions import Binary
+from retrycheck.model.expressions import Binary, BindingMember
 from retrycheck.model.steps import (
     Call,
     Delete,
     Lock,
     Publish,
+    Read,
     Transaction,
+    Update,
     Write,
     get_blocks,
     iter_steps,
@@ -21,10 +23,11 @@ from retrycheck.semantics.execution.notes import (
     CallNote,
     MonitorViolation,
 )
-from retrycheck.semantics.execution.providers import list_working_steps
+from retrycheck.semantics.execution.providers import get_provider, list_working_steps
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.properties.findings import Executable, get_step_target
+from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.semantics.traces.events import get_target
 
 _ALTERNATIVE_TEXTS: dict[Alternative, str] = {
@@ -38,6 +41,12 @@ _ALTERNATIVE_TEXTS: dict[Alternative, str] = {
     "PostgreSQL. Take the lock before the transaction begins, or use `read_committed`.",
     "replaced_row": "In PostgreSQL, a statement that has waited for a row of {target} does not see "
     "a row that was inserted meanwhile. Update the row in place, or lock a parent row first.",
+    "other_row": "Once an insert into {target} has overlapped another transaction on its key, a "
+    "statement can lock or find another row than the newest. Lock a parent row first.",
+    "deleted_row": "In PostgreSQL, a snapshot still shows a deleted row of {target} beside the one "
+    "that the transaction has inserted. Use the inserted values, or `read_committed`.",
+    "new_version": "In MySQL, a write that leaves a row of {target} as it is can hide the "
+    "snapshot's version from later reads. Read the row with `for_update`.",
     "read_conflict": "A serializable transaction can commit after a row that it read has changed. "
     "Read that row with `for_update`.",
     "varying_callee": "A repeated call of {target} can return another result. Make it store and "
@@ -53,6 +62,8 @@ def list_hints(
     if violation.code in _JUDGES_WORK:
         hints += _iter_outcome_hints(context, violation, transitions)
         hints += _iter_compensation_hints(context, violation)
+        hints += _iter_refresh_hints(context, violation)
+        hints += _iter_peer_hints(context, violation)
     return tuple(dict.fromkeys(hints))
 
 
@@ -107,6 +118,43 @@ def _iter_compensation_hints(
                 "step with `as`, and mark the later one with `compensates`."
             )
             return
+
+
+def _iter_refresh_hints(context: ScenarioContext, violation: MonitorViolation) -> Iterator[str]:
+    """Name `accept` for a step that only stores again what its attempt has read."""
+    slice_, reference = context.slice, violation.step
+    if violation.code != "duplicate-work" or reference is None:
+        return
+    steps = list(iter_steps(slice_.operation.steps))
+    step = steps[reference.index] if reference.operation == slice_.operation.name else None
+    values = get_updates(step) if step else {}
+    if isinstance(step, Call) and get_provider(slice_, step).idempotency == "overwrite":
+        values = step.values
+    queries = {
+        each.binding
+        for each in steps
+        if isinstance(each, Read)
+        or (isinstance(each, Call) and get_provider(slice_, each).idempotency == "read_only")
+    }
+    if values and all(
+        isinstance(each, BindingMember) and each.binding in queries for each in values.values()
+    ):
+        yield (
+            f"If this step only refreshes {violation.target} with the current state, a second "
+            "refresh is harmless: `accept` this finding."
+        )
+
+
+def _iter_peer_hints(context: ScenarioContext, violation: MonitorViolation) -> Iterator[str]:
+    """Name `bookkeeping` for a missing update that a peer in the execution also makes."""
+    names = {each.operation for each in context.inputs} if violation.code == "lost-work" else ()
+    for peer in (each for each in context.slice.peers if each.name in names):
+        updates = (step for step in iter_steps(peer.steps) if isinstance(step, Update))
+        if any(create_work_label(step) in violation.labels for step in updates):
+            yield (
+                f"If it is enough that {peer.name} makes the same update of {violation.target}, "
+                "mark this operation's update as `bookkeeping`."
+            )
 
 
 def _can_undo(later: Executable, first: Executable) -> bool:

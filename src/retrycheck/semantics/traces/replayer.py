@@ -11,6 +11,11 @@ from retrycheck.semantics.execution.state import State
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.properties.baseline import Baseline
 from retrycheck.semantics.properties.first_attempts import FirstAttemptJudge
+from retrycheck.semantics.properties.mixed_values import (
+    find_mixed_values,
+    follow_values,
+    list_shared_values,
+)
 from retrycheck.semantics.traces.admissibility import find_scenario_error
 
 
@@ -28,6 +33,7 @@ class Replayer:
             raise ReplayError(f"the scenario is not admissible: {error}")
         self.interpreter = Interpreter(slice_, semantics, scenario, baseline)
         self._judge = FirstAttemptJudge(self.interpreter)
+        self._shared_values = list_shared_values(slice_)
         self._offers: dict[State, list[Action]] = {}
         self._transitions: dict[tuple[State, Action], Transition | None] = {}
 
@@ -41,7 +47,10 @@ class Replayer:
         if isinstance(action.choice, bool) or action not in self.get_offered_actions(state):
             return None
         if (state, action) not in self._transitions:
-            self._transitions[state, action] = self.interpreter.apply_action(state, action)
+            transition = self.interpreter.apply_action(state, action)
+            if transition is not None and self._shared_values:
+                follow_values(self._shared_values, transition)
+            self._transitions[state, action] = transition
         return self._transitions[state, action]
 
     def find_violation(self, transition: Transition) -> MonitorViolation | None:
@@ -50,6 +59,7 @@ class Replayer:
             transition.violation
             or self._judge.check_state(state)
             or self.interpreter.check_state(state)
+            or find_mixed_values(transition)
         )
 
     def replay_actions(

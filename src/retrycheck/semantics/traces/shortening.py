@@ -4,9 +4,12 @@ The edits are heuristics. Each result must pass `Replayer.replay_actions`, so th
 well a trace reads.
 """
 
+import operator
 from collections.abc import Iterator, Sequence
-from itertools import pairwise
+from itertools import pairwise, takewhile
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from retrycheck.schema.traces import Action
 from retrycheck.schema.values import Scalar
@@ -46,15 +49,18 @@ def shorten_actions(replayer: Replayer, actions: Sequence[Action]) -> tuple[Acti
             violation.target,
         )
 
+    best = best[: 1 + next(index for index, each in enumerate(best) if is_violation(each))]
     has_improved = True
     while has_improved:
         has_improved = False
-        best_cost = _compute_cost(best)
-        for moves in _iter_candidates(_list_moves(best)):
+        best_cost, best_moves = _compute_cost(best), _list_moves(best)
+        for moves in _iter_candidates(best_moves, _find_cut_indexes(best, best_moves)):
             if (move_count := move_count + len(moves)) > _MAX_MOVE_COUNT:
                 break
-            candidate = []
-            for transition in _run_moves(replayer, moves):
+            # No proper prefix of `best` is a violation.
+            is_shared = map(operator.eq, moves, best_moves[:-1])
+            candidate = best[: sum(takewhile(bool, is_shared))]
+            for transition in _run_moves(replayer, moves, tuple(candidate)):
                 candidate.append(transition)
                 if is_violation(transition):
                     has_improved = _compute_cost(candidate) < best_cost
@@ -105,17 +111,36 @@ def _compute_cost(transitions: Sequence[Transition]) -> tuple[int, int, int]:
     return len(transitions), fault_count, switch_count
 
 
-def _iter_candidates(moves: list[_Move]) -> Iterator[list[_Move]]:
-    yield moves
+def _find_cut_indexes(transitions: Sequence[Transition], moves: list[_Move]) -> set[int]:
+    """Return the moves before which their attempt has just affected what others can observe.
+
+    Ending an attempt before any other move leaves a longer trace with the same consequences.
+    """
+    indexes, has_affected = set(), dict[int | None, bool]()
+    for index, (move, transition) in enumerate(zip(moves, transitions, strict=True)):
+        if has_affected.get(move.attempt):
+            indexes.add(index)
+        has_affected[move.attempt] = _hide_attempts(transition.source) != _hide_attempts(
+            transition.state
+        )
+    return indexes
+
+
+def _hide_attempts(state: State) -> tuple[object, ...]:
+    return replace(state, slots=()), [attempt and attempt.locks for attempt in state.slots]
+
+
+def _iter_candidates(moves: list[_Move], cut_indexes: set[int]) -> Iterator[list[_Move]]:
     for attempt in dict.fromkeys(move.attempt for move in moves):
         yield [move for move in moves if move.attempt != attempt]
     for index, move in enumerate(moves):
         before, after = moves[:index], moves[index + 1 :]
-        if move.attempt is not None and move.kind != _START:
+        ends_run = not after or after[0].attempt != move.attempt
+        if move.attempt is not None and index in cut_indexes:
             others = [other for other in after if other.attempt != move.attempt]
             yield before + others
             yield [*before, move._replace(kind=kinds.CRASH, choice=None), *others]
-        if move.kind != _START:
+        if move.kind != _START and (ends_run or move.kind != kinds.STEP):
             yield before + after
         if move.result_index is not None:
             yield [*before, move._replace(result_index=None), *after]
@@ -139,13 +164,17 @@ def _iter_regroupings(moves: list[_Move]) -> Iterator[list[_Move]]:
         previous_runs[attempt] = (start, stop)
 
 
-def _run_moves(replayer: Replayer, moves: list[_Move]) -> Iterator[Transition]:
-    """Yield the transitions of `moves`, and skip each move that is not enabled."""
+def _run_moves(
+    replayer: Replayer, moves: list[_Move], prefix: Sequence[Transition]
+) -> Iterator[Transition]:
+    """Yield the transitions of `moves` after `prefix`, and skip each move that is not enabled."""
     state = replayer.interpreter.get_initial_state()
     slots: dict[int | None, int] = {}
-    for move in moves:
-        action = _resolve_move(replayer, state, move, slots.get(move.attempt))
-        transition = None if action is None else replayer.find_transition(state, action)
+    for index, move in enumerate(moves):
+        is_known = index < len(prefix)
+        transition = (
+            prefix[index] if is_known else _run_move(replayer, state, move, slots.get(move.attempt))
+        )
         if transition is None:
             continue
         state = transition.state
@@ -153,11 +182,14 @@ def _run_moves(replayer: Replayer, moves: list[_Move]) -> Iterator[Transition]:
             slots[move.attempt] = transition.slot
         elif move.attempt is not None and state.slots[transition.slot] is None:
             del slots[move.attempt]
-        yield transition
+        if not is_known:
+            yield transition
 
 
-def _resolve_move(replayer: Replayer, state: State, move: _Move, slot: int | None) -> Action | None:
-    """Return the offered action that is closest to `move`."""
+def _run_move(replayer: Replayer, state: State, move: _Move, slot: int | None) -> Transition | None:
+    """Take the offered action that is closest to `move`."""
+    if slot is None and move.attempt is not None and move.kind != _START:
+        return None
     allowed_kinds = kinds.START_KINDS if move.kind == _START else (move.kind,)
     offers = [
         action
@@ -166,8 +198,9 @@ def _resolve_move(replayer: Replayer, state: State, move: _Move, slot: int | Non
         and action.input_index == move.input_index
         and action.slot == slot
     ]
-    return min(
+    action = min(
         offers,
         key=lambda action: (action.choice != move.choice, action.index != move.result_index),
         default=None,
     )
+    return None if action is None else replayer.find_transition(state, action)

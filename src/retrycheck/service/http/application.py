@@ -7,7 +7,7 @@ from http import HTTPStatus
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
-from retrycheck.client.protocol import MAX_REQUEST_BYTES
+from retrycheck.client.limits import MAX_REQUEST_BYTES
 from retrycheck.service.errors import RequestError, UnavailableError
 from retrycheck.service.http.authentication import Authenticator
 from retrycheck.service.http.bodies import create_json_response, get_body_size

@@ -8,16 +8,10 @@ from typing import TypeVar
 import msgspec
 from aiohttp import hdrs, web
 
-from retrycheck.client import protocol
+from retrycheck.client import limits
 from retrycheck.client.manifest import build_manifest
-from retrycheck.client.protocol import (
-    ExcerptRequest,
-    Publication,
-    RunRequest,
-    Submission,
-    Upload,
-    compute_hex_digest,
-)
+from retrycheck.client.names import compute_hex_digest
+from retrycheck.client.protocol import ExcerptRequest, Publication, RunRequest, Submission, Upload
 from retrycheck.files import MAX_FILE_BYTES
 from retrycheck.service.errors import InvalidRequestError, RequestError, check_limit
 from retrycheck.service.submissions import SentFiles
@@ -37,7 +31,7 @@ def get_body_size(request: web.Request) -> int:
     if hdrs.CONTENT_ENCODING in request.headers:
         raise InvalidRequestError("a request must not have the header Content-Encoding")
     size = request.content_length or 0
-    check_limit("the size of the request in bytes", size, protocol.MAX_REQUEST_BYTES)
+    check_limit("the size of the request in bytes", size, limits.MAX_REQUEST_BYTES)
     return size
 
 
@@ -71,7 +65,7 @@ def parse_upload(body: bytes) -> dict[bytes, bytes]:
 
 
 def parse_excerpt_request(body: bytes) -> ExcerptRequest:
-    limit = protocol.MAX_EXCERPT_REQUEST_BYTES
+    limit = limits.MAX_EXCERPT_REQUEST_BYTES
     check_limit("the size of an excerpt request in bytes", len(body), limit)
     return _decode_json(body, ExcerptRequest)
 
@@ -91,7 +85,7 @@ def _decode_json(body: bytes, body_type: type[_Body]) -> _Body:
 
 def _take_files(request: RunRequest, may_be_empty: bool) -> SentFiles:
     options_size = len(msgspec.json.encode(request.options))
-    check_limit("the size of `options` in bytes", options_size, protocol.MAX_OPTIONS_BYTES)
+    check_limit("the size of `options` in bytes", options_size, limits.MAX_OPTIONS_BYTES)
     is_ambiguous = request.files is not None and (request.manifest is not None or request.blobs)
     if is_ambiguous or not (request.files or request.manifest or may_be_empty):
         raise InvalidRequestError(

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Iterable, Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 from aiohttp import hdrs, web
@@ -18,16 +18,16 @@ _WRITE_BYTES = 2**18
 
 
 async def send_frames(
-    request: web.Request, frames: Iterable[bytes], byte_count: int, headers: Mapping[str, str]
+    request: web.Request, frames: Sequence[bytes], headers: Mapping[str, str]
 ) -> web.StreamResponse:
-    """`byte_count` is the total size of `frames`, each item of which holds whole frames."""
+    """Each item of `frames` holds whole frames."""
     is_compressed = accepts_encoding(request, "zstd")
     response = web.StreamResponse(
         headers={hdrs.CONTENT_TYPE: "application/json", hdrs.VARY: hdrs.ACCEPT_ENCODING, **headers}
     )
     if is_compressed:
         response.headers[hdrs.CONTENT_ENCODING] = "zstd"
-        response.content_length = byte_count
+        response.content_length = sum(map(len, frames))
     with contextlib.suppress(ConnectionError):
         await response.prepare(request)
         for block in map(b"".join, iter_sized_batches(frames, len, _WRITE_BYTES)):

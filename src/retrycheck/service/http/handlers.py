@@ -2,13 +2,15 @@
 
 import hashlib
 import time
+from collections.abc import Awaitable
 from http import HTTPStatus
 
-import msgspec
 from aiohttp import hdrs, web
+from msgspec.structs import replace
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
-from retrycheck.client import protocol
+from retrycheck.client import limits, protocol
+from retrycheck.client.names import is_run_id
 from retrycheck.client.protocol import ProjectStatus, RunList, RunStatus
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.service.coordinator import Coordinator
@@ -26,8 +28,8 @@ from retrycheck.service.http.openapi import Health, Readiness, build_document
 from retrycheck.service.http.pages import PageRenderer, render_project, render_status
 from retrycheck.service.metrics import Metrics
 from retrycheck.service.planner.pool import PlannerPool
-from retrycheck.service.publications import PublicationService
-from retrycheck.service.report_cache import Page, ReportCache
+from retrycheck.service.publications import PublicationService, PublicationTarget
+from retrycheck.service.report_cache import Page, ReportCache, collect_frames
 from retrycheck.service.storage import manifests, projects, runs
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.runs import RunFilter, StoredRun
@@ -76,25 +78,27 @@ class Handlers:
         project, component = (
             parameters.get_path_name(request, s) for s in ("project", "component")
         )
-        if not request[parameters.TOKEN].can_publish(project, component):
+        token = request[parameters.TOKEN]
+        if not token.can_publish(project, component):
             raise ForbiddenError(f"this token lacks the scope publish:{project}/{component}")
         sender = parameters.get_sender(request)
         self._submissions.check_availability(sender.submitter)
         publication, files = await read_body(request, bodies.parse_publication)
-        publish = self._publications.publish_component
-        return create_json_response(await publish(sender, project, component, publication, files))
+        target = PublicationTarget(project, component, token.can_publish(project, "*"))
+        status = await self._publications.publish_component(sender, target, publication, files)
+        return create_json_response(status)
 
     async def get_project(self, request: web.Request) -> web.StreamResponse:
         return create_json_response(await self._find_project(request))
 
     async def get_project_page(self, request: web.Request) -> web.StreamResponse:
         project = await self._find_project(request)
-        run_filter, limit = RunFilter(project.name), protocol.DEFAULT_LISTED_RUN_COUNT
+        run_filter, limit = RunFilter(project.name), limits.DEFAULT_LISTED_RUN_COUNT
         recent_runs = await self._database.run(Mode.READ, runs.list_runs, run_filter, limit)
         return render_project(project, recent_runs)
 
     async def list_runs(self, request: web.Request) -> web.StreamResponse:
-        run_filter, default = parameters.get_run_filter(request), protocol.DEFAULT_LISTED_RUN_COUNT
+        run_filter, default = parameters.get_run_filter(request), limits.DEFAULT_LISTED_RUN_COUNT
         limit = int(parameters.get_number(request, "limit", protocol.ListedRunCount, default))
         if run_filter.before is not None:
             await self._find_run(run_filter.before, wait_seconds=0)
@@ -114,36 +118,34 @@ class Handlers:
             return create_json_response(self._add_progress(run), HTTPStatus.ACCEPTED)
         pages = await self._read_report(run)
         tag = hashlib.sha256(b"".join(run.report_page_digests)).hexdigest()
-        byte_count = sum(page.byte_count for page in pages)
         headers: dict[str, str] = {hdrs.ETAG: f'W/"{tag}"'}
-        return await send_frames(request, map(Page.join_frames, pages), byte_count, headers)
+        return await send_frames(request, await collect_frames(pages), headers)
 
     async def get_excerpt(self, request: web.Request) -> web.StreamResponse:
         selection = await read_body(request, bodies.parse_excerpt_request)
         end_time = time.monotonic() + _get_wait_seconds(request)
-        base = None
-        if selection.base is not None:
-            base = await self._find_run(selection.base, _get_wait_seconds(request))
+        run, *bases = await self._wait_for_pair(request, selection.base, end_time)
+        for base in bases:
             if base.status.error is not None:
                 message = f"the base {selection.base} has no report: it is {base.status.state}"
                 raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "invalid_base", message)
-        run = await self._find_run(
-            request.match_info["run_id"], max(end_time - time.monotonic(), 0)
-        )
-        for awaited in filter(None, (run, base)):
+        for awaited in (run, *bases) if run.status.error is None else ():
             if not awaited.status.has_ended:
                 return create_json_response(self._add_progress(awaited), HTTPStatus.ACCEPTED)
-        base_pages = await self._read_report(base) if base else []
-        frames = list_excerpt_frames(selection, await self._read_report(run), base_pages)
-        return await send_frames(request, frames, sum(map(len, frames)), headers={})
+        pages = await self._read_report(run)
+        base_pages, base_id = [], None
+        for base in bases:
+            base_pages, base_id = await self._read_report(base), base.status.id
+        frames = list_excerpt_frames(replace(selection, base=base_id), pages, base_pages)
+        return await send_frames(request, frames, headers={})
 
     async def get_page(self, request: web.Request) -> web.StreamResponse:
-        shown = [await self._find_run(request.match_info["run_id"], wait_seconds=0)]
-        if base_id := request.query.get("base", shown[0].status.base):
-            base = await self._find_run(base_id, wait_seconds=0)
-            # A run that repairs an invalid head still has a page.
-            if "base" in request.query or base.status.error is None:
-                shown.append(base)
+        run = await self._find_run(request.match_info["run_id"], wait_seconds=0)
+        base_id = request.query.get("base", run.status.base) or None
+        shown = await self._wait_for_pair(request, base_id, end_time=0)
+        # A run that repairs an invalid head still has a page.
+        if "base" not in request.query and base_id and shown[1].status.error is not None:
+            shown.pop()
         for run in shown:
             if run.status.state != "finished":
                 return render_status(self._add_progress(run))
@@ -152,7 +154,7 @@ class Handlers:
     async def cancel_run(self, request: web.Request) -> web.StreamResponse:
         run_id, submitter = request.match_info["run_id"], parameters.get_submitter(request)
         run = None
-        if protocol.is_run_id(run_id):
+        if is_run_id(run_id):
             run = await self._coordinator.cancel_run(run_id, submitter)
         if run is None:
             raise UnknownRunError(run_id)
@@ -195,6 +197,23 @@ class Handlers:
     async def _wait_for_run(self, request: web.Request) -> StoredRun:
         return await self._find_run(request.match_info["run_id"], _get_wait_seconds(request))
 
+    async def _wait_for_pair(
+        self, request: web.Request, base_id: str | None, end_time: float
+    ) -> list[StoredRun]:
+        """Return the run and any base, when both have ended or at the monotonic `end_time`."""
+
+        def wait_for_run(run_id: str) -> Awaitable[StoredRun]:
+            return self._find_run(run_id, max(end_time - time.monotonic(), 0))
+
+        run = await wait_for_run(request.match_info["run_id"])
+        if base_id is None:
+            return [run]
+        base = await self._find_run(base_id, wait_seconds=0)
+        if run.status.state == "finished":
+            base_id = await self._submissions.find_comparable_base(run.status.id, base)
+            base = await wait_for_run(base_id)
+        return [run, base]
+
     async def _find_run(self, run_id: str, wait_seconds: float) -> StoredRun:
         return await self._coordinator.watcher.find_run(run_id, wait_seconds)
 
@@ -203,7 +222,7 @@ class Handlers:
         progress = self._coordinator.get_progress(run.status.id)
         if progress is None or run.status.has_ended:
             return run.status
-        return msgspec.structs.replace(run.status, progress=progress)
+        return replace(run.status, progress=progress)
 
 
 def _get_wait_seconds(request: web.Request) -> float:

@@ -5,7 +5,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from retrycheck.client import protocol
+from retrycheck.client import limits, protocol
 from retrycheck.client.protocol import (
     ErrorReply,
     ExcerptRequest,
@@ -37,6 +37,7 @@ class Excerpt(msgspec.Struct):
     services: list[str]
     report: Report
     base: Report | None = None
+    base_id: str | None = None
 
 
 class Reply(NamedTuple):
@@ -106,7 +107,7 @@ _PARAMETERS = {
         "name": "Idempotency-Key",
         "in": "header",
         "description": "A repeated submission with the same key returns the same run.",
-        "schema": {"type": "string", "maxLength": protocol.MAX_IDEMPOTENCY_KEY_LENGTH},
+        "schema": {"type": "string", "maxLength": limits.MAX_IDEMPOTENCY_KEY_LENGTH},
     },
 }
 

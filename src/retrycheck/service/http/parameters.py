@@ -7,7 +7,8 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from retrycheck.client import protocol
+from retrycheck.client import limits
+from retrycheck.client.names import check_label, check_name
 from retrycheck.service.errors import ForbiddenError, InvalidRequestError
 from retrycheck.service.storage.runs import RunFilter
 from retrycheck.service.storage.tokens import TokenRecord
@@ -15,7 +16,7 @@ from retrycheck.service.submissions import Sender
 
 TOKEN = web.RequestKey("token", TokenRecord)
 
-_IDEMPOTENCY_KEY = re.compile(rf"[ -~]{{1,{protocol.MAX_IDEMPOTENCY_KEY_LENGTH}}}")
+_IDEMPOTENCY_KEY = re.compile(rf"[ -~]{{1,{limits.MAX_IDEMPOTENCY_KEY_LENGTH}}}")
 
 
 def get_submitter(request: web.Request) -> str:
@@ -29,7 +30,7 @@ def get_sender(request: web.Request) -> Sender:
     idempotency_key = request.headers.get("Idempotency-Key", secrets.token_hex(16))
     if not _IDEMPOTENCY_KEY.fullmatch(idempotency_key):
         raise InvalidRequestError(
-            f"Idempotency-Key must have 1 to {protocol.MAX_IDEMPOTENCY_KEY_LENGTH} "
+            f"Idempotency-Key must have 1 to {limits.MAX_IDEMPOTENCY_KEY_LENGTH} "
             "printable ASCII characters"
         )
     return Sender(get_submitter(request), idempotency_key)
@@ -46,7 +47,7 @@ def get_number(request: web.Request, name: str, number_type: Any, default: float
 def get_path_name(request: web.Request, subject: str) -> str:
     """Return the `project` or the `component` in the path."""
     try:
-        protocol.check_name(subject, request.match_info[subject])
+        check_name(subject, request.match_info[subject])
     except ValueError as error:
         raise InvalidRequestError(str(error)) from error
     return request.match_info[subject]
@@ -57,13 +58,13 @@ def get_run_filter(request: web.Request) -> RunFilter:
     labels: list[tuple[str, str]] = []
     try:
         for subject in query.keys() & {"project", "component"}:
-            protocol.check_name(subject, query[subject])
+            check_name(subject, query[subject])
         for text in query.getall("label", []):
             key, separator, value = text.partition("=")
-            if not separator or len(labels) == protocol.MAX_LABEL_COUNT:
-                count = protocol.MAX_LABEL_COUNT
+            if not separator or len(labels) == limits.MAX_LABEL_COUNT:
+                count = limits.MAX_LABEL_COUNT
                 raise ValueError(f"`label` must be KEY=VALUE, at most {count} times, not {text!r}")
-            protocol.check_label(key, value)
+            check_label(key, value)
             labels.append((key, value))
     except ValueError as error:
         raise InvalidRequestError(str(error)) from error

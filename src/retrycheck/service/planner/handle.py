@@ -30,6 +30,7 @@ from retrycheck.service.planner.messages import (
     PreloadModel,
     RunPlanned,
     ServerRequest,
+    SkipInheritedChecks,
     ValidateModel,
 )
 from retrycheck.service.planner.sockets import PlannerSockets
@@ -84,6 +85,9 @@ class Planner:
         """Whether checks are in progress, which other runs may share."""
         return self._relay.has_checks
 
+    def count_running_checks(self) -> int:
+        return sum(progress.running_count for progress in self.progress.values())
+
     def get_memory_bytes(self) -> int:
         with contextlib.suppress(psutil.NoSuchProcess):
             return int(self._process.memory_info().rss)
@@ -109,6 +113,10 @@ class Planner:
     async def cancel_run(self, run_key: str) -> None:
         with contextlib.suppress(CallError):
             await self._channel.call(CancelRun(run_key), object)
+
+    async def skip_inherited_checks(self, request: SkipInheritedChecks) -> None:
+        with contextlib.suppress(CallError):
+            await self._channel.call(request, object)
 
     async def preload_model(self, request: PreloadModel) -> None:
         await self._call_or_kill(request, object)

@@ -30,6 +30,7 @@ class ExecuteRun(Request, frozen=True):
     frames: dict[bytes, bytes]
     damaged_digests: frozenset[bytes]
     overdue_checks: bytes
+    has_peer_servers: bool
 
 
 class PreloadModel(Request, frozen=True):
@@ -40,10 +41,15 @@ class PreloadModel(Request, frozen=True):
 
 
 class ValidateModel(Request, frozen=True):
-    """`list[Diagnostic] | None`: the errors of a model, or `None` if its files are damaged."""
+    """`list[Diagnostic] | None`: the errors of a model, or `None` if its files are damaged.
+
+    The files that start with one of `restricted_prefixes` are a component that may change only its
+    own declarations.
+    """
 
     manifest: bytes
     frames: dict[bytes, bytes]
+    restricted_prefixes: list[str]
 
 
 class ForkPlanner(Request, frozen=True):
@@ -51,6 +57,14 @@ class ForkPlanner(Request, frozen=True):
 
     The `PlannerSockets` of the copy precede this request, on the descriptor socket.
     """
+
+
+class SkipInheritedChecks(Request, frozen=True):
+    """`None`. The run stops waiting for those of `task_keys` that the model `base` needs too."""
+
+    run_key: str
+    task_keys: set[bytes]
+    base: PreloadModel
 
 
 class CancelRun(Request, frozen=True):
@@ -76,7 +90,14 @@ class CheckProgress(msgspec.Struct, frozen=True, array_like=True):
 
 
 PlannerRequest = (
-    ExecuteRun | PreloadModel | ValidateModel | ForkPlanner | CancelRun | GetVersion | GetProgress
+    ExecuteRun
+    | PreloadModel
+    | ValidateModel
+    | ForkPlanner
+    | SkipInheritedChecks
+    | CancelRun
+    | GetVersion
+    | GetProgress
 )
 
 

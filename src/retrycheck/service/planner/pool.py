@@ -21,7 +21,7 @@ from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.handle import Planner, start_planner
 from retrycheck.service.planner.messages import PreloadModel
 from retrycheck.service.storage.blobs import DIGEST_BYTES
-from retrycheck.service.storage.runs import RecentModel
+from retrycheck.service.storage.runs import StoredModel
 from retrycheck.service.tasks import TaskSet
 
 # A model with no more manifest pages than this loads quickly on any planner.
@@ -33,6 +33,7 @@ _MEMORY_GROWTH_FACTOR = 3
 # A planner that has not answered for this long is evaluating or rendering a wide edit.
 _STALL_SECONDS = 0.25
 _POLL_SECONDS = 0.05
+_LARGE_RUN_CHECK_COUNT = 200
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -50,6 +51,11 @@ class _Slot:
     call_count: int = 0
     is_planning: bool = False
     last_turn: int = 0
+
+    @property
+    def has_large_run(self) -> bool:
+        """Each evaluation of such a run holds the planner for longer than a small run takes."""
+        return self.planner.count_running_checks() >= _LARGE_RUN_CHECK_COUNT
 
     @property
     def is_bloated(self) -> bool:
@@ -126,11 +132,34 @@ class PlannerPool:
             resources.callback(assignment.close)
             yield assignment
 
-    async def maintain_planners(self, model: RecentModel | None) -> None:
-        """Make every planner warm for `model`, and replace the bloated ones."""
-        if model is not None and model.manifest == self._failed_manifest:
-            model = None
+    async def rewind_planner(self, planner: Planner, base: StoredModel) -> None:
+        """If `planner` is idle, load the base of its last run, which the next edit likely shares.
+
+        A run otherwise first undoes the previous edit, which takes a second after a wide one.
+        """
+        size = _get_size(base.manifest)
+        for slot in self._slots:
+            if (
+                slot.planner is planner
+                and not slot.call_count
+                and not _is_cold(slot.warm_size, size)
+            ):
+                with (
+                    contextlib.closing(Assignment(self, slot, size)),
+                    contextlib.suppress(CallError),
+                ):
+                    return await planner.preload_model(PreloadModel(*base))
+        return None
+
+    async def maintain_planners(self, model: StoredModel | None) -> None:
+        """Make every planner warm for `model`, and replace the bloated ones.
+
+        The limit of a successor follows its memory after the preload, so only runs can bloat it.
+        """
         size = _get_size(model.manifest) if model else 0
+        # A small model gains nothing from a preload, and may be what bloated a planner.
+        if model is not None and (not size or model.manifest == self._failed_manifest):
+            model = None
         if model and self._slots and all(_is_cold(s.assigned_size, size) for s in self._slots):
             await self._preload_model(min(self._slots, key=lambda slot: slot.call_count), model)
         for slot in list(self._slots):
@@ -165,14 +194,14 @@ class PlannerPool:
             ]
             if free and not future.done():
                 # Planners take turns, so that none falls far behind the main branch.
-                slot = min(free, key=lambda slot: (slot.call_count, slot.last_turn))
+                slot = min(free, key=lambda s: (s.has_large_run, s.call_count, s.last_turn))
                 slot.last_turn = next(self._turns)
                 future.set_result(Assignment(self, slot, size))
 
     async def _resume_stalled_planners(self) -> None:
         self._assign_planners()
 
-    async def _preload_model(self, slot: _Slot, model: RecentModel) -> None:
+    async def _preload_model(self, slot: _Slot, model: StoredModel) -> None:
         options = replace(model.options, select=(), use_cache=True)
         with contextlib.closing(Assignment(self, slot, _get_size(model.manifest))) as assignment:
             try:
@@ -191,7 +220,7 @@ class PlannerPool:
             size = source.warm_size
             self._replace_slot(slot, _Slot(fork, size, size, source.warm_memory_bytes))
 
-    async def _replace_with_new_planner(self, slot: _Slot, model: RecentModel | None) -> None:
+    async def _replace_with_new_planner(self, slot: _Slot, model: StoredModel | None) -> None:
         successor = _Slot(await start_planner(self._backend))
         try:
             if model is not None:
@@ -229,9 +258,12 @@ class PlannerPool:
                 self._backoff.record_start()
 
 
+def is_large_model(manifest: bytes) -> bool:
+    return len(manifest) // DIGEST_BYTES > SMALL_PAGE_COUNT
+
+
 def _get_size(manifest: bytes) -> int:
-    page_count = len(manifest) // DIGEST_BYTES
-    return page_count if page_count > SMALL_PAGE_COUNT else 0
+    return len(manifest) // DIGEST_BYTES if is_large_model(manifest) else 0
 
 
 def _is_cold(loaded_size: int, size: int) -> bool:

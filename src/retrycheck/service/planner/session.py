@@ -3,6 +3,7 @@
 import asyncio
 import gc
 import itertools
+import time
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -12,6 +13,7 @@ from retrycheck.checker.version import get_checker_version
 from retrycheck.forks import map_in_forks
 from retrycheck.model.errors import Diagnostic, InvalidModelError
 from retrycheck.model.loader import LoadedModel, ModelLoader
+from retrycheck.model.syntax.parsing import parse_file
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.report.build import render_fault_report
@@ -27,8 +29,10 @@ from retrycheck.service.planner.messages import (
     PlannerRequest,
     PreloadModel,
     RunPlanned,
+    SkipInheritedChecks,
     ValidateModel,
 )
+from retrycheck.service.planner.ownership import list_foreign_edits
 from retrycheck.service.planner.proxies import RemoteCache, RemoteFiles, RemoteReports
 from retrycheck.service.storage.blobs import DIGEST_BYTES
 from retrycheck.service.storage.leases import Outcome
@@ -36,6 +40,8 @@ from retrycheck.service.storage.transactions import DamagedDataError
 
 _PROGRESS_KEY_COUNT = 256
 _FROZEN_OBJECT_COUNT = 250_000
+_WIDE_LOAD_SECONDS = 0.2
+_POLL_SECONDS = 0.01
 _TASK_KEY_BYTES = 2 * DIGEST_BYTES
 # If more checks pass a deadline, workers were missing or the cache was empty.
 _MAX_OVERDUE_CHECK_COUNT = 256
@@ -80,6 +86,9 @@ class PlannerSession:
                 return await pid
             case CancelRun(run_key) if run_key in self._controls:
                 self._controls[run_key].cancel()
+            case SkipInheritedChecks(run_key, task_keys, base) if run_key in self._controls:
+                control = self._controls[run_key]
+                control.skip_checks(task_keys & await self._preload_model(base))
             case GetVersion():
                 return get_checker_version()
             case GetProgress():
@@ -88,15 +97,17 @@ class PlannerSession:
 
     async def _execute_run(self, run: ExecuteRun) -> Outcome:
         skipped_keys = frozenset(map(bytes, iter_batches(run.overdue_checks, _TASK_KEY_BYTES)))
-        control = RunControl(run.deadline_seconds, run.start_time, skipped_keys)
+        control = RunControl(
+            run.deadline_seconds, run.start_time, skipped_keys, run.has_peer_servers
+        )
         self._controls[run.run_key] = control
+        control.report_planned = lambda: self.channel.send_notification(RunPlanned(run.run_key))
         if run.is_cancelled:
             control.cancel()
         try:
+            start_time = time.monotonic()
             loaded = await self._load_model(run.manifest, run.frames)
-            # The callback runs when the pipeline first waits, which is after it has planned.
-            notification = RunPlanned(run.run_key)
-            asyncio.get_running_loop().call_soon(self.channel.send_notification, notification)
+            await self._yield_to_other_runs(time.monotonic() - start_time)
             if run.fault_reason is not None:
                 report = render_fault_report(loaded, run.options, run.fault_reason)
             else:
@@ -117,22 +128,46 @@ class PlannerSession:
         checks = b"".join(sorted(keys)) if len(keys) <= _MAX_OVERDUE_CHECK_COUNT else b""
         return replace(outcome, overdue_checks=checks, has_passed_deadline=bool(keys))
 
-    async def _preload_model(self, request: PreloadModel) -> None:
-        loaded = await self._load_model(request.manifest, frames={})
+    async def _yield_to_other_runs(self, load_seconds: float) -> None:
+        """After a long load, wait at most as long for the runs that are near their end.
+
+        Planning takes several times as long as loading, and would hold them all that time.
+        """
+        end_time = time.monotonic() + (load_seconds if load_seconds > _WIDE_LOAD_SECONDS else 0)
+        while time.monotonic() < end_time and any(
+            0 < c.check_count <= _PROGRESS_KEY_COUNT for c in self._controls.values()
+        ):
+            await asyncio.sleep(_POLL_SECONDS)
+
+    async def _preload_model(self, request: PreloadModel) -> set[bytes]:
+        """Return the task keys of the checks whose results the cache lacks."""
+        try:
+            loaded = await self._load_model(request.manifest, frames={})
+        except InvalidModelError:
+            return set()
         control = RunControl()
         control.cancel()
         executor = RemoteExecutor(self.workers, submitter="")
         await self._memory.pipeline.run(loaded, request.options, self._cache, executor, control)
         _start_garbage_collection()
+        return control.unstarted_task_keys
 
     async def _validate_model(self, request: ValidateModel) -> list[Diagnostic] | None:
+        memory, diagnostics = self._memory, list[Diagnostic]()
         try:
-            await self._load_model(request.manifest, request.frames)
-        except InvalidModelError as error:
-            return list(error.diagnostics)
+            files = await memory.files.read_files(self.channel, request.manifest, request.frames)
         except DamagedDataError:
             return None
-        return []
+        try:
+            memory.loader.load(files)
+        except InvalidModelError as error:
+            diagnostics += error.diagnostics
+        for prefix in request.restricted_prefixes:
+            parsed_files = (
+                parse_file(*file) for file in files.items() if file[0].startswith(prefix)
+            )
+            diagnostics += list_foreign_edits(part for file in parsed_files for part in file.parts)
+        return diagnostics
 
     async def _load_model(self, manifest: bytes, frames: dict[bytes, bytes]) -> LoadedModel:
         files = await self._memory.files.read_files(self.channel, manifest, frames)

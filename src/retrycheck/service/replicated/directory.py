@@ -3,6 +3,7 @@
 import contextlib
 import fcntl
 import os
+import re
 import shutil
 import time
 from collections.abc import Iterator
@@ -54,8 +55,9 @@ class NodeDirectory:
         return any(self.data_path.glob("*")) and not self.incomplete_marker.exists()
 
     def is_postgres_starting(self) -> bool:
+        """The PID file gets its line of status only after the port is open."""
         with contextlib.suppress(FileNotFoundError):
-            return b"\nstarting" in self.pid_path.read_bytes()
+            return re.search(rb"\n(ready|standby|stopping)", self.pid_path.read_bytes()) is None
         return False
 
     def discard_data(self) -> None:

@@ -47,9 +47,11 @@ touch {marker} && sync {parent} && {program} "$@" && rm {marker} && sync {parent
 kill -KILL $PPID
 exit 1
 """
-# PostgreSQL logs FATAL for each probe that comes during its start, or without a certificate.
+# PostgreSQL logs FATAL for each probe that comes during its start, or without a certificate. The
+# PID file gets its line of status only after the port is open. 2 means no response, and 1 rejects.
 _READINESS_SCRIPT = """#!/bin/sh
-grep -qs '^starting' {pid_file} && exit 1
+[ -e {pid_file} ] || exit 2
+grep -qsE '^(ready|standby|stopping)' {pid_file} || exit 1
 PGSSLMODE=require PGSSLCERT={identity} PGSSLKEY={identity} exec {program} --quiet "$@"
 """
 

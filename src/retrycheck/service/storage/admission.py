@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 
 import msgspec
 
-from retrycheck.client.protocol import generate_run_id
+from retrycheck.client.names import generate_run_id
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.values import compute_digest
 from retrycheck.service.errors import KeyReusedError, MissingContentError, RequestError
@@ -169,7 +169,11 @@ class _Batch:
                 checks = columns["overdue_checks"] = (
                     checks if seconds >= run.deadline_seconds else b""
                 )
-                columns["job_key"] = compute_digest((digest, run.deadline_seconds, checks))
+                # Only a run with a base may skip the slow checks that the base has too.
+                has_base = run.details.base is not None
+                columns["job_key"] = compute_digest(
+                    (digest, run.deadline_seconds, checks, has_base)
+                )
         self._rows.append(columns)
         return columns
 

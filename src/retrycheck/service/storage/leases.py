@@ -80,7 +80,7 @@ class Lease(NamedTuple):
     options: RunOptions | None
     progress: RunProgress
     overdue_checks: bytes
-    is_publication: bool
+    details: RunDetails
 
 
 class Claim(NamedTuple):
@@ -161,7 +161,7 @@ def _decode_lease(row: Row) -> Lease:
         options=options if digest == columns["content_digest"] else None,
         progress=progress or RunProgress(0.0, 0, 0, 0, 0.0, 0, 0),
         overdue_checks=columns.pop("overdue_checks") or b"",
-        is_publication=(runs.decode_details(columns.pop("details")) or RunDetails()).is_publication,
+        details=runs.decode_details(columns.pop("details")) or RunDetails(),
         **columns,
     )
 

@@ -13,8 +13,9 @@ import msgspec
 import zstandard
 from cachetools import LRUCache
 
-from retrycheck.client import protocol
-from retrycheck.client.manifest import ManifestPage, iter_pages
+from retrycheck.client import limits
+from retrycheck.client.manifest import encode_page, iter_pages
+from retrycheck.client.protocol import ManifestPage
 from retrycheck.files import MAX_FILE_BYTES, MAX_FILE_COUNT, MAX_MODEL_BYTES
 from retrycheck.service.errors import InvalidRequestError, MissingContentError, check_limit
 from retrycheck.service.storage import blobs
@@ -95,7 +96,7 @@ class ManifestIndex:
         """Return the manifest of `files`, each of which is pinned or belongs to `source`."""
         pages, new_contents = {}, []
         for listing in iter_pages({name: file.digest.hex() for name, file in files.items()}):
-            content = msgspec.json.encode(listing)
+            content = encode_page(listing)
             digest = hashlib.sha256(content).digest()
             if (page := self._pages.get(digest)) is None:
                 _check_names([name for name, _ in listing])
@@ -135,7 +136,7 @@ class ManifestIndex:
         self, states: Mapping[bytes, BlobState], contents: Mapping[bytes, bytes]
     ) -> dict[bytes, list[tuple[str, bytes]]]:
         sizes = [state.size for state in states.values()]
-        limit = protocol.MAX_MANIFEST_PAGE_BYTES
+        limit = limits.MAX_MANIFEST_PAGE_BYTES
         check_limit("the size of a manifest page in bytes", max(sizes, default=0), limit)
         check_limit("the size of the manifest in bytes", sum(sizes), _MAX_MANIFEST_BYTES)
         stored_digests = states.keys() - contents.keys()
@@ -199,7 +200,7 @@ def _check_names(names: Sequence[str]) -> None:
     if not names:
         raise InvalidRequestError("a manifest page must list at least one file")
     for name in names:
-        check_limit("the length of a file name", len(name), protocol.MAX_FILE_NAME_LENGTH)
+        check_limit("the length of a file name", len(name), limits.MAX_FILE_NAME_LENGTH)
         if {"", ".", ".."} & set(name.replace("\\", "/").split("/")) or min(name) < " ":
             raise InvalidRequestError(
                 f"the file name {name!r} must be a relative path without control characters "

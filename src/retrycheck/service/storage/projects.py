@@ -23,7 +23,7 @@ class Head(NamedTuple):
 
 
 class PublicationRequest(NamedTuple):
-    """`files` is empty for a removal."""
+    """`files` is empty for a removal. `has_project_scope` lets them change any declaration."""
 
     submitter: str
     idempotency_key: str
@@ -31,6 +31,7 @@ class PublicationRequest(NamedTuple):
     project: str
     component: str
     files: VerifiedFiles
+    has_project_scope: bool = False
 
 
 class HeadChange(NamedTuple):

@@ -54,7 +54,7 @@ class RunFilter(NamedTuple):
     before: str | None = None
 
 
-class RecentModel(NamedTuple):
+class StoredModel(NamedTuple):
     manifest: bytes
     options: RunOptions
 
@@ -128,6 +128,15 @@ def get_run(transaction: Transaction, run_id: str) -> StoredRun | None:
     return get_runs(transaction, [run_id]).get(run_id)
 
 
+def get_models(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, StoredModel]:
+    """Leave out the runs whose options are damaged."""
+    sql = "SELECT id, manifest, options FROM runs WHERE id IN {keys}"
+    rows = (
+        (row[0], row[1], decode_options(row[2])) for row in transaction.query_keys(sql, run_ids)
+    )
+    return {key: StoredModel(manifest, options) for key, manifest, options in rows if options}
+
+
 def get_manifests(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, bytes]:
     return dict(transaction.query_keys("SELECT id, manifest FROM runs WHERE id IN {keys}", run_ids))
 
@@ -196,7 +205,7 @@ def count_unfinished_runs(transaction: Transaction) -> dict[str, int]:
     return {"queued": 0, "running": 0} | dict(rows)
 
 
-def find_recent_model(transaction: Transaction) -> RecentModel | None:
+def find_recent_model(transaction: Transaction) -> StoredModel | None:
     """Return the largest model of the ten latest finished runs, unless one crashed a planner."""
     rows = transaction.query(
         "SELECT manifest, options FROM (SELECT manifest, options, finished_at FROM runs "
@@ -204,4 +213,4 @@ def find_recent_model(transaction: Transaction) -> RecentModel | None:
         "ORDER BY finished_at DESC LIMIT 10) AS recent "
         "ORDER BY length(manifest) DESC, finished_at DESC LIMIT 1"
     )
-    return RecentModel(rows[0][0], decode_options(rows[0][1]) or RunOptions()) if rows else None
+    return StoredModel(rows[0][0], decode_options(rows[0][1]) or RunOptions()) if rows else None

@@ -7,7 +7,7 @@ from collections.abc import Sequence
 from fnmatch import fnmatchcase
 from typing import NamedTuple
 
-from retrycheck.client.protocol import check_name
+from retrycheck.client.names import check_name
 from retrycheck.service.storage.transactions import Transaction
 
 READ_SCOPE, SUBMIT_SCOPE, PUBLISH_PREFIX = "read", "submit", "publish:"

@@ -14,7 +14,7 @@ from retrycheck.symbolic.terms import TRUE, Term
 
 _MAX_INITIAL_STRATEGY_COUNT = 6
 # Lemmas wait until a query has cost this many resource units.
-_MIN_SLOW_QUERY_UNITS = 1_500_000
+_EASY_QUERY_UNITS = 1_500_000
 
 
 class KnownStrategies:
@@ -65,8 +65,10 @@ class TotalComparison(ABC):
         self.roots = [*list_source_terms(executions), *list_total_terms(self.total)]
         self._baselines_without_lemmas: list[StrategyBaseline] | None = None
         self._condition = condition
+        # The first query on two monitored inputs is nearly always slow.
+        is_slow = len(problem.monitored) > 1 and not known.baselines
+        self._easy_units = 0 if is_slow else _EASY_QUERY_UNITS
         self._is_unexplained = self.terms.create_variable("Bool")
-        self._last_query_units = _MIN_SLOW_QUERY_UNITS
 
     def select_open_labels(self, total: Total) -> Total:
         masks = self.executions.problem.masks
@@ -111,14 +113,10 @@ class TotalComparison(ABC):
 
     def _find_unexplained(self) -> Witness | None:
         queries, pending = self.queries, self._list_baselines_without_lemmas()
-        while (
-            pending and self._last_query_units >= _MIN_SLOW_QUERY_UNITS and not queries.is_partial
-        ):
+        condition = self.terms.conjoin(self._is_unexplained, self._condition)
+        while pending and queries.solver.try_solving(self._easy_units, condition) is None:
             baseline = pending.pop(0)
             prover = AgreementProver(queries, baseline, self._condition)
             prover.prove_agreements(self.total, self.select_open_labels(baseline.total))
-        used_units = queries.solver.budget.used_units
-        condition = self.terms.conjoin(self._is_unexplained, self._condition)
-        witness = queries.find_witness(condition, self.roots)
-        self._last_query_units = queries.solver.budget.used_units - used_units
-        return witness
+        self._easy_units = _EASY_QUERY_UNITS
+        return queries.find_witness(condition, self.roots)

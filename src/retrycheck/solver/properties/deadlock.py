@@ -33,7 +33,11 @@ def list_deadlocks(executions: Executions) -> list[Term]:
         return terms.conjoin(
             terms.disjoin(*[each.for_named_lock for each in edges]),
             *[terms.disjoin(each.for_named_lock, each.for_row) for each in edges],
-            *[order.is_before(each.run.end, marker) for each in faulty if each not in cycle],
+            *[
+                terms.imply(e.run.is_started, order.is_before(e.run.end, marker))
+                for e in faulty
+                if e not in cycle
+            ],
         )
 
     cycles = [

@@ -8,6 +8,7 @@ from retrycheck.plan.premises import get_sending_step
 from retrycheck.plan.violations import ViolationCode
 from retrycheck.schema.goals import StepReference
 from retrycheck.solver.activities import Activity, Effect
+from retrycheck.solver.compensations import is_reset_between
 from retrycheck.solver.executions import Executions
 from retrycheck.symbolic.records import Event, Return
 from retrycheck.symbolic.terms import FALSE, Term, Terms
@@ -29,19 +30,26 @@ def list_open_effects(activity: Activity, kind: ViolationCode) -> list[Effect]:
 
 def list_duplicate_work(executions: Executions) -> list[Term]:
     """Return, for each input and step, whether it does work after its class has executed it."""
-    terms, order = executions.terms, executions.order
-    executed: dict[tuple[Activity, int], list[tuple[Term, Event]]] = {}
+    terms, pairs = executions.terms, executions.list_class_pairs()
+    executed: dict[tuple[Activity, int], list[Effect]] = {}
     for activity in executions.monitored:
         for effect in list_open_effects(activity, "duplicate-work"):
-            case = (effect.is_executed, effect.event)
-            executed.setdefault((activity, effect.step.index), []).append(case)
+            executed.setdefault((activity, effect.step.index), []).append(effect)
+    pairs = [each for each in pairs if each[0].run.operation is each[1].run.operation]
     cases: dict[tuple[int, int], list[Term]] = {}
-    for first, second, is_same in executions.list_class_pairs():
-        for later in second.effects if first.run.operation is second.run.operation else ():
-            earlier = executed.get((first, later.step.index), ())
-            cases.setdefault((second.input_index, later.step.index), []).append(
-                terms.conjoin(is_same, later.is_work, order.has_preceded(earlier, later.event))
-            )
+    for first, second, is_same in pairs:
+        classmates = [(other, is_mate) for other, each, is_mate in pairs if each is second]
+        for later in second.effects:
+            for earlier in executed.get((first, later.step.index), ()):
+                resets = [
+                    terms.conjoin(is_mate, is_reset_between(other, earlier, later))
+                    for other, is_mate in classmates
+                ]
+                is_earlier = executions.order.is_before(earlier.event, later.event)
+                is_executed = terms.conjoin(earlier.is_executed, is_earlier, *[-r for r in resets])
+                cases.setdefault((second.input_index, later.step.index), []).append(
+                    terms.conjoin(is_same, later.is_work, is_executed)
+                )
     return [terms.disjoin(*each) for each in cases.values()]
 
 

@@ -21,8 +21,7 @@ def find_surplus_work(known: KnownStrategies) -> Trace | None:
         premise = terms.conjoin(premise, visibility.has_visible_repeat())
         if not queries.solver.is_satisfiable(premise):
             return None
-        is_unrestricted = not queries.is_partial and not known.baselines
-        if is_unrestricted and (projected := project_writers(queries, visibility, premise)):
+        if not known.baselines and (projected := project_writers(queries, visibility, premise)):
             executions = projected.executions
             is_compared = executions.terms.conjoin(
                 _is_compared(executions), Visibility(executions).has_visible_repeat()

@@ -1,8 +1,16 @@
 """Lost work: a total of settled inputs that the complete totals of the baseline do not explain."""
 
+from functools import cached_property
+
 from retrycheck.plan.violations import ViolationCode
 from retrycheck.schema.traces import Trace
-from retrycheck.solver.baselines import FreeBaseline, StrategyBaseline, build_return_witness
+from retrycheck.semantics.properties.labels import Label
+from retrycheck.solver.baselines import (
+    Baseline,
+    FreeBaseline,
+    StrategyBaseline,
+    build_return_witness,
+)
 from retrycheck.solver.features import DELETION_FEATURES
 from retrycheck.solver.projections import project_single_attempts, project_writers
 from retrycheck.solver.properties.comparison import KnownStrategies, TotalComparison
@@ -12,14 +20,16 @@ from retrycheck.solver.queries import Queries, Witness
 from retrycheck.solver.reductions import Visibility
 from retrycheck.solver.refinement import ConcreteBaseline
 from retrycheck.solver.totals import (
+    build_total,
     compare_counts,
     compare_totals,
     evaluate_total,
     filter_total,
+    group_labels,
     list_conditions,
     list_total_terms,
 )
-from retrycheck.symbolic.assignments import Assignment
+from retrycheck.symbolic.smt.assignments import Assignment
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 
 
@@ -37,8 +47,7 @@ def _find_loss(known: KnownStrategies, condition: Term, kind: ViolationCode) -> 
     if queries.problem.allows_reduction(DELETION_FEATURES):
         visibility = Visibility(queries.executions)
         # The lemmas of a projection must hold for all executions, and not only for minimal ones.
-        is_unrestricted = not queries.is_partial and not known.baselines
-        if is_unrestricted and _prove_by_projection(
+        if not known.baselines and _prove_by_projection(
             queries, visibility, terms.conjoin(premise, condition), kind
         ):
             return None
@@ -66,6 +75,8 @@ class _LossComparison(TotalComparison):
 
     With one, it claims that no contained total has as much of that label as the total, or as
     `_larger` if that has less. `_larger` is a complete baseline execution of the solver's choice.
+    If `_orphans` selects an input, `_larger` only has to have the label, and the solver also claims
+    that each input of a complete total with that label has a follower that this input lacks.
     """
 
     def __init__(
@@ -75,6 +86,8 @@ class _LossComparison(TotalComparison):
         work_labels = (label for label in self.total if label.is_work)
         self._selectors = {label: self.terms.create_variable("Bool") for label in work_labels}
         self._larger: FreeBaseline | None = None
+        self._followers = self.executions.problem.checks.followers
+        self._orphans: dict[int, Term] = {}
         self._fallbacks = Fallbacks(self.executions, self.total)
         has_selector = self.terms.disjoin(*self._selectors.values())
         self.queries.solver.require(
@@ -85,27 +98,65 @@ class _LossComparison(TotalComparison):
 
     def is_explained(self, baseline: StrategyBaseline) -> Term:
         terms = self.terms
-        totals = [self.total] if self._larger is None else [self.total, self._larger.total]
+        totals = [(self.total, TRUE)]
+        if self._larger is not None:
+            totals.append((self._larger.total, -terms.disjoin(*self._orphans.values())))
         has_enough = [
             terms.conjoin(
-                selector, compare_counts(terms, total.get(label, {}), baseline.total.get(label, {}))
+                selector,
+                is_used,
+                compare_counts(terms, total.get(label, {}), baseline.total.get(label, {})),
             )
-            for total in totals
+            for total, is_used in totals
             for label, selector in self._selectors.items()
         ]
-        return terms.conjoin(
-            baseline.is_complete,
+        is_contained = terms.conjoin(
             compare_totals(terms, self.select_open_labels(baseline.total), self.total),
             terms.disjoin(-terms.disjoin(*self._selectors.values()), *has_enough),
+        )
+        examples = [
+            terms.conjoin(
+                is_orphan,
+                self._selectors[label],
+                self._has_example(baseline, label, self._input_labels[index]),
+            )
+            for index, is_orphan in self._orphans.items()
+            for label in self._selectors
+            if label in self._followers
+        ]
+        return terms.conjoin(baseline.is_complete, terms.disjoin(is_contained, *examples))
+
+    @cached_property
+    def _input_labels(self) -> dict[int, dict[Label, Term]]:
+        """Whether each monitored input has each label, also one whose finding is closed."""
+        scenario = self.executions.scenario
+        return group_labels(scenario, build_total(scenario, self.executions.counted, {}))
+
+    def _has_example(self, baseline: Baseline, label: Label, own: dict[Label, Term]) -> Term:
+        """Return whether an input of `baseline` has `label`, and no follower that `own` lacks."""
+        terms, followers = baseline.terms, self._followers[label]
+        return terms.disjoin(
+            *[
+                terms.conjoin(
+                    labels.get(label, FALSE),
+                    *[
+                        terms.imply(c, own.get(k, FALSE))
+                        for k, c in labels.items()
+                        if k in followers
+                    ],
+                )
+                for labels in group_labels(baseline.scenario, baseline.total).values()
+            ]
         )
 
     def refine(self, witness: Witness, baseline: ConcreteBaseline) -> bool:
         terms, world, assignment = baseline.terms, baseline.world, witness.assignment
         total, has_needed = evaluate_total(self.total, assignment), TRUE
         label = next((each for each, s in self._selectors.items() if assignment.is_true(s)), None)
+        orphan = next((each for each, s in self._orphans.items() if assignment.is_true(s)), None)
         if label is not None:
             totals = [total]
-            if self._larger is not None:
+            if self._larger is not None and orphan is None:
                 totals.append(evaluate_total(self._larger.total, assignment))
             needed = min((list_conditions(each.get(label, {})) for each in totals), key=len)
             count = world.total.get(label, {})
@@ -119,6 +170,13 @@ class _LossComparison(TotalComparison):
         ):
             self.add_strategy(strategy)
             return True
+        if label is not None and orphan is not None:
+            own = {k: TRUE for k, c in self._input_labels[orphan].items() if assignment.is_true(c)}
+            has_needed = has_any_label(world, [label])
+            is_example = terms.conjoin(world.is_complete, self._has_example(world, label, own))
+            if strategy := baseline.find_strategy(is_example):
+                self.add_strategy(strategy)
+                return True
         is_satisfiable = baseline.solver.is_satisfiable
         is_lost = is_satisfiable(world.is_complete, has_needed) or (
             is_satisfiable(world.is_complete) and not is_satisfiable(is_contained)
@@ -153,5 +211,21 @@ class _LossComparison(TotalComparison):
         self._larger = FreeBaseline(self.executions.scenario)
         self.queries.solver.require(self._larger.is_complete)
         self.roots += list_total_terms(self._larger.total)
+        self._add_orphans(self._larger)
         for each in self.known.baselines:
             self.exclude_explained(each)
+
+    def _add_orphans(self, larger: Baseline) -> None:
+        terms = self.terms
+        for index, labels in self._input_labels.items() if self._followers else ():
+            self._orphans[index] = terms.create_variable("Bool")
+            claims = [
+                terms.conjoin(selector, labels.get(label, FALSE), has_any_label(larger, [label]))
+                for label, selector in self._selectors.items()
+                if label in self._followers
+            ]
+            is_one_claim = terms.conjoin(
+                terms.disjoin(*claims), terms.limit_count(self._selectors.values(), 1)
+            )
+            self.queries.solver.require(terms.imply(self._orphans[index], is_one_claim))
+            self.roots += (self._orphans[index], *labels.values())

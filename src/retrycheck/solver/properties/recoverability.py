@@ -8,7 +8,6 @@ from retrycheck.semantics.properties.findings import Executable
 from retrycheck.solver.abandonment import list_abandoned_calls
 from retrycheck.solver.baselines import build_return_witness
 from retrycheck.solver.executions import Executions
-from retrycheck.solver.properties.direct import list_open_effects, merge_by_event
 from retrycheck.solver.properties.progress import has_progress
 from retrycheck.solver.queries import Queries, Witness
 from retrycheck.solver.refinement import ConcreteBaseline
@@ -35,13 +34,16 @@ def are_all_settled(executions: Executions) -> Term:
 
 
 def is_total_judged(executions: Executions) -> Term:
-    return executions.terms.conjoin(are_all_settled(executions), -executions.is_abandoned())
+    return executions.terms.conjoin(
+        executions.is_idle(), are_all_settled(executions), -executions.is_abandoned()
+    )
 
 
 def list_applied_abandonments(executions: Executions) -> list[Term]:
     closed = executions.problem.masks.closed_targets["abandoned-but-applied"]
     cases = (list_abandoned_calls(each.attempt, closed) for each in executions.monitored)
-    return [executions.terms.disjoin(*each) for each in cases]
+    terms = executions.terms
+    return [terms.conjoin(executions.is_idle(), terms.disjoin(*each)) for each in cases]
 
 
 def has_dropped_input(executions: Executions) -> Term:
@@ -86,9 +88,8 @@ def is_finished(executions: Executions) -> Term:
         terms.disjoin(settled[i], executions.is_exhausted(i, final), executions.is_waiting(i))
         for i in inputs
     ]
-    return terms.conjoin(
-        *has_stopped, terms.imply(has_progress(executions), terms.conjoin(*settled))
-    )
+    is_stuck = terms.imply(has_progress(executions), terms.conjoin(*settled))
+    return terms.conjoin(executions.is_idle(), *has_stopped, is_stuck)
 
 
 def _list_skipped_steps(executions: Executions) -> list[Term]:
@@ -119,42 +120,3 @@ def _is_owed(executions: Executions, index: int, iterations: Iterable[Iteration]
         (length,) = executions.scenario.fields[index][lists[each.field].length_field]
         conditions += (length.guard, terms.is_in_range(length.term, each.position + 1, None))
     return terms.conjoin(*conditions)
-
-
-def list_false_rejections(executions: Executions) -> list[Term]:
-    """Return whether an attempt rejects after work of its own, or after it could see any."""
-    terms, problem, cases = executions.terms, executions.problem, []
-    for index in problem.monitored if problem.checks.denied_steps else ():
-        denied = {
-            activity: [
-                each
-                for each in list_open_effects(activity, "rejected-after-work")
-                if each.step.index in problem.checks.denied_steps
-            ]
-            for activity in executions.by_input[index]
-        }
-        late = [(e.is_work, e.event) for effects in denied.values() for e in effects if e.is_late]
-        works = {
-            activity: merge_by_event(
-                terms, ((e.is_work, e.event) for e in effects if not e.is_late)
-            )
-            for activity, effects in denied.items()
-        }
-        # The marker separates the work from the decision, which saves comparing each pair.
-        marker, order = executions.add_marker(index), executions.order
-        for activity, own_works in works.items():
-            run, decisions = activity.run, activity.decisions
-            others = late + [case for e in works if e is not activity for case in works[e]]
-            follows_work = terms.conjoin(
-                order.has_preceded(others, marker),
-                terms.disjoin(
-                    *[terms.conjoin(c, order.is_before(marker, e)) for c, e in decisions]
-                ),
-            )
-            if activity.attempt.mode == "recovery":
-                has_decision = terms.disjoin(*[condition for condition, _ in decisions])
-                follows_work = terms.conjoin(order.has_preceded(others, run.start), has_decision)
-            later_works = [terms.conjoin(c, order.is_before(run.end, e)) for c, e in late]
-            has_work = terms.disjoin(*[condition for condition, _ in own_works], *later_works)
-            cases.append(terms.conjoin(run.is_rejected, terms.disjoin(has_work, follows_work)))
-    return [terms.disjoin(*cases)]

@@ -25,9 +25,12 @@ class _Effect(NamedTuple):
 
 
 class _Actor(NamedTuple):
-    """An attempt or a late call. `statements` can name a shared row."""
+    """An attempt or a late call. `statements` can name a shared row.
 
-    input_index: int
+    A late call has the `activity` of the attempt that sent it.
+    """
+
+    activity: Activity
     statements: list[Statement]
     class_accesses: list[tuple[Term, Event]]
     effects: list[_Effect]
@@ -74,11 +77,12 @@ def list_interleavings(executions: Executions) -> list[Term]:
     markers = executions.add_marker(0), executions.add_marker(0)
     cases = []
     for victim, rival in permutations(actors, 2):
-        indexes = victim.actor.input_index, rival.actor.input_index
+        indexes = victim.actor.activity.input_index, rival.actor.activity.input_index
         is_same_class = executions.scenario.is_same_class(*indexes)
         is_compared = is_same_class if set(indexes) <= set(problem.monitored) else TRUE
         has_checked = any(problem.operations[i] is problem.slice.operation for i in indexes)
-        if has_checked and is_compared != FALSE:
+        is_other = victim.actor.activity is not rival.actor.activity
+        if has_checked and is_other and is_compared != FALSE:
             sequence = _Sequence(executions, victim, rival, is_same_class, *markers)
             cases.append(terms.conjoin(is_compared, sequence.is_violation()))
     return cases
@@ -182,8 +186,8 @@ def _iter_actors(activity: Activity) -> Iterator[_Actor]:
     reads = tuple(
         e.read for e in run.prefix_reads if not e.step.bookkeeping and e.step.table in tables
     )
-    yield _Actor(activity.input_index, statements, accesses, effects, reads)
+    yield _Actor(activity, statements, accesses, effects, reads)
     for send, late in activity.late_calls.items():
         if not send.step.bookkeeping:
             effect = _Effect(late.step, late.is_applied, late.event)
-            yield _Actor(activity.input_index, [], [(TRUE, send.event)], [effect])
+            yield _Actor(activity, [], [(TRUE, send.event)], [effect])

@@ -80,6 +80,8 @@ class Staleness:
             ]
             self._reads += (read for read, _ in self._row_reads[index])
         self._list_followed_changes = cache(self._build_followed_changes)
+        self.list_own_writes = cache(self._collect_own_writes)
+        self._read_variable = cache(self._build_variable)
         self._get_cell = cache(self._build_cell)
         self._evaluate = cache(self._build_value)
         self.is_outdated_by = cache(self._build_outdating)
@@ -95,7 +97,9 @@ class Staleness:
             each for each in self.list_own_writes(cell) if each[1].index > read.event.index
         ]
         start = read.moment
-        if changes and start[0][1] is not read.event:
+        if (lag := self._activity.attempt.lags.get(read)) is not None:
+            start = lag.moment
+        elif changes and start[0][1] is not read.event:
             earlier = read.transaction.writes.get(cell.table, ())
             is_own = terms.disjoin(
                 *[
@@ -118,27 +122,25 @@ class Staleness:
             for change in changes
         ]
 
-    def list_own_writes(self, cell: Cell) -> list[tuple[Term, Event]]:
+    def _collect_own_writes(self, cell: Cell) -> list[tuple[Term, Event]]:
         """Return the commits of this attempt that assign `cell`."""
-        terms = self._terms
-        return [
-            (
-                terms.conjoin(condition, terms.equate_keys(cell.key, write.key)),
-                write.transaction.commit,
-            )
-            for write in self._activity.writes
-            if write.step.table == cell.table
-            for position, _, condition in self._own.iter_assignments(write)
-            if position == cell.position
-        ]
+        return self._own.list_assigning_commits(cell, [self._activity])
 
-    def _build_outdating(self, rival: Touches, event: Event) -> Term:
-        """Return whether `rival` has changed a cell that the attempt read and uses, by `event`."""
+    def is_read_outdated(self, step_index: int, event: Event) -> Term:
+        return self._terms.disjoin(
+            *[self.is_outdated_by(r, event, step_index) for r in self.rivals]
+        )
+
+    def _build_outdating(self, rival: Touches, event: Event, step_index: int | None = None) -> Term:
+        """Return whether `rival` has changed a cell that the attempt read and uses, by `event`.
+
+        `step_index` selects one read.
+        """
         return self._terms.disjoin(
             *[
                 self._terms.conjoin(read.is_done, change.condition)
                 for read in self._reads
-                if read.event.index < event.index
+                if read.event.index < event.index and step_index in (None, read.step.index)
                 for position in sorted({0, *self.analysis.used_positions[read.step.index]})
                 for change in self._list_followed_changes(read, position, rival, wrap_event(event))
             ]
@@ -231,7 +233,7 @@ class Staleness:
         def evaluate_leaf(leaf: Leaf, guard: Term) -> SymbolicValue:
             if not isinstance(leaf, ast.Binding | ast.BindingMember | ast.Exists):
                 return self._evaluate_own_leaf(step, leaf)
-            value, has_error = self._read_variable(step, leaf, view)
+            value, has_error = self._read_variable(step.index, leaf, view)
             evaluator.errors.append(self._terms.conjoin(guard, has_error))
             return value
 
@@ -255,16 +257,16 @@ class Staleness:
             raise UndecidedError(f"step {step.index + 1} uses a read and two `expired()`")
         return wrap_condition(flags[0] if flags else FALSE)
 
-    def _read_variable(
+    def _build_variable(
         self,
-        step: syntax.Step,
+        step_index: int,
         variable: ast.Binding | ast.BindingMember | ast.Exists,
         view: _View | None,
     ) -> tuple[SymbolicValue, Term]:
         terms, visits, name = self._terms, self._run.visits, get_binding_name(variable)
-        actual = value = visits[step.index].bindings.get(variable, NULL)
+        actual = value = visits[step_index].bindings.get(variable, NULL)
         has_error = FALSE
-        for source in self.analysis.steps[: step.index + 1] if view is not None else ():
+        for source in self.analysis.steps[: step_index + 1] if view is not None else ():
             if source.index not in visits or source.index not in self.analysis.replayed_steps:
                 continue
             is_reached = visits[source.index].is_reached
@@ -287,7 +289,7 @@ class Staleness:
         for node, value in access.parameters.items():
             if (
                 isinstance(node, ast.Binding | ast.BindingMember | ast.Exists)
-                and self._read_variable(step, node, view)[0] != value
+                and self._read_variable(step.index, node, view)[0] != value
             ):
                 raise UndecidedError(
                     f"the read by prefix in step {step.index + 1} uses another read"
@@ -361,6 +363,21 @@ class Staleness:
                 self._differs(step, (*step.key, *e.values()), view)
                 for e in (inserted, get_updates(step))
             ),
+        )
+
+    def has_stale_earlier_values(self, commit: Event) -> Term:
+        """Case 1, for each matched write, publish and call up to `commit`, bookkeeping aside."""
+        return self._terms.disjoin(
+            *[
+                self._terms.conjoin(
+                    self._statements[step.index].is_match
+                    if isinstance(step, syntax.Write)
+                    else TRUE,
+                    self.has_stale_values(step, commit),
+                )
+                for step in self.analysis.working_steps
+                if self._has_run(step.index, judge_at(commit)) and self.analysis.is_volatile(step)
+            ]
         )
 
     def has_stale_conditions(self, step: syntax.Step, event: Event) -> Term:

@@ -1,7 +1,6 @@
 """The cells that attempts assign, rely on and change. A position is as in `RaceAnalysis`."""
 
 from collections import defaultdict
-from collections.abc import Iterator
 from functools import cache
 from typing import NamedTuple
 
@@ -41,23 +40,47 @@ class Touches:
         self._analysis = problem.checks.races[problem.operations[input_index].name]
         self._touches: defaultdict[tuple[str, int], list[Touch]] = defaultdict(list)
         self._build_change = cache(self._compute_change)
+        self.list_changes = cache(self._collect_changes)
+        self.list_assignments = cache(self._collect_assignments)
         for activity in self.activities:
             self._add_reliance(activity)
             for write in activity.writes:
                 commit = write.transaction.commit
-                for position, way, condition in self.iter_assignments(write):
+                for position, way, condition in self.list_assignments(write):
                     touch = Touch(write.key, way, condition, commit, is_within_commit=True)
                     self._touches[write.step.table, position].append(touch)
 
-    def iter_assignments(self, write: Statement) -> Iterator[tuple[int, str, Term]]:
-        """Yield each position that `write` can assign, its way, and whether that is committed."""
+    def _collect_assignments(
+        self, write: Statement, needs_key: bool = True
+    ) -> list[tuple[int, str, Term]]:
+        """Return each position that `write` can assign, its way, and whether that is committed."""
         terms, step = self._terms, write.step
         assert isinstance(step, Write)
-        is_committed = terms.conjoin(is_write_committed(write), write.has_key)
-        for is_new_row, condition in ((True, write.is_inserted), (False, write.is_updated)):
-            if condition != FALSE:
-                for position, way in self._analysis.list_assignments(step, is_new_row).items():
-                    yield position, way, terms.conjoin(is_committed, condition)
+        is_committed = terms.conjoin(
+            is_write_committed(write), write.has_key if needs_key else TRUE
+        )
+        return [
+            (position, way, terms.conjoin(is_committed, condition))
+            for is_new_row, condition in ((True, write.is_inserted), (False, write.is_updated))
+            if condition != FALSE
+            for position, way in self._analysis.list_assignments(step, is_new_row).items()
+        ]
+
+    def list_assigning_commits(
+        self, cell: Cell, activities: list[Activity]
+    ) -> list[tuple[Term, Event]]:
+        terms = self._terms
+        return [
+            (
+                terms.conjoin(condition, terms.equate_keys(cell.key, write.key)),
+                write.transaction.commit,
+            )
+            for activity in activities
+            for write in activity.writes
+            if write.step.table == cell.table
+            for position, _, condition in self.list_assignments(write)
+            if position == cell.position
+        ]
 
     def _add_reliance(self, activity: Activity) -> None:
         terms, analysis = self._terms, self._analysis
@@ -108,7 +131,7 @@ class Touches:
     def list_written_keys(self, table: str) -> list[Key]:
         return [w.key for each in self.activities for w in each.writes if w.step.table == table]
 
-    def list_changes(self, cell: Cell) -> list[TimedValue]:
+    def _collect_changes(self, cell: Cell) -> list[TimedValue]:
         """Return the commits that change `cell`, with its new value, by attempt and position."""
         transactions = (each for activity in self.activities for each in activity.run.transactions)
         return [change for each in transactions for change in self.list_changes_by(each, cell)]

@@ -1,6 +1,6 @@
-"""The three violations of race freedom."""
+"""The violations of race freedom."""
 
-from functools import cached_property
+from functools import cache, cached_property
 
 from retrycheck.model.steps import Read, Write
 from retrycheck.semantics.properties.findings import get_step_target
@@ -8,6 +8,7 @@ from retrycheck.semantics.races.analysis import APPENDS, ASSIGNS, CHECKS_VERSION
 from retrycheck.semantics.races.monitor import is_conflict as is_conflict
 from retrycheck.solver.activities import Activity, Effect
 from retrycheck.solver.executions import Executions
+from retrycheck.solver.races.copies import CopyRaces
 from retrycheck.solver.races.staleness import Staleness
 from retrycheck.solver.races.touches import Cell, Touches
 from retrycheck.symbolic.prefix_reads import covers_key
@@ -17,32 +18,46 @@ from retrycheck.symbolic.terms import FALSE, Term
 _RELIANCE = (RELIES, CHECKS_VERSION)
 
 
-def list_races(executions: Executions) -> list[Term]:
-    """Return, for each attempt of the checked operation, whether it makes each violation."""
-    problem, cases = executions.problem, list[Term]()
-    touches = [Touches(executions, index) for index in problem.inputs]
-    for activity in executions.monitored if len(touches) > 1 else ():
-        if activity.input_index == 0 or not problem.has_symmetric_inputs:
-            races = _Races(executions, activity, touches)
-            cases += (
-                races.has_stale_read(),
-                races.has_unnoticed_miss(),
-                races.has_blind_overwrite(),
-            )
-    return cases
+class RaceSearch:
+    """Keeps the terms of each attempt of the checked operation, while findings are closed."""
+
+    def __init__(self, executions: Executions) -> None:
+        problem = executions.problem
+        touches = [Touches(executions, index) for index in problem.inputs]
+        self._attempts = [
+            _Races(executions, activity, touches)
+            for activity in executions.monitored
+            if activity.input_index == 0 or not problem.has_symmetric_inputs
+        ]
+
+    def list_cases(self) -> list[Term]:
+        """Return, for each of those attempts, whether it makes each violation that is open."""
+        return [case for each in self._attempts for case in each.list_cases()]
 
 
 class _Races:
     def __init__(self, executions: Executions, activity: Activity, touches: list[Touches]) -> None:
         self._executions = executions
         self._terms = executions.terms
-        self._masks = executions.problem.masks
+        self._problem = executions.problem
         self._activity = activity
         self._own = touches[activity.input_index]
         self._staleness = Staleness(executions, activity, touches)
         self._analysis = self._staleness.analysis
+        self._has_stale_values = cache(self._staleness.has_stale_earlier_values)
+        self._has_worked = cache(self._build_rival_work)
+        self._copies = CopyRaces(executions, activity, self._own, self._staleness)
         self._writes = [
             (each.step, each) for each in activity.run.statements if isinstance(each.step, Write)
+        ]
+
+    def list_cases(self) -> list[Term]:
+        return [
+            self.has_stale_read(),
+            self.has_unnoticed_miss(),
+            self.has_blind_overwrite(),
+            self._copies.has_interleaved_read_back(),
+            self._copies.has_outdated_copy(),
         ]
 
     @cached_property
@@ -65,22 +80,30 @@ class _Races:
     def has_stale_read(self) -> Term:
         terms = self._terms
         conflicts = [
-            self._is_conflicting(step, write, rival)
+            (self._is_conflicting(step, write, rival), write.transaction.commit)
             for step, write in self._writes
-            if not self._masks.is_step_closed("stale-read", step)
+            if not self._problem.masks.is_step_closed("stale-read", step)
             for rival in self._staleness.rivals
         ]
-        if (has_conflict := terms.disjoin(*conflicts)) == FALSE:
+        if (has_conflict := terms.disjoin(*[each for each, _ in conflicts])) == FALSE:
             return FALSE
         stale_cases = (is_stale for _, is_stale in self._stale_work)
-        return terms.conjoin(has_conflict, terms.disjoin(self._has_stale_skip, *stale_cases))
+        return terms.disjoin(
+            terms.conjoin(has_conflict, terms.disjoin(self._has_stale_skip, *stale_cases)),
+            *[
+                terms.conjoin(c, self._has_stale_values(commit))
+                for c, commit in conflicts
+                if c != FALSE
+            ],
+        )
 
     def _is_conflicting(self, step: Write, write: Statement, rival: Touches) -> Term:
         terms, commit, cases = self._terms, write.transaction.commit, []
         if (is_outdated := self._staleness.is_outdated_by(rival, commit)) == FALSE:
             return FALSE
-        for position, way, is_assigned in self._own.iter_assignments(write):
-            cell, ways = Cell(step.table, write.key, position), {way: is_assigned}
+        # A row with `null` in its key conflicts with a read of a prefix that has none.
+        for position, way, is_assigned in self._own.list_assignments(write, needs_key=False):
+            cell, ways = Cell(step.table, write.nullable_key, position), {way: is_assigned}
             if way == APPENDS and not step.bookkeeping:
                 is_stale = self._staleness.has_stale_values(step, commit)
                 ways[ASSIGNS] = terms.conjoin(is_assigned, is_stale)
@@ -94,13 +117,15 @@ class _Races:
         for step, write in self._writes:
             commit = write.transaction.commit
             is_missed = terms.conjoin(
-                write.is_done, write.transaction.is_committed, write.has_key, -write.is_match
+                write.is_done, write.transaction.is_committed, -write.is_match
             )
-            is_closed = self._masks.is_step_closed("unnoticed-miss", step)
+            is_closed = self._problem.masks.is_step_closed("unnoticed-miss", step)
             for rival in () if is_closed or is_missed == FALSE else self._staleness.rivals:
                 is_relied_on = terms.disjoin(
                     *[
-                        rival.has_touched(Cell(step.table, write.key, position), _RELIANCE, commit)
+                        rival.has_touched(
+                            Cell(step.table, write.nullable_key, position), _RELIANCE, commit
+                        )
                         for position in self._analysis.list_assignments(step, is_new_row=True)
                     ]
                 )
@@ -117,22 +142,21 @@ class _Races:
             if effect.event.index >= commit.index:
                 cases.append(FALSE if step.index in dependencies[effect.step.index] else is_stale)
             elif is_ignored and is_stale != FALSE:
-                works = [
-                    (each.is_work, each.event)
-                    for activity in rival.activities
-                    for each in activity.effects
-                    if get_step_target(each.step) == get_step_target(effect.step)
-                ]
-                has_worked = self._executions.order.has_preceded(works, commit)
+                has_worked = self._has_worked(rival, get_step_target(effect.step), commit)
                 cases.append(terms.conjoin(is_stale, has_worked))
         return terms.disjoin(*cases)
+
+    def _build_rival_work(self, rival: Touches, target: str, commit: Event) -> Term:
+        effects = (each for activity in rival.activities for each in activity.effects)
+        works = [(e.is_work, e.event) for e in effects if get_step_target(e.step) == target]
+        return self._executions.order.has_preceded(works, commit)
 
     def has_blind_overwrite(self) -> Term:
         terms, cases = self._terms, []
         for step, write in self._writes:
-            if step.bookkeeping or self._masks.is_step_closed("blind-overwrite", step):
+            if step.bookkeeping or self._problem.masks.is_step_closed("blind-overwrite", step):
                 continue
-            for position, _, is_assigned in self._own.iter_assignments(write):
+            for position, _, is_assigned in self._own.list_assignments(write):
                 cell = Cell(step.table, write.key, position)
                 if position in self._analysis.list_own_positions(step):
                     continue

@@ -5,8 +5,10 @@ only before the first move, in which the observer opens the initial rows. Within
 `Scenario.inputs` still describes the state before it.
 """
 
+from retrycheck.search.kernel.accessors import is_poller
 from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind
-from retrycheck.search.kernel.machine import Arisen, Delivery, Machine, Status, is_poller
+from retrycheck.search.kernel.enums import Arisen, Delivery, Status
+from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import NONE, Operation, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
@@ -163,7 +165,7 @@ def _select_row(machine: Machine, consumer: Operation, row_name: int, row: int) 
 
 
 @compiled
-def _note_progress(
+def _record_progress(
     machine: Machine, operation_index: int, row_name: int, row: int, is_selected: bool
 ) -> None:
     """A polled row makes progress if it has not had this stage since faults stopped."""
@@ -209,7 +211,7 @@ def _refresh_row(
     ):
         add_abandonment(machine, NULL)
     if have_faults_stopped(machine):
-        _note_progress(machine, operation_index, row_name, row, selection != NULL)
+        _record_progress(machine, operation_index, row_name, row, selection != NULL)
 
 
 @compiled
@@ -240,7 +242,7 @@ def _deliver_message(machine: Machine, operation_index: int, message: int, sende
 
 
 @compiled
-def follow_step(machine: Machine, writer: int) -> None:
+def update_consumer_inputs(machine: Machine, writer: int) -> None:
     """React to `Transition.changed_rows` and `sent_messages`. `writer` is an input or `NONE`."""
     store, transition = machine.terms, machine.transition
     while transition.changed_rows != NULL:

@@ -1,13 +1,13 @@
 """How the inputs of a state are related through rows and messages."""
 
-from retrycheck.search.kernel.cells import CellKind
-from retrycheck.search.kernel.machine import (
-    Machine,
+from retrycheck.search.kernel.accessors import (
     get_acting_input,
     get_operation,
     is_poller,
     pack_fields,
 )
+from retrycheck.search.kernel.cells import CellKind
+from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import NONE, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
@@ -34,6 +34,20 @@ def find_root(machine: Machine, input_index: int) -> int:
 
 
 @compiled
+def is_same_message(machine: Machine, first_index: int, second_index: int) -> bool:
+    """Return whether two inputs of one subscriber have the same identity."""
+    inputs = machine.scenario.inputs
+    if inputs[first_index].operation != inputs[second_index].operation:
+        return False
+    identity = get_list(machine.model, get_operation(machine, first_index).identity)
+    return not is_poller(machine, first_index) and are_equal(
+        machine,
+        pack_fields(machine, first_index, identity, 0, 1),
+        pack_fields(machine, second_index, identity, 0, 1),
+    )
+
+
+@compiled
 def are_linked(machine: Machine, first_index: int, second_index: int) -> bool:
     """Return whether inputs of two operations work for one polled row or message."""
     first, second = machine.scenario.inputs[first_index], machine.scenario.inputs[second_index]
@@ -55,21 +69,6 @@ def find_descendant_classes(machine: Machine, input_index: int) -> int:
         if has_bit(descendants, index) and inputs[index].class_index != NONE:
             classes |= 1 << inputs[index].class_index
     return classes
-
-
-@compiled
-def has_foreign_copy(machine: Machine) -> bool:
-    """Return whether an input of the scenario is a message that a continuation has received."""
-    scenario = machine.scenario
-    for index in range(scenario.root_count, scenario.input_count):
-        identity = get_list(machine.model, get_operation(machine, index).identity)
-        for root in range(0 if is_poller(machine, index) else scenario.root_count):
-            is_comparable = scenario.inputs[root].operation == scenario.inputs[index].operation
-            if is_comparable and has_bit(scenario.active_roots, root):
-                message = pack_fields(machine, index, identity, 0, 1)
-                if are_equal(machine, message, pack_fields(machine, root, identity, 0, 1)):
-                    return True
-    return False
 
 
 @compiled

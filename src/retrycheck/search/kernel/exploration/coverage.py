@@ -1,9 +1,10 @@
 """The number and the digest of the states of a visited set."""
 
+from retrycheck.search.kernel.accessors import uses_reduction
 from retrycheck.search.kernel.cells import get_item
 from retrycheck.search.kernel.exploration.layout import Layout
 from retrycheck.search.kernel.exploration.state_table import CHUNK_LENGTH, StateTable, is_dominated
-from retrycheck.search.kernel.machine import Machine, uses_reduction
+from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import Reduction
 from retrycheck.search.kernel.words import fill_words, finish_hash, mix_hash
 from retrycheck.search.native.primitives import add_wrapping, compiled, get_pointer, get_slice

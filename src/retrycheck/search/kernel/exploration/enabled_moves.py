@@ -1,6 +1,8 @@
 """Find the enabled moves of the actors in the current state, and apply one to unpacked codes."""
 
+from retrycheck.search.kernel.accessors import get_operation, is_relaxed
 from retrycheck.search.kernel.cells import get_item
+from retrycheck.search.kernel.enums import Presence
 from retrycheck.search.kernel.exploration.deadlocks import find_deadlock
 from retrycheck.search.kernel.exploration.inputs import bind_inputs
 from retrycheck.search.kernel.exploration.layout import Layout
@@ -12,7 +14,7 @@ from retrycheck.search.kernel.exploration.memo import (
     has_violation,
     trim_memo,
 )
-from retrycheck.search.kernel.machine import Machine, Move, Presence, get_operation
+from retrycheck.search.kernel.machine import Machine, Move
 from retrycheck.search.kernel.tables import NONE, Monitor
 from retrycheck.search.kernel.terms import NULL, get_payload
 from retrycheck.search.kernel.transitions.events import apply_event
@@ -56,6 +58,16 @@ def _is_member_full(machine: Machine, input_index: int) -> bool:
     return NONE < get_operation(machine, input_index).member_limit <= occupant_count
 
 
+@inlined
+def _exceeds_redelivery_limit(machine: Machine, input_index: int) -> bool:
+    """Each attempt beside another of its input needs a redelivery, even if budgets are merged."""
+    dictionary, attempt_count = machine.dictionary, 0
+    for slot in range(dictionary.slot_count):
+        code = dictionary.codes[slot]
+        attempt_count += code != 0 and dictionary.attempts[code].input_index == input_index
+    return attempt_count > machine.model.redelivery_limit
+
+
 @compiled
 def _can_pause_all(machine: Machine, codes: Pointer) -> bool:
     """Return whether a serial baseline may start another input although attempts are running."""
@@ -94,10 +106,15 @@ def _summarize_slots(machine: Machine, codes: Pointer, running_count: int) -> No
         has_room = _can_pause_all(machine, codes)
     common_flags = (running_count == 0) * Presence.IS_IDLE | has_room * Presence.HAS_ROOM
     has_limits = has_room & scenario.has_member_limits & (not scenario.is_baseline)
+    checks_redeliveries = (
+        has_room and running_count > machine.model.redelivery_limit and is_relaxed(machine)
+    )
     for index in range(scenario.input_count):
         flags = common_flags | (running_inputs >> index & 1) * Presence.IS_RUNNING
         if has_limits and _is_member_full(machine, index):
             flags ^= Presence.HAS_ROOM
+        if checks_redeliveries and _exceeds_redelivery_limit(machine, index):
+            flags &= ~Presence.HAS_ROOM
         flags |= (current_inputs >> index & 1) * Presence.IS_CURRENT
         codes[scenario.inputs[index].summary_cell] = flags
 

@@ -12,7 +12,7 @@ from retrycheck.search.kernel.exploration.layout import (
     repack_states,
     widen_layout,
 )
-from retrycheck.search.kernel.exploration.memo import OBSERVER, get_root
+from retrycheck.search.kernel.exploration.memo import OBSERVER, clear_memo, get_root
 from retrycheck.search.kernel.exploration.saturation import Walker, saturate_dictionaries
 from retrycheck.search.kernel.exploration.state_table import (
     MIN_INDEX_LENGTH,
@@ -26,6 +26,7 @@ from retrycheck.search.kernel.exploration.state_table import (
 )
 from retrycheck.search.kernel.exploration.successors import NO_ROOM, VIOLATION, expand_state
 from retrycheck.search.kernel.tables import NONE, Monitor
+from retrycheck.search.kernel.terms import NULL
 from retrycheck.search.kernel.words import fill_words
 from retrycheck.search.native.primitives import Abort, abort, compiled, get_pointer, get_slice
 from retrycheck.search.native.records import WORD_BITS, Record, Vector
@@ -86,6 +87,8 @@ def start_search(explorer: Explorer, inputs: int, is_baseline: bool) -> None:
     """Start at the initial state, in which every code is 0. Only `inputs` act."""
     machine, layout, table = explorer.expander.machine, explorer.expander.layout, explorer.table
     scenario = machine.scenario
+    if machine.model.has_consumers and scenario.active_roots != inputs:
+        clear_memo(machine.memo)  # What an arisen input does depends on which inputs act.
     scenario.active_roots, scenario.is_baseline = inputs, is_baseline
     scenario.is_component = inputs != (1 << scenario.root_count) - 1
     activate_inputs(scenario)
@@ -95,6 +98,7 @@ def start_search(explorer: Explorer, inputs: int, is_baseline: bool) -> None:
         scenario.attempt_limit = 1 if is_serial else scenario.input_capacity
         scenario.is_skipped = False
         scenario.totals.count = scenario.returning_inputs = scenario.returning_operations = 0
+        scenario.complete_histories = NULL
     machine.memo.roots[get_root(machine, OBSERVER)] = 0  # It depends on the inputs and the totals.
     table.count, table.index_length = 0, MIN_INDEX_LENGTH
     if layout.field_count == 0 or layout.is_tight:

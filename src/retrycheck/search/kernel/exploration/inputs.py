@@ -1,14 +1,10 @@
 """Derive `Scenario.inputs`: classes, runtime facts and lineage, also of arisen inputs."""
 
+from retrycheck.search.kernel.accessors import get_operation, make_fixed_name, pack_fields
 from retrycheck.search.kernel.cells import CellKind, find_cell_of
-from retrycheck.search.kernel.machine import (
-    Arisen,
-    Machine,
-    Scenario,
-    get_operation,
-    make_fixed_name,
-    pack_fields,
-)
+from retrycheck.search.kernel.continuations.lineage import is_same_message
+from retrycheck.search.kernel.enums import Arisen, Precision
+from retrycheck.search.kernel.machine import Machine, Scenario
 from retrycheck.search.kernel.tables import CHECKED_OPERATION, NONE, Monitor, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
@@ -109,7 +105,10 @@ def _relate_input(machine: Machine, input_index: int) -> None:
             if NONE < get_operation(machine, index).member_limit < machine.model.concurrency:
                 current.can_become_stale = operation.has_overlapping_handoff
         if index < input_index and other.operation == current.operation:
-            is_earlier = _holds_condition(machine, operation.ordering, index, input_index)
+            is_ordered = scenario.precision != Precision.RELAXED or not operation.can_fuse
+            is_earlier = is_ordered and _holds_condition(
+                machine, operation.ordering, index, input_index
+            )
             is_awaited = _holds_condition(machine, operation.waiting, index, input_index)
             current.earlier_inputs |= is_earlier << index
             current.awaited_inputs |= is_awaited << index
@@ -144,6 +143,17 @@ def _shares_row(machine: Machine, input_index: int) -> bool:
 
 
 @compiled
+def _is_copy(machine: Machine, root: int) -> bool:
+    scenario = machine.scenario
+    if machine.model.monitor != Monitor.RECOVERABILITY or not has_bit(scenario.active_roots, root):
+        return False
+    for index in range(scenario.root_count, scenario.input_count):
+        if is_same_message(machine, index, root):
+            return True
+    return False
+
+
+@compiled
 def activate_inputs(scenario: Scenario) -> None:
     scenario.active_inputs = scenario.active_roots | (1 << scenario.input_count) - (
         1 << scenario.root_count
@@ -171,7 +181,15 @@ def bind_inputs(machine: Machine, arisen: int) -> None:
         if current.class_index != NONE and machine.model.monitor != Monitor.ORDERING:
             subject = make_value(Tag.CLASS, current.class_index)
         current.history_cell = find_cell_of(machine.dictionary, CellKind.HISTORY, subject)
+    scenario.copy_inputs = scenario.uncounted_inputs = 0
     for index in range(scenario.input_count):
-        scenario.inputs[index].shared_class = _find_shared_class(machine, index)
-        scenario.inputs[index].shares_row = _shares_row(machine, index)
+        current, shares_row = scenario.inputs[index], _shares_row(machine, index)
+        is_peer = index < scenario.root_count and current.class_index == NONE
+        current.can_be_copy = is_peer and get_operation(machine, index).has_other_publisher
+        current.shared_class = _find_shared_class(machine, index)
+        current.shares_row = shares_row or current.can_be_copy
+        if index < scenario.root_count and _is_copy(machine, index):
+            scenario.copy_inputs |= 1 << index
+        elif current.can_be_copy and not shares_row:
+            scenario.uncounted_inputs |= 1 << index
         _relate_input(machine, index)

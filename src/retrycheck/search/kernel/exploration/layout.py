@@ -1,5 +1,6 @@
 """The positions of the cells in a packed state, which follow the growth of their dictionaries."""
 
+from retrycheck.search.kernel.accessors import uses_reduction
 from retrycheck.search.kernel.cells import Cell
 from retrycheck.search.kernel.exploration.state_table import (
     MAX_WORD_COUNT,
@@ -7,7 +8,7 @@ from retrycheck.search.kernel.exploration.state_table import (
     check_memory,
     rebuild_index,
 )
-from retrycheck.search.kernel.machine import Machine, uses_reduction
+from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import Reduction
 from retrycheck.search.kernel.words import copy_words, fill_words
 from retrycheck.search.native.primitives import (

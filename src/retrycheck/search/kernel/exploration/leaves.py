@@ -7,6 +7,8 @@ inputs together.
 
 from enum import IntEnum
 
+from retrycheck.search.kernel.accessors import uses_reduction
+from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.exploration.coverage import compute_coverage
 from retrycheck.search.kernel.exploration.explorer import (
     Explorer,
@@ -16,7 +18,6 @@ from retrycheck.search.kernel.exploration.explorer import (
 )
 from retrycheck.search.kernel.exploration.inputs import bind_inputs
 from retrycheck.search.kernel.exploration.scenarios import start_scenario
-from retrycheck.search.kernel.machine import uses_reduction
 from retrycheck.search.kernel.reductions.independence import (
     find_component,
     group_inputs,
@@ -25,7 +26,7 @@ from retrycheck.search.kernel.reductions.independence import (
 from retrycheck.search.kernel.tables import Monitor, Reduction
 from retrycheck.search.kernel.terms import NULL
 from retrycheck.search.kernel.words import fill_words
-from retrycheck.search.native.primitives import add_wrapping, compiled, entry_point
+from retrycheck.search.native.primitives import Abort, abort, add_wrapping, compiled, entry_point
 from retrycheck.search.native.records import Record, Vector
 
 # Starting a leaf takes about as long as this many expansions.
@@ -78,7 +79,8 @@ def _start_leaf(run: LeafRun, is_grouped: bool) -> None:
     run.explorer.expander.layout.field_count = 0
     run.explorer.quota -= _START_COST
     run.is_started, run.remaining_inputs = True, (1 << machine.scenario.root_count) - 1
-    if uses_reduction(machine, Reduction.INDEPENDENCE) and run.extent == Extent.VERDICT:
+    can_prove = run.extent == Extent.VERDICT and machine.scenario.precision != Precision.FUSED
+    if uses_reduction(machine, Reduction.INDEPENDENCE) and can_prove:
         run.state_count = run.digest = 0
         _start_inputs(run, find_component(machine, run.remaining_inputs))
     else:
@@ -131,6 +133,9 @@ def run_leaf(run: LeafRun) -> int:
         if progress == Progress.PAUSED:
             return progress
         if not _start_next_search(run, progress == Progress.VIOLATED):
+            is_violated = progress == Progress.VIOLATED
+            if scenario.precision == (Precision.RELAXED if is_violated else Precision.FUSED):
+                abort(Abort.IMPRECISE)
             for step in range(len(run.step_marks)):
                 run.step_marks[step] |= scenario.step_marks[step]
             return progress

@@ -10,7 +10,8 @@ node is its question, its number of links, and a link for each answer.
 """
 
 from retrycheck.search.kernel.cells import encode_value
-from retrycheck.search.kernel.machine import ACTION_WORD_COUNT, Machine, Memo, Move, Status
+from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, Status
+from retrycheck.search.kernel.machine import Machine, Memo, Move
 from retrycheck.search.kernel.stacks import Stack, clear_cache, extend_stack, push_word
 from retrycheck.search.kernel.tables import MAX_INPUT_COUNT
 from retrycheck.search.kernel.terms import NULL
@@ -20,8 +21,8 @@ from retrycheck.search.kernel.transitions.observer import run_observer
 from retrycheck.search.kernel.transitions.steps import run_attempt
 from retrycheck.search.kernel.transitions.transition import (
     derive_answer,
-    note_access,
     peek_cell,
+    record_cell_access,
     select_next_path,
 )
 from retrycheck.search.kernel.words import fill_words
@@ -128,7 +129,7 @@ def _append_move(machine: Machine, first_move: int) -> None:
         cell_index = transition.writes.words[index]
         code = encode_value(machine.dictionary, cell_index, transition.writes.words[index + 1])
         is_change = not _is_unchanged(machine, cell_index, code)
-        note_access(machine, cell_index, is_change)
+        record_cell_access(machine, cell_index, is_change)
         if is_change:
             push_word(memo.words, cell_index)
             push_word(memo.words, code)
@@ -200,7 +201,7 @@ def _add_leaf(machine: Machine, actor: int) -> int:
     link = get_pointer(get_slice(memo.roots, root, 1), 0)
     for index in range(0, reads.count, 2):
         if reads.words[index] >= 0:
-            note_access(machine, reads.words[index], False)
+            record_cell_access(machine, reads.words[index], False)
         link = _find_link(memo.nodes, link, reads.words[index], reads.words[index + 1])
     link[0] = leaf
     return leaf

@@ -1,5 +1,6 @@
 """The entry points of a partitioned search, whose workers share dictionaries that do not grow."""
 
+from retrycheck.search.kernel.accessors import is_relaxed
 from retrycheck.search.kernel.exploration.coverage import compute_coverage
 from retrycheck.search.kernel.exploration.explorer import Explorer, start_search
 from retrycheck.search.kernel.exploration.layout import (
@@ -14,7 +15,7 @@ from retrycheck.search.kernel.exploration.scenarios import start_scenario
 from retrycheck.search.kernel.exploration.state_table import StateTable
 from retrycheck.search.kernel.exploration.successors import NO_ROOM, VIOLATION, expand_state
 from retrycheck.search.kernel.machine import Machine
-from retrycheck.search.native.primitives import entry_point, get_pointer, get_slice
+from retrycheck.search.native.primitives import Abort, abort, entry_point, get_pointer, get_slice
 from retrycheck.search.native.records import Record, Vector
 
 EXPANDED = 0
@@ -59,6 +60,8 @@ def expand_frontier(request: ExpansionRequest) -> int:
         result = expand_state(expander, get_pointer(request.states, index * word_count), output)
         if result != VIOLATION and expander.machine.dictionary.revision != request.revision:
             result = NEW_CODE
+        if result == VIOLATION and is_relaxed(expander.machine):
+            abort(Abort.IMPRECISE)
         if result in (VIOLATION, NO_ROOM, NEW_CODE):
             break
         for item in range(count, count + result):

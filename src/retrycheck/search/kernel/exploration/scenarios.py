@@ -1,9 +1,11 @@
 """Start a scenario: its inputs and its fixed cells."""
 
+from retrycheck.search.kernel.accessors import get_operation
 from retrycheck.search.kernel.cells import CellKind, encode_value, find_cell_of
+from retrycheck.search.kernel.enums import Delivery, Precision
 from retrycheck.search.kernel.exploration.inputs import bind_inputs
 from retrycheck.search.kernel.exploration.memo import clear_memo
-from retrycheck.search.kernel.machine import Machine, Scenario, get_operation
+from retrycheck.search.kernel.machine import Machine, Scenario
 from retrycheck.search.kernel.reductions.symmetry import find_symmetries
 from retrycheck.search.kernel.tables import MAX_INPUT_COUNT, NONE, Monitor
 from retrycheck.search.kernel.terms import NULL, Tag, clear_terms, make_number, make_value
@@ -37,16 +39,30 @@ def _create_cells(machine: Machine) -> None:
     scenario.paused_cell = find_cell_of(dictionary, CellKind.PAUSED, NULL)
     scenario.orphans_cell = find_cell_of(dictionary, CellKind.ORPHANS, NULL)
     scenario.arisen_cell = find_cell_of(dictionary, CellKind.ARISEN, NULL)
+    is_merged = scenario.precision == Precision.RELAXED
+    retry_limit = model.retry_limit + is_merged * model.redelivery_limit
     for index in range(scenario.input_capacity):
         current, value = scenario.inputs[index], make_value(Tag.INPUT, index)
         current.summary_cell = find_cell_of(dictionary, CellKind.SUMMARY, value)
         current.delivery_cell = find_cell_of(dictionary, CellKind.DELIVERY, value)
-        current.retry_cell = _create_budget_cell(
-            machine, CellKind.RETRIES, value, model.retry_limit
-        )
+        current.retry_cell = _create_budget_cell(machine, CellKind.RETRIES, value, retry_limit)
         current.redelivery_cell = _create_budget_cell(
             machine, CellKind.REDELIVERIES, value, model.redelivery_limit
         )
+
+
+@compiled
+def _count_starts_as_budgets(machine: Machine) -> None:
+    """Where nothing else observes the first delivery, an input that has not had it can do more."""
+    scenario, model, can_fuse_all = machine.scenario, machine.model, True
+    for index in range(len(model.operations)):
+        can_fuse_all &= model.operations[index].capacity == 0 or model.operations[index].can_fuse
+    for index in range(scenario.input_capacity):
+        cell_index = scenario.inputs[index].delivery_cell
+        if get_operation(machine, index).can_fuse if index < scenario.root_count else can_fuse_all:
+            machine.dictionary.cells[cell_index].is_budget = True
+            for flags in (Delivery.IS_STARTED | 0, Delivery.IS_STARTED | Delivery.IS_SETTLED):
+                encode_value(machine.dictionary, cell_index, make_number(flags))
 
 
 @compiled
@@ -77,6 +93,8 @@ def start_scenario(machine: Machine) -> None:
         is_present = operation.capacity > 0 or _has_operation(scenario, index)
         scenario.can_drop |= is_present and operation.can_drop
     scenario.has_idle_actions = scenario.can_drop or model.has_late_calls or model.has_compensations
+    if scenario.precision == Precision.RELAXED and not model.has_recovery:
+        _count_starts_as_budgets(machine)
     bind_inputs(machine, NULL)
     fill_words(scenario.step_marks, len(model.steps), 0)
     clear_memo(machine.memo)

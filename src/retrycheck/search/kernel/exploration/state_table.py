@@ -322,38 +322,6 @@ def insert_batch(batch: StateBatch) -> int:
     return batch.table.count - previous_count
 
 
-@compiled
-def _remove_entry(table: StateTable, hash_value: int, log_index: int) -> None:
-    """Free the slot of a log entry, and move back the entries whose probes had passed that slot."""
-    index, slot_mask = table.index, table.index_length - 1
-    gap = _get_home_slot(hash_value, table.index_length)
-    while index[gap] & _POSITION_MASK != log_index + 1:
-        gap = (gap + 1) & slot_mask
-    slot = (gap + 1) & slot_mask
-    while index[slot] != 0:
-        home = _get_home_slot(index[slot], table.index_length)
-        if (slot - home) & slot_mask >= (slot - gap) & slot_mask:
-            index[gap], gap = index[slot], slot
-        slot = (slot + 1) & slot_mask
-    index[gap] = 0
-
-
-@entry_point
-def truncate_log(batch: StateBatch) -> int:
-    """Remove a short suffix entry by entry. One that may have dominated others needs a rebuild."""
-    table = batch.table
-    if table.has_budgets or 2 * batch.count < table.count:
-        rebuild_index(table, batch.count)
-        return 0
-    for start in range(batch.count, table.count, CHUNK_LENGTH):
-        length = min(CHUNK_LENGTH, table.count - start)
-        _hash_chunk(table, get_state(table, start), length, table.word_count)
-        for item in range(length):
-            _remove_entry(table, table.chunk_hashes[item], start + item)
-    table.count = table.core_count = batch.count
-    return 0
-
-
 @entry_point
 def hash_owners(batch: StateBatch) -> int:
     """Hash the cores independently of the index, so that a partition fills its index evenly."""

@@ -1,5 +1,6 @@
 """The inner loop: from one packed state to its packed successors."""
 
+from retrycheck.search.kernel.accessors import uses_input_symmetry, uses_reduction
 from retrycheck.search.kernel.exploration.enabled_moves import (
     Expander,
     collect_enabled_moves,
@@ -7,7 +8,7 @@ from retrycheck.search.kernel.exploration.enabled_moves import (
     sort_slots,
 )
 from retrycheck.search.kernel.exploration.layout import set_field, unpack_state
-from retrycheck.search.kernel.machine import Machine, Move, uses_input_symmetry, uses_reduction
+from retrycheck.search.kernel.machine import Machine, Move
 from retrycheck.search.kernel.reductions.representatives import (
     find_permutation,
     pack_permuted,

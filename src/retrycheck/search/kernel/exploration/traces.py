@@ -5,7 +5,9 @@ the path is followed from the initial state without symmetry, by the move whose 
 renaming, the next state of the path.
 """
 
+from retrycheck.search.kernel.accessors import get_input_map, uses_reduction
 from retrycheck.search.kernel.cells import MAX_CELL_COUNT
+from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind
 from retrycheck.search.kernel.exploration.enabled_moves import (
     EnabledMoves,
     Expander,
@@ -15,14 +17,7 @@ from retrycheck.search.kernel.exploration.enabled_moves import (
 )
 from retrycheck.search.kernel.exploration.layout import unpack_state
 from retrycheck.search.kernel.exploration.memo import OBSERVER, get_actions
-from retrycheck.search.kernel.machine import (
-    ACTION_WORD_COUNT,
-    ActionKind,
-    Machine,
-    Move,
-    get_input_map,
-    uses_reduction,
-)
+from retrycheck.search.kernel.machine import Machine, Move
 from retrycheck.search.kernel.reductions.symmetry import permute_codes
 from retrycheck.search.kernel.stacks import Stack, push_word
 from retrycheck.search.kernel.tables import NONE, Reduction

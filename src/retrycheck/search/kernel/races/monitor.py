@@ -1,9 +1,18 @@
 """The three violations of race freedom. Every attempt records touches, and peers are not judged."""
 
+from retrycheck.search.kernel.accessors import get_table
 from retrycheck.search.kernel.cells import CellKind
-from retrycheck.search.kernel.machine import ActionKind, Machine, get_table
+from retrycheck.search.kernel.enums import ActionKind
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.points import Point, PointKind
+from retrycheck.search.kernel.races.copies import (
+    judge_copied_write,
+    judge_read_back,
+    record_watched_changes,
+)
 from retrycheck.search.kernel.races.staleness import (
     has_stale_conditions,
+    has_stale_earlier_values,
     has_stale_skip,
     has_stale_values,
     is_new_row,
@@ -11,9 +20,9 @@ from retrycheck.search.kernel.races.staleness import (
 from retrycheck.search.kernel.races.touches import (
     add_reliance,
     add_touch,
-    announce_changes,
     changes_cell,
     covers_cell,
+    emit_change_event,
     is_cell_changed,
     publish_touches,
     read_touches,
@@ -21,23 +30,14 @@ from retrycheck.search.kernel.races.touches import (
 )
 from retrycheck.search.kernel.races.visits import (
     Visit,
+    apply_cell_change,
     find_visit,
-    follow_change,
     get_cell_value,
     get_visited_step,
     make_cell,
     make_visit,
 )
-from retrycheck.search.kernel.tables import (
-    NONE,
-    Monitor,
-    Point,
-    PointKind,
-    Touch,
-    Violation,
-    get_list,
-    is_listed,
-)
+from retrycheck.search.kernel.tables import NONE, Monitor, Touch, Violation, get_list, is_listed
 from retrycheck.search.kernel.terms import (
     FALSE,
     NULL,
@@ -72,7 +72,8 @@ from retrycheck.search.native.records import Vector
 
 @inlined
 def _is_judged(machine: Machine) -> bool:
-    return has_bit(machine.scenario.monitored_inputs, machine.actor.input_index)
+    is_monitored = has_bit(machine.scenario.monitored_inputs, machine.actor.input_index)
+    return is_monitored and not machine.actor.is_unjudged
 
 
 @compiled
@@ -121,17 +122,17 @@ def record_selection(machine: Machine, step_index: int, row_name: int, row: int)
 
 
 @compiled
-def _follow_version(machine: Machine, visit: int, version: Vector) -> int:
+def _apply_missed_version(machine: Machine, visit: int, version: Vector) -> int:
     """Return `visit` with the changes of a commit that its lagging read has missed."""
-    store, row_name = machine.terms, machine.transition.row_name
-    is_rival = version[2] != NULL and get_payload(version[2]) != machine.actor.input_index
-    for position in range((1 + get_table(machine, row_name).column_count) * is_rival):
+    store, row_name = machine.terms, version[3]
+    is_other_input = version[2] != NULL and get_payload(version[2]) != machine.actor.input_index
+    for position in range((1 + get_table(machine, row_name).column_count) * is_other_input):
         if is_cell_changed(machine, version[0], version[1], position):
             cell, value = (
                 make_cell(store, row_name, position),
                 get_cell_value(store, version[1], position),
             )
-            visit = follow_change(machine, visit, make_triple(store, version[2], cell, value))
+            visit = apply_cell_change(machine, visit, make_triple(store, version[2], cell, value))
     return visit
 
 
@@ -145,10 +146,10 @@ def _visit_read(machine: Machine, point: Point, visit: int) -> int:
         for index in range(len(changes)):
             changed_row = get_element(store, get_element(store, changes[index], 1), 0)
             if find_entry(store, attempt.writes, changed_row) == NULL:
-                visit = follow_change(machine, visit, changes[index])
+                visit = apply_cell_change(machine, visit, changes[index])
     versions = get_elements(store, machine.transition.missed_versions)
     for index in range(len(versions)):
-        visit = _follow_version(machine, visit, get_elements(store, versions[index]))
+        visit = _apply_missed_version(machine, visit, get_elements(store, versions[index]))
     cells = get_elements(store, attempt.overwritten_cells)
     for index in range(len(cells)):
         if covers_row(machine, row_name, get_element(store, cells[index], 0)):
@@ -178,6 +179,8 @@ def record_race_statement(machine: Machine, point: Point, is_match: bool) -> Non
         )
         if not machine.model.steps[point.step].is_write:
             visit = _visit_read(machine, point, visit)
+            judge_read_back(machine, point.step)
+        transition.is_visible |= step.is_source  # It remembers the keys that are stored later.
     if visit != NULL:
         attempt.visits = append_element(store, attempt.visits, visit)
     add_reliance(machine, point.step, row_name)
@@ -245,15 +248,17 @@ def _list_changers(machine: Machine) -> Vector:
 
 
 @compiled
-def _has_conflict(machine: Machine, step_index: int, cell: int, way: int) -> bool:
+def _has_conflict(machine: Machine, step_index: int, cell: int, touch_kind: int) -> bool:
     store, changers = machine.terms, _list_changers(machine)
-    is_judged_append = way == Touch.APPENDS and not machine.model.steps[step_index].is_bookkeeping
+    is_judged_append = (
+        touch_kind == Touch.APPENDS and not machine.model.steps[step_index].is_bookkeeping
+    )
     for changer in range(len(changers)):
         touches = get_elements(store, read_touches(machine, get_payload(changers[changer])))
         for index in range(len(touches)):
-            other_way = get_payload(get_element(store, touches[index], 1))
-            commutes = (way == other_way and way != Touch.ASSIGNS) or (
-                way == Touch.INCREMENTS and other_way == Touch.CHECKS_VERSION
+            other_kind = get_payload(get_element(store, touches[index], 1))
+            commutes = (touch_kind == other_kind and touch_kind != Touch.ASSIGNS) or (
+                touch_kind == Touch.INCREMENTS and other_kind == Touch.CHECKS_VERSION
             )
             if covers_cell(machine, get_element(store, touches[index], 0), cell) and (
                 not commutes or (is_judged_append and has_stale_values(machine, step_index))
@@ -284,11 +289,10 @@ def _judge_write(machine: Machine, visit: int) -> None:
         ):
             _report_step(machine, Violation.BLIND_OVERWRITE, step_index)
         is_open = not has_bit(step.closed_violations, Violation.STALE_READ)
-        if (attempt.conflicting_step == NULL and is_open) and _has_conflict(
-            machine, step_index, cell, assignments[item + 1]
-        ):
-            attempt.conflicting_step = make_number(step_index + 1)
-            if attempt.stale_targets != NULL:
+        if is_open and _has_conflict(machine, step_index, cell, assignments[item + 1]):
+            if attempt.conflicting_step == NULL:
+                attempt.conflicting_step = make_number(step_index + 1)
+            if attempt.stale_targets != NULL or has_stale_earlier_values(machine):
                 _report_conflict(machine)
 
 
@@ -304,16 +308,29 @@ def _judge_miss(machine: Machine, visit: int) -> None:
     step, changers = machine.model.race_steps[step_index], _list_changers(machine)
     assignments = get_list(machine.model, step.inserted_cells)
     for changer in range(len(changers)):
-        rival, is_rival = get_payload(changers[changer]), False
+        other_input, is_conflict = get_payload(changers[changer]), False
         for item in range(0, len(assignments), 2):
             cell = make_cell(store, get_element(store, visit, Visit.ROW_NAME), assignments[item])
-            is_rival |= relies_on_cover(machine, rival, cell)
-        if is_rival:
+            is_conflict |= relies_on_cover(machine, other_input, cell)
+        if is_conflict:
             attempt.missed_steps = add_member(store, attempt.missed_steps, make_number(step_index))
-        if is_rival and not step.is_noticed:
-            targets = read_cell(machine, find_input_cell(machine, CellKind.WORKED_TARGETS, rival))
+        if is_conflict and not step.is_noticed:
+            targets = read_cell(
+                machine, find_input_cell(machine, CellKind.WORKED_TARGETS, other_input)
+            )
             if intersect_sets(store, targets, attempt.stale_targets) != NULL:
                 _report_step(machine, Violation.UNNOTICED_MISS, step_index)
+
+
+@compiled
+def has_open_skip(machine: Machine) -> bool:
+    """Return whether `judge_skips` has yet to judge an `if` of the actor."""
+    store, visits = machine.terms, get_elements(machine.terms, machine.actor.visits)
+    for index in range(len(visits)):
+        is_write = machine.model.steps[get_visited_step(store, visits[index])].is_write
+        if get_element(store, visits[index], Visit.IS_TRUE) == TRUE and not is_write:
+            return True
+    return False
 
 
 @compiled
@@ -360,6 +377,7 @@ def _judge_commit(machine: Machine) -> None:
         if is_committed and machine.model.steps[step_index].is_write:
             if get_element(store, visits[index], Visit.IS_TRUE) == TRUE:
                 _judge_write(machine, visits[index])
+                judge_copied_write(machine, step_index)
             else:
                 _judge_miss(machine, visits[index])
     if point.kind == PointKind.COMMIT:
@@ -376,8 +394,9 @@ def record_race_commit(machine: Machine) -> None:
     """The actor commits, and its rows are not yet written."""
     if _is_judged(machine):
         _judge_commit(machine)
+    record_watched_changes(machine)
     publish_touches(machine)
-    announce_changes(machine)
+    emit_change_event(machine)
 
 
 @compiled

@@ -3,7 +3,8 @@
 *Kept* cells are a set of (step of a read, position) that keep the value that was read.
 """
 
-from retrycheck.search.kernel.machine import Machine, Status
+from retrycheck.search.kernel.enums import Status
+from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.races.visits import (
     Visit,
     find_visit,
@@ -85,6 +86,22 @@ def has_stale_values(machine: Machine, step_index: int) -> bool:
         step.inserted_nodes if visit != NULL and is_new_row(machine, visit) else step.value_nodes
     )
     return _has_other_value(machine, visit, nodes, NULL, False)
+
+
+@compiled
+def has_stale_earlier_values(machine: Machine) -> bool:
+    """Case 1, for each matched write, publish and call so far that is no bookkeeping."""
+    visits = get_elements(machine.terms, machine.actor.visits)
+    for index in range(len(visits)):
+        step_index = get_visited_step(machine.terms, visits[index])
+        is_match = get_element(machine.terms, visits[index], Visit.IS_TRUE) == TRUE
+        if (
+            machine.model.race_steps[step_index].is_working
+            and (is_match or not machine.model.steps[step_index].is_write)
+            and has_stale_values(machine, step_index)
+        ):
+            return True
+    return False
 
 
 @compiled

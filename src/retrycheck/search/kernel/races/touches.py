@@ -1,7 +1,9 @@
 """How each input has touched cells, and what its commits change. A touch is (cell, `Touch`)."""
 
+from retrycheck.search.kernel.accessors import get_table
 from retrycheck.search.kernel.cells import CellKind
-from retrycheck.search.kernel.machine import EventKind, Machine, get_table
+from retrycheck.search.kernel.enums import EventKind
+from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.races.visits import Visit, find_visit, get_cell_value, make_cell
 from retrycheck.search.kernel.tables import Touch, get_list, is_listed
 from retrycheck.search.kernel.terms import (
@@ -31,12 +33,12 @@ from retrycheck.search.native.primitives import compiled
 
 
 @compiled
-def add_touch(machine: Machine, row_name: int, position: int, way: int) -> None:
+def add_touch(machine: Machine, row_name: int, position: int, touch_kind: int) -> None:
     """Only a cell that the checked operation can assign takes part in a conflict."""
     store, attempt = machine.terms, machine.actor
     is_raced = is_listed(machine.model, get_table(machine, row_name).raced_positions, position)
     if is_raced and not has_null_key(machine, row_name):
-        touch = make_pair(store, make_cell(store, row_name, position), make_number(way))
+        touch = make_pair(store, make_cell(store, row_name, position), make_number(touch_kind))
         attempt.pending_touches = add_member(store, attempt.pending_touches, touch)
 
 
@@ -101,17 +103,36 @@ def is_cell_changed(machine: Machine, old_row: int, row: int, position: int) -> 
 
 
 @compiled
+def _increments_version(machine: Machine, row_name: int, position: int) -> bool:
+    """A version column keeps no value, so only the effects of the commit show its change."""
+    store, effects = machine.terms, get_elements(machine.terms, machine.actor.effects)
+    member = get_table(machine, row_name).key_length + position - 1
+    for index in range(len(effects)):
+        effect = get_elements(store, effects[index])
+        columns = machine.model.steps[get_payload(effect[0])].version_columns
+        if (
+            effect[1] == NULL
+            and effect[2] == row_name
+            and is_listed(machine.model, columns, member)
+        ):
+            return True
+    return False
+
+
+@compiled
 def changes_cell(machine: Machine, row_name: int, position: int) -> bool:
     """Return whether the actor's commit changes a cell."""
     write = find_entry(machine.terms, machine.actor.writes, row_name)
     if write == NULL:
         return False
+    if machine.model.has_versions and _increments_version(machine, row_name, position):
+        return True
     old_row = read_committed_row(machine, row_name)
     return is_cell_changed(machine, old_row, get_element(machine.terms, write, 1), position)
 
 
 @compiled
-def announce_changes(machine: Machine) -> None:
+def emit_change_event(machine: Machine) -> None:
     """Tell the other attempts what the commit changes, as far as they can observe it."""
     store, attempt, changes, relied_cells = machine.terms, machine.actor, NULL, NULL
     input_value = make_value(Tag.INPUT, attempt.input_index)

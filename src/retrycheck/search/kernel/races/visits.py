@@ -6,7 +6,9 @@ n for its nth column. A *change* is the triple of an input, a cell and its new v
 
 from enum import IntEnum
 
-from retrycheck.search.kernel.machine import Attempt, Machine, get_table, is_in_snapshot
+from retrycheck.search.kernel.accessors import get_table, is_in_snapshot
+from retrycheck.search.kernel.initial_rows import find_grouped_row, replace_row
+from retrycheck.search.kernel.machine import Attempt, Machine
 from retrycheck.search.kernel.tables import is_listed
 from retrycheck.search.kernel.terms import (
     NULL,
@@ -27,7 +29,6 @@ from retrycheck.search.kernel.terms import (
     pop_term,
     push_operand,
     put_entry,
-    remove_member,
     replace_element,
     unite_sets,
 )
@@ -114,14 +115,6 @@ def get_past_cell(machine: Machine, visit: int, position: int) -> int:
 
 
 @compiled
-def replace_row(store: TermStore, rows: int, row_name: int, row: int) -> int:
-    """Return a set of (name, row) with `row` under `row_name`, or without it if it is `NULL`."""
-    entry = find_entry(store, rows, row_name)
-    rows = rows if entry == NULL else remove_member(store, rows, entry)
-    return rows if row == NULL else add_member(store, rows, make_pair(store, row_name, row))
-
-
-@compiled
 def get_past_rows(machine: Machine, visit: int) -> int:
     """Return the rows of a prefix read, like `get_past_cell`."""
     store, elements = machine.terms, get_elements(machine.terms, visit)
@@ -134,7 +127,11 @@ def get_past_rows(machine: Machine, visit: int) -> int:
     for index in range(len(cells)):
         row_name = get_element(store, get_element(store, cells[index], 0), 0)
         read = find_entry(store, elements[Visit.ROW], row_name)
-        old_row = NULL if read == NULL else get_element(store, read, 1)
+        old_row = (
+            find_grouped_row(machine, rows, row_name)
+            if read == NULL
+            else get_element(store, read, 1)
+        )
         column_count, exists = get_table(machine, row_name).column_count, False
         for position in range(1 + column_count):
             cell = make_cell(store, row_name, position)
@@ -149,12 +146,12 @@ def get_past_rows(machine: Machine, visit: int) -> int:
             else:
                 push_operand(store, value)
         row = pop_term(store, TermKind.TUPLE, column_count)
-        rows = replace_row(store, rows, row_name, row if exists else NULL)
+        rows = replace_row(machine, rows, row_name, row if exists else NULL)
     return rows
 
 
 @compiled
-def follow_change(machine: Machine, visit: int, change: int) -> int:
+def apply_cell_change(machine: Machine, visit: int, change: int) -> int:
     """Return `visit` with `change` applied to its current row."""
     store, elements = machine.terms, get_elements(machine.terms, visit)
     used_positions = machine.model.race_steps[get_payload(elements[Visit.STEP])].used_positions
@@ -175,17 +172,21 @@ def follow_change(machine: Machine, visit: int, change: int) -> int:
 
 
 @compiled
-def follow_commit(machine: Machine, attempt: Attempt, event: Vector) -> None:
+def apply_commit_event(machine: Machine, attempt: Attempt, event: Vector) -> None:
     """`event` has the changes of a commit, and the changed cells on which its input relies."""
     store, changes = machine.terms, get_elements(machine.terms, event[0])
     is_own = get_payload(get_element(store, changes[0], 0)) == attempt.input_index
-    if is_own or not has_bit(machine.scenario.monitored_inputs, attempt.input_index):
+    if (
+        is_own
+        or attempt.is_unjudged
+        or not has_bit(machine.scenario.monitored_inputs, attempt.input_index)
+    ):
         return
     missed_changes = NULL  # A set, because no order of rows is invariant under symmetry.
     for item in range(len(changes)):
         visits = get_elements(store, attempt.visits)
         for index in range(len(visits)):
-            visit = follow_change(machine, visits[index], changes[item])
+            visit = apply_cell_change(machine, visits[index], changes[item])
             attempt.visits = replace_element(store, attempt.visits, index, visit)
         row_name = get_element(store, get_element(store, changes[item], 1), 0)
         if is_in_snapshot(machine, attempt, row_name):

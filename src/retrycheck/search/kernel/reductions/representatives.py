@@ -9,9 +9,10 @@ its image under each permutation. `Symmetry.cell_profiles` has those of the curr
 and `Symmetry.sums` its signatures followed by those of a successor.
 """
 
+from retrycheck.search.kernel.accessors import get_operation
 from retrycheck.search.kernel.cells import NO_PROFILE, get_item
 from retrycheck.search.kernel.exploration.layout import Layout, set_field
-from retrycheck.search.kernel.machine import MAX_SYMMETRIC_INPUT_COUNT, Machine, Move, get_operation
+from retrycheck.search.kernel.machine import MAX_SYMMETRIC_INPUT_COUNT, Machine, Move
 from retrycheck.search.kernel.reductions.symmetry import get_item_term, permute_atom, permute_item
 from retrycheck.search.kernel.stacks import extend_stack
 from retrycheck.search.kernel.tables import get_list
@@ -96,7 +97,9 @@ def _create_profile(machine: Machine, cell_index: int, code: int) -> int:
     for index in range(scenario.input_count):
         addend, current = signatures.words[hashes + index] & _HASH_MASK, scenario.inputs[index]
         if machine.dictionary.cells[cell_index].is_budget:
-            addend = code * (cell_index == current.retry_cell) << _BUDGET_BITS
+            addend = (
+                code * (cell_index in (current.retry_cell, current.delivery_cell)) << _BUDGET_BITS
+            )
             addend += code * (cell_index == current.redelivery_cell)
         signatures.words[profile + index] = addend
     return profile

@@ -1,14 +1,8 @@
 """Symmetry over inputs: the permutations of a scenario, and their action on states."""
 
+from retrycheck.search.kernel.accessors import get_input_map, get_operation, uses_reduction
 from retrycheck.search.kernel.cells import encode_value, find_cell, get_item
-from retrycheck.search.kernel.machine import (
-    MAX_SYMMETRIC_INPUT_COUNT,
-    Machine,
-    Symmetry,
-    get_input_map,
-    get_operation,
-    uses_reduction,
-)
+from retrycheck.search.kernel.machine import MAX_SYMMETRIC_INPUT_COUNT, Machine, Symmetry
 from retrycheck.search.kernel.stacks import extend_stack
 from retrycheck.search.kernel.tables import NONE, Reduction, get_list
 from retrycheck.search.kernel.terms import (

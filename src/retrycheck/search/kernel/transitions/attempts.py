@@ -2,8 +2,9 @@
 
 from enum import IntEnum
 
-from retrycheck.search.kernel.cells import NO_PROFILE, note_new_code
-from retrycheck.search.kernel.machine import Attempt, Machine, get_operation
+from retrycheck.search.kernel.accessors import get_operation
+from retrycheck.search.kernel.cells import NO_PROFILE, record_new_code
+from retrycheck.search.kernel.machine import Attempt, Machine
 from retrycheck.search.kernel.tables import get_list
 from retrycheck.search.kernel.terms import (
     NULL,
@@ -35,7 +36,7 @@ class _Element(IntEnum):
     ROW_LOCKS = 5
     EFFECTS = 6
     RARE_MEMBERS = 7  # `NULL`, or a tuple of the members that few searches use.
-    TRAIL = 8  # `NULL`, or a tuple of the members for race freedom.
+    RACE_STATE = 8  # `NULL`, or a tuple of the members for race freedom.
     REGISTERS = 9
 
 
@@ -44,6 +45,7 @@ _RAN_STATEMENT = 2
 _IS_DISCONNECTED = 4
 _FOLLOWS_WORK = 8
 _HAS_STALE_SKIP = 16
+_IS_UNJUDGED = 32
 
 
 @compiled
@@ -102,7 +104,7 @@ def _unpack_rare_members(attempt: Attempt, members: Vector) -> None:
 
 
 @compiled
-def _pack_trail(store: TermStore, attempt: Attempt) -> int:
+def _pack_race_state(store: TermStore, attempt: Attempt) -> int:
     members = (
         attempt.visits,
         attempt.pending_touches,
@@ -112,6 +114,8 @@ def _pack_trail(store: TermStore, attempt: Attempt) -> int:
         attempt.stale_targets,
         attempt.missed_steps,
         attempt.conflicting_step,
+        attempt.own_keys,
+        attempt.replaced_keys,
     )
     for member in members:
         push_operand(store, member)
@@ -119,26 +123,35 @@ def _pack_trail(store: TermStore, attempt: Attempt) -> int:
 
 
 @compiled
-def _unpack_trail(attempt: Attempt, members: Vector) -> None:
+def _unpack_race_state(attempt: Attempt, members: Vector) -> None:
     attempt.visits, attempt.pending_touches = members[0], members[1]
     attempt.snapshot_changes, attempt.assigned_cells = members[2], members[3]
     attempt.overwritten_cells, attempt.stale_targets = members[4], members[5]
     attempt.missed_steps, attempt.conflicting_step = members[6], members[7]
+    attempt.own_keys, attempt.replaced_keys = members[8], members[9]
 
 
 @compiled
 def create_attempt(machine: Machine, attempt: Attempt, input_index: int) -> None:
     operation = get_operation(machine, input_index)
     attempt.input_index, attempt.point = input_index, operation.entry_point
-    attempt.is_stale = attempt.ran_statement = False
+    attempt.is_stale = attempt.ran_statement = attempt.is_unjudged = False
     attempt.is_disconnected = attempt.follows_work = attempt.has_stale_skip = False
     attempt.visits = attempt.assigned_cells = attempt.overwritten_cells = NULL
     attempt.stale_targets = attempt.missed_steps = attempt.conflicting_step = NULL
+    attempt.own_keys = attempt.replaced_keys = NULL
     attempt.accesses = attempt.pending_accesses = NULL
     attempt.written_rows = attempt.interruptions = NULL
     attempt.locks = attempt.replaced_rows = attempt.missing_keys = attempt.selection = NULL
     clear_transaction(attempt)
     fill_words(attempt.registers, operation.register_count, NULL)
+
+
+@compiled
+def _get_live_registers(machine: Machine, attempt: Attempt) -> Vector:
+    point = machine.model.points[attempt.point]
+    registers = point.unjudged_registers if attempt.is_unjudged else point.live_registers
+    return get_list(machine.model, registers)
 
 
 @compiled
@@ -152,15 +165,16 @@ def load_attempt(machine: Machine, attempt: Attempt, code: int) -> None:
     attempt.is_disconnected = flags & _IS_DISCONNECTED != 0
     attempt.has_stale_skip = flags & _HAS_STALE_SKIP != 0
     attempt.follows_work = flags & _FOLLOWS_WORK != 0
+    attempt.is_unjudged = flags & _IS_UNJUDGED != 0
     attempt.locks = elements[_Element.LOCKS]
     attempt.writes = elements[_Element.WRITES]
     attempt.row_locks = elements[_Element.ROW_LOCKS]
     if elements[_Element.RARE_MEMBERS] != NULL:
         _unpack_rare_members(attempt, get_elements(machine.terms, elements[_Element.RARE_MEMBERS]))
-    if elements[_Element.TRAIL] != NULL:
-        _unpack_trail(attempt, get_elements(machine.terms, elements[_Element.TRAIL]))
+    if elements[_Element.RACE_STATE] != NULL:
+        _unpack_race_state(attempt, get_elements(machine.terms, elements[_Element.RACE_STATE]))
     attempt.effects = elements[_Element.EFFECTS]
-    live_registers = get_list(machine.model, machine.model.points[attempt.point].live_registers)
+    live_registers = _get_live_registers(machine, attempt)
     for index in range(len(live_registers)):
         attempt.registers[live_registers[index]] = elements[_Element.REGISTERS + index]
 
@@ -188,7 +202,7 @@ def encode_attempt_term(machine: Machine, value: int) -> int:
         if code == len(dictionary.attempts):
             abort(Abort.DICTIONARY_FULL)
         dictionary.attempt_count = term.role = code + 1
-        note_new_code(dictionary, dictionary.cells[0], code)
+        record_new_code(dictionary, dictionary.cells[0], code)
         item, elements = dictionary.attempts[code], get_elements(machine.terms, value)
         flags = get_payload(elements[_Element.FLAGS])
         item.term, item.hash_value, item.profile = value, term.hash_value, NO_PROFILE
@@ -197,7 +211,7 @@ def encode_attempt_term(machine: Machine, value: int) -> int:
         item.locks, item.is_stale = elements[_Element.LOCKS], flags & _IS_STALE != 0
         item.is_listening = (
             elements[_Element.RARE_MEMBERS] != NULL
-            or elements[_Element.TRAIL] != NULL
+            or elements[_Element.RACE_STATE] != NULL
             or item.locks != NULL
             or machine.model.has_versions
             or (machine.model.has_appends and item.writes != NULL)
@@ -212,7 +226,7 @@ def encode_attempt(machine: Machine, attempt: Attempt) -> int:
     store = machine.terms
     flags = attempt.is_stale * _IS_STALE | attempt.ran_statement * _RAN_STATEMENT
     flags |= attempt.is_disconnected * _IS_DISCONNECTED | attempt.follows_work * _FOLLOWS_WORK
-    flags |= attempt.has_stale_skip * _HAS_STALE_SKIP
+    flags |= attempt.has_stale_skip * _HAS_STALE_SKIP | attempt.is_unjudged * _IS_UNJUDGED
     push_operand(store, make_value(Tag.INPUT, attempt.input_index))
     push_operand(store, make_number(attempt.point))
     push_operand(store, make_number(flags))
@@ -221,8 +235,8 @@ def encode_attempt(machine: Machine, attempt: Attempt) -> int:
     push_operand(store, attempt.row_locks)
     push_operand(store, attempt.effects)
     push_operand(store, _pack_rare_members(store, attempt))
-    push_operand(store, _pack_trail(store, attempt))
-    live_registers = get_list(machine.model, machine.model.points[attempt.point].live_registers)
+    push_operand(store, _pack_race_state(store, attempt))
+    live_registers = _get_live_registers(machine, attempt)
     for index in range(len(live_registers)):
         push_operand(store, attempt.registers[live_registers[index]])
     length = _Element.REGISTERS + len(live_registers)

@@ -4,18 +4,12 @@ A request is the name of its application's cell, which holds the key, and its va
 pair of a signature and a tuple.
 """
 
+from retrycheck.search.kernel.accessors import get_acting_input, get_operation, has_alternatives
 from retrycheck.search.kernel.cells import CellKind, find_cell
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    Application,
-    LateCall,
-    Machine,
-    Status,
-    StepMark,
-    get_acting_input,
-    get_operation,
-    has_alternatives,
-)
+from retrycheck.search.kernel.enums import ActionKind, Application, LateCall, Status
+from retrycheck.search.kernel.machine import Machine, StepMark
+from retrycheck.search.kernel.points import Point
+from retrycheck.search.kernel.races.copies import judge_overtaken_call, record_overwrite
 from retrycheck.search.kernel.races.monitor import record_race_step
 from retrycheck.search.kernel.tables import (
     NONE,
@@ -24,7 +18,6 @@ from retrycheck.search.kernel.tables import (
     Mismatch,
     Monitor,
     Outcome,
-    Point,
     Storage,
     get_list,
 )
@@ -62,9 +55,9 @@ from retrycheck.search.kernel.transitions.results import (
     generate_result,
 )
 from retrycheck.search.kernel.transitions.serialization import (
-    interrupt_late_sender,
     record_access,
     record_effect,
+    record_late_effect,
 )
 from retrycheck.search.kernel.transitions.stored_rows import set_retainer
 from retrycheck.search.kernel.transitions.transition import (
@@ -86,7 +79,7 @@ from retrycheck.search.native.primitives import compiled, inlined
 
 
 @compiled
-def meets_call_faults(machine: Machine, call: Call, is_unapplied: bool) -> bool:
+def allows_call_faults(machine: Machine, call: Call, is_unapplied: bool) -> bool:
     """`is_unapplied` tells that the fault leaves the call without an effect."""
     if not machine.scenario.is_baseline:
         return not have_faults_stopped(machine)
@@ -174,7 +167,10 @@ def _store_application(
         FALSE,
     ):
         push_operand(store, element)
-    write_cell(machine, cell_index, pop_term(store, TermKind.TUPLE, Application.IS_FORGOTTEN + 1))
+    application = pop_term(store, TermKind.TUPLE, Application.IS_FORGOTTEN + 1)
+    if machine.model.calls[point.target].receives_copies:
+        record_overwrite(machine, point.step, cell_index)
+    write_cell(machine, cell_index, application)
     if is_retained:
         set_retainer(machine, machine.dictionary.cells[cell_index].name, machine.actor.input_index)
 
@@ -234,7 +230,7 @@ def _answer_call(machine: Machine, point: Point, request: int, cell_index: int) 
     """Apply the call with any outcome and result, and return the point of the reply."""
     outcome_index = _choose_outcome(machine, point)
     outcome = _get_outcome(machine, point, outcome_index)
-    is_distinct = not machine.model.calls[point.target].is_read_only
+    is_distinct = not machine.model.calls[point.target].has_shared_values
     result = choose_result(machine, point, outcome.literal, is_distinct)
     if is_running(machine):
         bind_members(machine, point, result)
@@ -272,7 +268,7 @@ def _repeat_call(machine: Machine, point: Point, request: int, application: int)
 
 
 @compiled
-def _vary_reply(machine: Machine, point: Point) -> int:
+def _choose_varying_reply(machine: Machine, point: Point) -> int:
     """A callee that has done its work answers a repeat with any status and values."""
     step, outcome_index = machine.model.steps[point.step], _choose_outcome(machine, point)
     outcome = _get_outcome(machine, point, outcome_index)
@@ -298,14 +294,14 @@ def _repeat_request(machine: Machine, point: Point, request: int, cell_index: in
     elif is_rejected:
         reply_point = _answer_call(machine, point, request, cell_index)
     else:
-        reply_point = _vary_reply(machine, point)
+        reply_point = _choose_varying_reply(machine, point)
     if is_running(machine) and not machine.model.steps[point.step].is_bookkeeping:
         record_repeat(machine, point.step)
     return reply_point
 
 
 @compiled
-def _reach_target(machine: Machine, point: Point, request: int) -> int:
+def _deliver_request(machine: Machine, point: Point, request: int) -> int:
     call, name = machine.model.calls[point.target], get_element(machine.terms, request, 0)
     values = get_element(machine.terms, request, 1)
     cell_index = _find_application_cell(machine, call, name, values)
@@ -372,12 +368,12 @@ def send_call(machine: Machine, point: Point) -> int:
         make_pair(store, name, values),
         get_list(model, call.transient_points),
     )
-    fault_count = 1 + len(transient_points) if meets_call_faults(machine, call, True) else 0
+    fault_count = 1 + len(transient_points) if allows_call_faults(machine, call, True) else 0
     fault = choose_alternative(machine, 1 + fault_count)
     if fault == 0:
         if call.calls_operation:
             record_send(machine, step, get_element(store, values, 1), 0)
-        return _reach_target(machine, point, request)
+        return _deliver_request(machine, point, request)
     if fault == 1:
         record_action(machine, ActionKind.LOSE, NULL)
         if _has_call_flag(machine, point, CallFlag.IS_LATE) and not call.is_lookup:
@@ -413,10 +409,11 @@ def apply_late_call(machine: Machine, cell_index: int, position: int) -> None:
         set_status(machine, Status.DISABLED)
         return
     record_indexed_action(machine, ActionKind.LATE, outcome.literal, position)
-    if late_call[LateCall.IS_INTERLEAVED] == TRUE:
-        interrupt_late_sender(machine)
+    is_interleaved = late_call[LateCall.IS_INTERLEAVED] == TRUE
     if not step.is_bookkeeping:
-        record_effect(machine, step)
+        record_late_effect(machine, step, is_interleaved)
+    if is_interleaved and machine.transition.monitor == Monitor.RACE_FREEDOM:
+        judge_overtaken_call(machine, point.step)
     result = generate_result(machine, call)
     _apply_call(machine, point, request, application_cell, outcome_index, result)
     record_late_call(machine, step)

@@ -1,16 +1,11 @@
 """Snapshots and commits."""
 
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    Claim,
-    EventKind,
-    Machine,
-    OverwriteFlag,
-    Status,
-    has_alternatives,
-)
+from retrycheck.search.kernel.accessors import has_alternatives
+from retrycheck.search.kernel.enums import ActionKind, EventKind, Status
+from retrycheck.search.kernel.machine import Machine, OverwriteFlag
+from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.races.monitor import record_matched_write, record_race_commit
-from retrycheck.search.kernel.tables import Monitor, Point
+from retrycheck.search.kernel.tables import Monitor
 from retrycheck.search.kernel.terms import (
     NULL,
     TRUE,
@@ -24,6 +19,7 @@ from retrycheck.search.kernel.terms import (
     make_pair,
     make_triple,
     make_value,
+    remove_member,
 )
 from retrycheck.search.kernel.transitions.attempts import clear_transaction
 from retrycheck.search.kernel.transitions.invariants import judge_changes
@@ -35,9 +31,8 @@ from retrycheck.search.kernel.transitions.transition import (
     choose_alternative_action,
     emit_event,
     is_running,
-    note_row_change,
-    read_claim,
     read_committed_row,
+    record_row_conflict,
     set_status,
 )
 from retrycheck.search.kernel.values import covers_row
@@ -51,32 +46,33 @@ def take_snapshot(machine: Machine, point: Point) -> None:
 
 
 @compiled
-def _announce_overwrite(machine: Machine, row_name: int, row: int, is_serializable: bool) -> None:
+def _emit_overwrite_event(machine: Machine, row_name: int, row: int, is_serializable: bool) -> None:
     store, attempt = machine.terms, machine.actor
     is_append = has_member(store, attempt.appended_rows, row_name)
     has_appended = is_append or has_member(store, attempt.newest_appends, row_name)
     flags = is_serializable * OverwriteFlag.BY_SERIALIZABLE | is_append * OverwriteFlag.IS_APPEND
+    flags |= (not is_serializable) * OverwriteFlag.IS_FIRST_WEAK
     flags |= (has_appended and row != NULL) * OverwriteFlag.SUPERSEDES
     if machine.model.has_snapshots or flags & OverwriteFlag.SUPERSEDES:
         old_row = read_committed_row(machine, row_name) if machine.model.has_snapshots else NULL
         overwrite = make_triple(store, row_name, old_row, make_number(flags))
         emit_event(machine, EventKind.OVERWRITE, overwrite)
-        note_row_change(machine, row_name)
+        record_row_conflict(machine, row_name)
 
 
 @compiled
 def _commit_row(machine: Machine, row_name: int, row: int, is_serializable: bool) -> None:
     attempt = machine.actor
-    _announce_overwrite(machine, row_name, row, is_serializable)
+    _emit_overwrite_event(machine, row_name, row, is_serializable)
     store_row(machine, row_name, row, make_value(Tag.INPUT, attempt.input_index))
     if row != NULL and has_member(machine.terms, attempt.inserted_rows, row_name):
         set_retainer(machine, row_name, attempt.input_index)
-        note_row_change(machine, row_name)
+        record_row_conflict(machine, row_name)
 
 
 @compiled
-def _is_named(machine: Machine, row_name: int) -> bool:
-    named = get_elements(machine.terms, machine.actor.named_rows)
+def _is_named(machine: Machine, names: int, row_name: int) -> bool:
+    named = get_elements(machine.terms, names)
     for index in range(len(named)):  # noqa: SIM110
         if covers_row(machine, named[index], row_name):
             return True
@@ -90,19 +86,35 @@ def _has_read_conflict(machine: Machine) -> bool:
     for index in range(len(overwrites)):
         overwrite = get_elements(store, overwrites[index])
         is_serializable = get_payload(overwrite[2]) & OverwriteFlag.BY_SERIALIZABLE != 0
-        if is_serializable and _is_named(machine, overwrite[0]):
+        if is_serializable and _is_named(machine, attempt.named_rows, overwrite[0]):
             return True
     return False
 
 
 @compiled
-def _has_mutual_conflict(machine: Machine) -> bool:
+def _collect_locked_names(machine: Machine) -> int:
+    """Return the named rows, but for those that a weaker transaction was the first to overwrite."""
+    store, names = machine.terms, machine.actor.named_rows
+    named, overwrites = get_elements(store, names), get_elements(store, machine.actor.overwrites)
+    for index in range(len(overwrites)):
+        overwrite = get_elements(store, overwrites[index])
+        is_weak = get_payload(overwrite[2]) & OverwriteFlag.IS_FIRST_WEAK != 0
+        for item in range(len(named) * is_weak):
+            if covers_row(machine, named[item], overwrite[0]):
+                names = remove_member(store, names, named[item])
+    return names
+
+
+@compiled
+def _has_mutual_conflict(machine: Machine, names: int) -> bool:
     """Return whether one transaction wrote a row that this one named, and named one it wrote."""
     store, attempt = machine.terms, machine.actor
     accesses = get_elements(store, attempt.concurrent_accesses)
     for index in range(len(accesses)):
         access = get_elements(store, accesses[index])
-        writes = get_elements(store, attempt.writes if _is_named(machine, access[0]) else NULL)
+        writes = get_elements(
+            store, attempt.writes if _is_named(machine, names, access[0]) else NULL
+        )
         for item in range(len(writes)):
             if covers_row(machine, access[1], get_element(store, writes[item], 0)):
                 return True
@@ -114,29 +126,26 @@ def _validate_reads(machine: Machine) -> None:
     """A `step` aborts on any read-write conflict, and `commit` on one in both directions."""
     transition, attempt = machine.transition, machine.actor
     transition.is_visible = True  # A later commit could abort this one.
+    names = _collect_locked_names(machine)
     if _has_read_conflict(machine) and (
-        _has_mutual_conflict(machine) or not choose_alternative_action(machine, ActionKind.COMMIT)
+        _has_mutual_conflict(machine, names)
+        or not choose_alternative_action(machine, ActionKind.COMMIT)
     ):
         set_status(machine, Status.RAISED)
     elif has_alternatives(machine) and attempt.writes != NULL:
-        accesses = make_pair(machine.terms, attempt.writes, attempt.named_rows)
+        accesses = make_pair(machine.terms, attempt.writes, names)
         emit_event(machine, EventKind.DEPENDENCY, accesses)
 
 
 @compiled
-def _announce_replacements(machine: Machine) -> None:
+def _emit_replacement_events(machine: Machine) -> None:
     """Tell each statement that may be waiting for a locked row that this commit replaces it."""
     store, attempt = machine.terms, machine.actor
-    entries = get_elements(store, attempt.replacements)
-    for index in range(len(entries)):
-        row_name = get_element(store, entries[index], 0)
-        write = find_entry(store, attempt.writes, row_name)
-        if (write != NULL and get_element(store, write, 1) != NULL) and (
-            has_member(store, attempt.row_locks, row_name)
-            or read_claim(machine, row_name) != Claim.FREE
-        ):
-            emit_event(machine, EventKind.REPLACEMENT, entries[index])
-            note_row_change(machine, row_name)
+    names = get_elements(store, attempt.replacements)
+    for index in range(len(names)):
+        if get_element(store, find_entry(store, attempt.writes, names[index]), 1) != NULL:
+            emit_event(machine, EventKind.REPLACEMENT, names[index])
+            record_row_conflict(machine, names[index])
 
 
 @compiled
@@ -146,7 +155,7 @@ def _apply_effect(machine: Machine, effect: int) -> None:
     step = machine.model.steps[step_index]
     if elements[1] == NULL:
         emit_event(machine, EventKind.INCREMENT, effect)
-        note_row_change(machine, elements[2])
+        record_row_conflict(machine, elements[2])
     elif step.is_publish:
         deliver_message(machine, step_index, elements[2])
     else:
@@ -172,7 +181,7 @@ def commit_transaction(machine: Machine, is_serializable: bool) -> None:
         record_race_commit(machine)
     elif machine.transition.monitor == Monitor.INVARIANTS:
         judge_changes(machine)
-    _announce_replacements(machine)
+    _emit_replacement_events(machine)
     writes, effects = get_elements(store, attempt.writes), get_elements(store, attempt.effects)
     for index in range(len(writes)):
         write = get_elements(store, writes[index])

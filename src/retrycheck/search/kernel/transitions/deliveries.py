@@ -1,39 +1,45 @@
 """The actions of an input: its deliveries, its drop or rejection, late calls and expiry."""
 
+from retrycheck.search.kernel.accessors import (
+    get_acting_input,
+    get_operation,
+    has_relaxed_deliveries,
+    is_exact,
+    is_fused,
+    is_poller,
+)
 from retrycheck.search.kernel.cells import CellKind
 from retrycheck.search.kernel.continuations.arrivals import make_row_fields
 from retrycheck.search.kernel.continuations.lineage import add_acting_input, is_due
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    Delivery,
-    Input,
-    Machine,
-    Presence,
-    Status,
-    get_acting_input,
-    get_operation,
-    is_poller,
-)
+from retrycheck.search.kernel.enums import ActionKind, Delivery, Presence, Status
+from retrycheck.search.kernel.machine import Input, Machine
 from retrycheck.search.kernel.races.monitor import record_selection
 from retrycheck.search.kernel.tables import CHECKED_OPERATION, NONE, REJECTION_ENTRY, Monitor
-from retrycheck.search.kernel.terms import NULL, get_element, get_elements, make_number
+from retrycheck.search.kernel.terms import NULL, TRUE, get_element, get_elements, make_number
 from retrycheck.search.kernel.transitions.attempts import create_attempt
 from retrycheck.search.kernel.transitions.calls import apply_late_call
-from retrycheck.search.kernel.transitions.monitors import record_start, select_monitor
+from retrycheck.search.kernel.transitions.monitors import (
+    is_drop_observed,
+    record_start,
+    select_monitor,
+)
 from retrycheck.search.kernel.transitions.retention import forget_entries
-from retrycheck.search.kernel.transitions.steps import advance_attempt
+from retrycheck.search.kernel.transitions.steps import advance_attempt, continue_attempt
 from retrycheck.search.kernel.transitions.transition import (
     choose_alternative,
     find_input_cell,
+    get_retry_limit,
     have_faults_stopped,
     read_cell,
     read_committed_row,
+    read_global_cell,
     read_number,
     read_summary,
     record_action,
     record_observation,
     set_status,
     write_cell,
+    write_global_cell,
 )
 from retrycheck.search.kernel.words import has_bit
 from retrycheck.search.native.primitives import compiled
@@ -51,7 +57,7 @@ def _is_held_back(machine: Machine, current: Input) -> bool:
     """Return whether an earlier input of an ordered subscription prevents a start."""
     blocks = machine.model.operations[current.operation].blocks_after_failure
     for index in range(machine.scenario.input_count):
-        if has_bit(current.earlier_inputs, index):
+        if has_bit(current.earlier_inputs & machine.scenario.active_inputs, index):
             earlier = machine.scenario.inputs[index]
             flags = read_number(machine, earlier.delivery_cell)
             if flags & Delivery.IS_SETTLED:
@@ -88,6 +94,39 @@ def _find_start_kind(machine: Machine, presence: int) -> int:
 
 
 @compiled
+def _find_relaxed_start_kind(machine: Machine, presence: int) -> int:
+    """Retries and redeliveries share one budget, and no input is settled for good."""
+    current, operation = (
+        get_acting_input(machine),
+        get_operation(machine, machine.actor.input_index),
+    )
+    if not read_number(machine, current.delivery_cell) & Delivery.IS_STARTED:
+        return ActionKind.DELIVER
+    limit = get_retry_limit(machine)
+    is_admitted = limit > machine.model.retry_limit or (
+        operation.can_retry and not presence & Presence.IS_RUNNING
+    )
+    return (
+        ActionKind.RETRY
+        if is_admitted and _spend_budget(machine, current.retry_cell, limit)
+        else NONE
+    )
+
+
+@compiled
+def _choose_judged_attempt(machine: Machine) -> None:
+    """A search that is not exact judges one attempt of an execution, which can be any."""
+    if machine.model.judges_one_attempt and not is_exact(machine):
+        is_candidate = read_global_cell(machine, CellKind.HAS_JUDGED_ATTEMPT) == NULL and (
+            machine.model.monitor == Monitor.SERIALIZATION
+            or get_acting_input(machine).class_index != NONE
+        )
+        machine.actor.is_unjudged = not is_candidate or choose_alternative(machine, 2) == 0
+        if not machine.actor.is_unjudged:
+            write_global_cell(machine, CellKind.HAS_JUDGED_ATTEMPT, TRUE)
+
+
+@compiled
 def _select_polled_row(machine: Machine) -> None:
     attempt, operation = machine.actor, get_operation(machine, machine.actor.input_index)
     row_name = get_element(machine.terms, get_acting_input(machine).rows, 0)
@@ -102,12 +141,17 @@ def _start_attempt(machine: Machine, kind: int) -> None:
     cell_index = get_acting_input(machine).delivery_cell
     record_action(machine, kind, NULL)
     record_start(machine)
-    flags = read_number(machine, cell_index) & ~Delivery.IS_SETTLED & ~Delivery.IS_DROPPED
+    _choose_judged_attempt(machine)
+    flags = read_number(machine, cell_index)
+    if not has_relaxed_deliveries(machine, machine.actor.input_index):
+        flags &= ~Delivery.IS_SETTLED & ~Delivery.IS_DROPPED
     write_cell(machine, cell_index, make_number(flags | Delivery.IS_STARTED))
     if is_poller(machine, machine.actor.input_index):
         _select_polled_row(machine)
     advance_attempt(machine, machine.actor.point)
     machine.transition.has_attempt = True
+    if is_fused(machine) and not machine.model.points[machine.actor.point].can_miss:
+        continue_attempt(machine)
 
 
 @compiled
@@ -165,7 +209,7 @@ def _drop_input(machine: Machine) -> bool:
     cell_index = get_acting_input(machine).delivery_cell
     flags = read_number(machine, cell_index)
     is_final = get_operation(machine, machine.actor.input_index).is_drop_final
-    is_observed = machine.transition.monitor == Monitor.RECOVERABILITY or (
+    is_observed = is_drop_observed(machine, machine.actor.input_index) or (
         is_final and flags & Delivery.IS_STARTED != 0
     )
     record_action(machine, ActionKind.DROP, NULL)
@@ -178,14 +222,20 @@ def _drop_input(machine: Machine) -> bool:
 def _run_delivered_input(machine: Machine, presence: int) -> bool:
     """Start an attempt of an input, or drop it. Return whether that is enabled."""
     current = get_acting_input(machine)
-    can_drop = get_operation(machine, machine.actor.input_index).can_drop
+    is_open = has_relaxed_deliveries(machine, machine.actor.input_index)
+    is_open = is_open and not have_faults_stopped(machine)
+    can_drop = get_operation(machine, machine.actor.input_index).can_drop and not is_open
     if can_drop and not presence & Presence.IS_RUNNING and choose_alternative(machine, 2) == 1:
         return _drop_input(machine)
     if not presence & Presence.HAS_ROOM:
         return False
     if have_faults_stopped(machine) and not presence & Presence.IS_IDLE:
         return False
-    kind = _find_start_kind(machine, presence)
+    kind = (
+        _find_relaxed_start_kind(machine, presence)
+        if is_open
+        else _find_start_kind(machine, presence)
+    )
     if kind == NONE or _is_held_back(machine, current):
         return False
     _start_attempt(machine, kind)

@@ -2,17 +2,12 @@
 
 from typing import assert_never
 
+from retrycheck.search.kernel.accessors import get_operation, is_in_snapshot, make_fixed_name
 from retrycheck.search.kernel.cells import TARGET_ELEMENT
-from retrycheck.search.kernel.machine import (
-    Attempt,
-    EventKind,
-    Machine,
-    OverwriteFlag,
-    get_operation,
-    is_in_snapshot,
-    make_fixed_name,
-)
-from retrycheck.search.kernel.races.visits import follow_commit
+from retrycheck.search.kernel.enums import EventKind
+from retrycheck.search.kernel.machine import Attempt, Machine, OverwriteFlag
+from retrycheck.search.kernel.races.copies import mark_replaced_keys
+from retrycheck.search.kernel.races.visits import apply_commit_event
 from retrycheck.search.kernel.stacks import NOT_CACHED, get_cached, set_cached
 from retrycheck.search.kernel.tables import get_list
 from retrycheck.search.kernel.terms import (
@@ -78,16 +73,10 @@ def _record_overwrite(machine: Machine, attempt: Attempt, overwrite: int) -> Non
 
 
 @compiled
-def _record_replacement(machine: Machine, attempt: Attempt, entry: int) -> None:
+def _record_replacement(machine: Machine, attempt: Attempt, row_name: int) -> None:
     store, point = machine.terms, machine.model.points[attempt.point]
-    row_name = get_element(store, entry, 0)
-    if (
-        point.can_miss
-        and point.target == get_payload(get_element(store, row_name, TARGET_ELEMENT))
-        and not has_member(store, attempt.row_locks, row_name)
-        and find_entry(store, attempt.replaced_rows, row_name) == NULL
-    ):
-        attempt.replaced_rows = add_member(store, attempt.replaced_rows, entry)
+    if point.can_miss and point.target == get_payload(get_element(store, row_name, TARGET_ELEMENT)):
+        attempt.replaced_rows = add_member(store, attempt.replaced_rows, row_name)
 
 
 @compiled
@@ -146,7 +135,9 @@ def _notify_attempt(machine: Machine, attempt: Attempt, kind: EventKind, subject
         case EventKind.DEPENDENCY:
             _record_dependencies(machine, attempt, subject)
         case EventKind.CHANGE:
-            follow_commit(machine, attempt, get_elements(store, subject))
+            apply_commit_event(machine, attempt, get_elements(store, subject))
+        case EventKind.COPY:
+            mark_replaced_keys(machine, attempt, subject)
         case _:
             assert_never(kind)
 

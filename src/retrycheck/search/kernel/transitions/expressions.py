@@ -2,9 +2,17 @@
 
 from typing import assert_never
 
+from retrycheck.search.kernel.accessors import get_input_field, get_table
 from retrycheck.search.kernel.cells import KEY_ELEMENT
-from retrycheck.search.kernel.initial_rows import create_other_rows
-from retrycheck.search.kernel.machine import Machine, Status, get_input_field, get_table
+from retrycheck.search.kernel.enums import Status
+from retrycheck.search.kernel.initial_rows import (
+    create_group_row,
+    create_group_totals,
+    find_grouped_row,
+    make_hidden_entry,
+)
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.points import BinaryOperator, Node, NodeKind, Output, Source
 from retrycheck.search.kernel.races.visits import (
     EXISTENCE,
     Visit,
@@ -14,28 +22,25 @@ from retrycheck.search.kernel.races.visits import (
     get_visited_step,
     make_visit,
 )
-from retrycheck.search.kernel.tables import (
-    NONE,
-    BinaryOperator,
-    Node,
-    NodeKind,
-    Output,
-    Source,
-    Step,
-    get_list,
-)
+from retrycheck.search.kernel.tables import NONE, Step, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
+    ONE,
     TRUE,
+    ZERO,
     Tag,
     TermKind,
     get_element,
     get_elements,
     get_payload,
+    has_generated,
     make_boolean,
+    make_number,
     make_value,
     pop_term,
+    push_elements,
     push_operand,
+    remove_member,
 )
 from retrycheck.search.kernel.transitions.transition import (
     choose_alternative,
@@ -49,9 +54,11 @@ from retrycheck.search.kernel.values import (
     add_values,
     are_equal,
     erase_value,
+    has_null_key,
     is_at_most,
     is_integer,
     precedes_string,
+    resolve_name,
 )
 from retrycheck.search.kernel.words import has_bit
 from retrycheck.search.native.primitives import Abort, abort, compiled, convert_to_enum
@@ -149,42 +156,100 @@ def evaluate_visit(machine: Machine, visit: int, node_index: int) -> int:
 
 
 @compiled
+def _measure_row(machine: Machine, step: Step, row_name: int, row: int) -> tuple[int, int]:
+    """Return what a row adds to the count and to the sum of a prefix read."""
+    transition, count, addend = machine.transition, ZERO, ZERO
+    outer_name, outer_row = transition.row_name, transition.row
+    transition.row_name, transition.row = row_name, row
+    if row != NULL and evaluate_condition(machine, step.condition):
+        value = ZERO if step.summand == NONE else evaluate_node(machine, step.summand)
+        count, addend = ONE, value if _are_integers(machine, value, ZERO) else ZERO
+    transition.row_name, transition.row = outer_name, outer_row
+    return count, addend
+
+
+@compiled
+def _make_group_name(machine: Machine, step: Step, prefix: int) -> int:
+    """No initial row tells generated values apart, nor the ways in which a parameter fails."""
+    nodes, status = get_list(machine.model, step.parameters), machine.transition.status
+    length = push_elements(machine.terms, prefix)
+    for index in range(len(nodes)):
+        value = evaluate_node(machine, nodes[index])
+        is_opaque = not is_running(machine) or has_generated(machine.terms, value)
+        push_operand(machine.terms, make_number(1) if is_opaque else value)
+        machine.transition.status = status
+    return resolve_name(machine, pop_term(machine.terms, TermKind.TUPLE, length + len(nodes)), True)
+
+
+@compiled
+def _assume_at_most(machine: Machine, left: int, right: int) -> None:
+    if not is_at_most(machine, left, right):
+        abort(Abort.EXCLUDED_ROW)
+
+
+@compiled
 def _measure_group(
-    machine: Machine, step: Step, member: int, name: int, row: int, count: int
-) -> int:
-    """Return what `row` and `count - 1` copies with the filler add to a count or a sum."""
-    zero, visit = make_value(Tag.INTEGER, 0), make_visit(machine.terms, 0, name, row, False, 0)
-    if step.condition != NONE and not are_equal(
-        machine, evaluate_visit(machine, visit, step.condition), TRUE
-    ):
-        return zero
-    if member != Output.SUM or step.summed_column == NONE:
-        return zero if member == Output.SUM else count
-    value = get_element(machine.terms, row, step.summed_column)
-    value = value if _are_integers(machine, value, zero) else zero
-    copy_count = add_values(machine, count, make_value(Tag.INTEGER, 1), -1)
-    return add_values(machine, value, copy_count, get_table(machine, name).filler)
+    machine: Machine, step: Step, prefix: int, name: int, group: int
+) -> tuple[int, int]:
+    """Return the count and the sum of a group. A leaf in which it cannot exist has no scenario."""
+    count, rest = create_group_totals(machine, name, group)
+    if is_at_most(machine, count, ZERO):
+        return ZERO, ZERO
+    row_name, row = create_group_row(machine, name, group, prefix)
+    assume_row_invariants(machine, row_name, row)
+    row_count, addend = _measure_row(machine, step, row_name, row)
+    if row_count == ZERO:
+        if is_running(machine) and not get_table(machine, prefix).shares_groups:
+            abort(Abort.EXCLUDED_ROW)
+        return ZERO, ZERO
+    if step.summand == NONE or is_at_most(machine, count, ONE):
+        return count, addend
+    rest_count = add_values(machine, count, ONE, -1)
+    if step.minimum_addend != NULL:
+        minimum = add_values(machine, ZERO, rest_count, get_payload(step.minimum_addend))
+        _assume_at_most(machine, minimum, rest)
+    if step.maximum_addend != NULL:
+        maximum = add_values(machine, ZERO, rest_count, get_payload(step.maximum_addend))
+        _assume_at_most(machine, rest, maximum)
+    return count, add_values(machine, addend, rest, 1)
+
+
+@compiled
+def _add_totals(
+    machine: Machine, totals: tuple[int, int], others: tuple[int, int], sign: int
+) -> tuple[int, int]:
+    count = add_values(machine, totals[0], others[0], sign)
+    return count, add_values(machine, totals[1], others[1], sign)
 
 
 @compiled
 def aggregate_rows(machine: Machine, step_index: int, prefix: int, rows: int, member: int) -> int:
-    """Return an `Output` of a prefix read, over a set of (name, row) and over the other rows."""
-    store, step = machine.terms, machine.model.steps[step_index]
-    entries, total = get_elements(store, rows), make_value(Tag.INTEGER, 0)
-    for index in range(len(entries)):
-        entry, one = get_elements(store, entries[index]), make_value(Tag.INTEGER, 1)
-        total = add_values(
-            machine, total, _measure_group(machine, step, member, entry[0], entry[1], one), 1
-        )
-    for group in range(get_table(machine, prefix).other_group_count):
-        count, row = create_other_rows(machine, prefix, group)
-        if row != NULL:
-            total = add_values(
-                machine, total, _measure_group(machine, step, member, prefix, row, count), 1
+    """Return an `Output` of a prefix read, over a set of (name, row) and over the groups.
+
+    An entry with a third element is one more row of its name.
+    """
+    store, step, totals = machine.terms, machine.model.steps[step_index], (ZERO, ZERO)
+    listed_rows = remove_member(store, rows, make_hidden_entry(machine))
+    if listed_rows == rows and not (has_generated(store, prefix) or has_null_key(machine, prefix)):
+        name = _make_group_name(machine, step, prefix)
+        for group in range(step.first_group, step.first_group + step.group_count):
+            totals = _add_totals(
+                machine, totals, _measure_group(machine, step, prefix, name, group), 1
             )
+    entries, group_count = get_elements(store, listed_rows), totals[0]
+    for index in range(len(entries)):
+        row_name = get_element(store, entries[index], 0)
+        grouped = _measure_row(machine, step, row_name, find_grouped_row(machine, rows, row_name))
+        if len(get_elements(store, entries[index])) == 2:
+            totals = _add_totals(machine, totals, grouped, -1)
+    if totals[0] != group_count and is_running(machine):
+        _assume_at_most(machine, ZERO, totals[0])
+    for index in range(len(entries)):
+        entry = get_elements(store, entries[index])
+        totals = _add_totals(machine, totals, _measure_row(machine, step, entry[0], entry[1]), 1)
     if member == Output.EXISTS:
-        return NULL if total == make_value(Tag.INTEGER, 0) else TRUE  # No group is empty.
-    return NULL if member == Output.NOTHING else total
+        return NULL if is_at_most(machine, totals[0], ZERO) else TRUE
+    return NULL if member == Output.NOTHING else totals[1 if member == Output.SUM else 0]
 
 
 @compiled
@@ -300,3 +365,12 @@ def holds_for_row(machine: Machine, node_index: int, row_name: int, row: int) ->
     )
     has_value, transition.status = is_running(machine), status
     return has_value and are_equal(machine, value, TRUE)
+
+
+@compiled
+def assume_row_invariants(machine: Machine, row_name: int, row: int) -> None:
+    """Under any goal, a leaf in which an initial row fails `invariant` has no scenario."""
+    conditions = get_list(machine.model, get_table(machine, row_name).invariants)
+    for index in range(len(conditions)):
+        if not holds_for_row(machine, conditions[index], row_name, row):
+            abort(Abort.EXCLUDED_ROW)

@@ -1,7 +1,8 @@
 """What idempotency and recoverability remember of work, compensations and abandonments."""
 
+from retrycheck.search.kernel.accessors import get_acting_input
 from retrycheck.search.kernel.cells import CellKind
-from retrycheck.search.kernel.machine import Input, Machine, get_acting_input
+from retrycheck.search.kernel.machine import Input, Machine
 from retrycheck.search.kernel.tables import NONE, Monitor, Step, Violation, get_list
 from retrycheck.search.kernel.terms import (
     NULL,

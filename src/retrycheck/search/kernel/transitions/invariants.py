@@ -5,21 +5,12 @@ A matched write to a table with conditions is the effect (step, `_ChangeFlag` fl
 
 from enum import IntEnum
 
+from retrycheck.search.kernel.accessors import get_table
 from retrycheck.search.kernel.cells import CellKind, find_cell_of
-from retrycheck.search.kernel.initial_rows import (
-    collect_fixed_rows,
-    create_initial_row,
-    create_other_rows,
-)
-from retrycheck.search.kernel.machine import Machine, get_table
-from retrycheck.search.kernel.tables import (
-    CHECKED_OPERATION,
-    NONE,
-    Point,
-    TableType,
-    Violation,
-    get_list,
-)
+from retrycheck.search.kernel.initial_rows import create_initial_row
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.points import Point
+from retrycheck.search.kernel.tables import CHECKED_OPERATION, NONE, TableType, Violation, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
     add_member,
@@ -27,10 +18,9 @@ from retrycheck.search.kernel.terms import (
     get_element,
     get_elements,
     get_payload,
-    has_member,
     make_number,
 )
-from retrycheck.search.kernel.transitions.expressions import holds_for_row
+from retrycheck.search.kernel.transitions.expressions import assume_row_invariants, holds_for_row
 from retrycheck.search.kernel.transitions.transition import (
     defer_effect,
     read_cell,
@@ -40,7 +30,7 @@ from retrycheck.search.kernel.transitions.transition import (
 )
 from retrycheck.search.kernel.values import are_equal
 from retrycheck.search.kernel.words import has_bit
-from retrycheck.search.native.primitives import Abort, abort, compiled
+from retrycheck.search.native.primitives import compiled
 
 
 class _ChangeFlag(IntEnum):
@@ -103,30 +93,10 @@ def _breaks_condition(machine: Machine, nodes: int, row_name: int, old_row: int,
 
 @compiled
 def assume_invariants(machine: Machine, row_name: int) -> None:
-    """Under any goal, a leaf in which the initial row fails `invariant` has no scenario.
-
-    Prefix reads count only the initial rows of `collect_fixed_rows`, so any other is a limit.
-    """
-    table = get_table(machine, row_name)
-    is_inspected = table.invariants != 0 or table.is_aggregated
-    row = create_initial_row(machine, row_name) if is_inspected else NULL
-    if row != NULL and _breaks_condition(machine, table.invariants, row_name, NULL, row):
-        abort(Abort.EXCLUDED_ROW)
-    if (
-        row != NULL
-        and table.is_aggregated
-        and not has_member(machine.terms, collect_fixed_rows(machine), row_name)
-    ):
-        abort(Abort.UNSUPPORTED_PREFIX)
-
-
-@compiled
-def assume_other_invariants(machine: Machine, prefix: int) -> None:
-    table = get_table(machine, prefix)
-    for group in range(table.other_group_count):
-        _, row = create_other_rows(machine, prefix, group)
-        if row != NULL and _breaks_condition(machine, table.invariants, prefix, NULL, row):
-            abort(Abort.EXCLUDED_ROW)
+    has_invariants = get_table(machine, row_name).invariants != 0
+    row = create_initial_row(machine, row_name) if has_invariants else NULL
+    if row != NULL:
+        assume_row_invariants(machine, row_name, row)
 
 
 @compiled

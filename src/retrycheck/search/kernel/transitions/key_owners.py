@@ -4,26 +4,14 @@ An owner is a triple: the step that stored the key, the class of its input, and 
 initial row from which the key was read, or `NULL`.
 """
 
+from retrycheck.search.kernel.accessors import get_operation, get_table, is_poller, pack_fields
 from retrycheck.search.kernel.cells import KEY_ELEMENT, CellKind
 from retrycheck.search.kernel.continuations.lineage import are_linked
+from retrycheck.search.kernel.enums import Status
 from retrycheck.search.kernel.initial_rows import create_initial_row
-from retrycheck.search.kernel.machine import (
-    Machine,
-    Status,
-    get_operation,
-    get_table,
-    is_poller,
-    pack_fields,
-)
-from retrycheck.search.kernel.tables import (
-    NONE,
-    Call,
-    KeyRelation,
-    Monitor,
-    Point,
-    Violation,
-    get_list,
-)
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.points import Point
+from retrycheck.search.kernel.tables import NONE, Call, KeyRelation, Monitor, Violation, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
     Tag,

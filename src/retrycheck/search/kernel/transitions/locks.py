@@ -1,14 +1,11 @@
 """Named locks, each the pair of the name of its cell and its lifetime, and lost connections."""
 
+from retrycheck.search.kernel.accessors import has_alternatives, is_relaxed
 from retrycheck.search.kernel.cells import CellKind, find_cell
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    EventKind,
-    Machine,
-    Status,
-    has_alternatives,
-)
-from retrycheck.search.kernel.tables import NONE, Lifetime, Point
+from retrycheck.search.kernel.enums import ActionKind, EventKind, Status
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.points import Lifetime, Point
+from retrycheck.search.kernel.tables import NONE
 from retrycheck.search.kernel.terms import (
     NULL,
     TermStore,
@@ -66,7 +63,7 @@ def _expire_lock(machine: Machine, lock: int) -> None:
 
 
 @compiled
-def _meet_holder(machine: Machine, point: Point, held_lock: int) -> bool:
+def _handle_held_lock(machine: Machine, point: Point, held_lock: int) -> bool:
     """Choose between `step` and `expire`. Return whether the attempt continues at `on_busy`."""
     name = get_element(machine.terms, held_lock, 0)
     is_lease = _get_lifetime(machine, held_lock) == Lifetime.TTL
@@ -93,14 +90,20 @@ def acquire_lock(machine: Machine, point: Point) -> int:
     name = evaluate_name(machine, CellKind.LOCK, point.target, point.key)
     if not is_running(machine):
         return NONE
-    if is_null_key(machine, name) or (
-        has_null_key(machine, name) and choose_alternative_action(machine, ActionKind.IGNORE_KEY)
+    is_skipped = point.is_plain_lease and is_relaxed(machine)
+    if (
+        is_skipped
+        or is_null_key(machine, name)
+        or (
+            has_null_key(machine, name)
+            and choose_alternative_action(machine, ActionKind.IGNORE_KEY)
+        )
     ):
         attempt.locks = make_pair(store, attempt.locks, NULL)
         return point.next_point
     name = resolve_name(machine, name, True)
     held_lock = _find_held_lock(machine, point, name)
-    if held_lock != NULL and _meet_holder(machine, point, held_lock):
+    if held_lock != NULL and _handle_held_lock(machine, point, held_lock):
         return point.other_point
     if is_running(machine):
         write_cell(machine, find_cell(machine.dictionary, name), make_number(point.lifetime + 1))
@@ -136,6 +139,13 @@ def release_all_locks(machine: Machine, is_crash: bool) -> None:
 @compiled
 def count_locks(store: TermStore, locks: int) -> int:
     return 0 if locks == NULL else 1 + count_locks(store, get_element(store, locks, 0))
+
+
+@compiled
+def holds_any_lock(store: TermStore, locks: int) -> bool:
+    return locks != NULL and (
+        get_element(store, locks, 1) != NULL or holds_any_lock(store, get_element(store, locks, 0))
+    )
 
 
 @compiled

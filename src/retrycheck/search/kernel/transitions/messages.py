@@ -2,8 +2,8 @@
 
 from retrycheck.search.kernel.cells import KEY_ELEMENT, CellKind, find_cell
 from retrycheck.search.kernel.machine import Machine, StepMark
+from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.races.monitor import record_race_step
-from retrycheck.search.kernel.tables import Point
 from retrycheck.search.kernel.terms import FALSE, NULL, TRUE, append_element
 from retrycheck.search.kernel.transitions.expressions import evaluate_name
 from retrycheck.search.kernel.transitions.monitors import (
@@ -30,10 +30,11 @@ def deliver_message(machine: Machine, step_index: int, message: int) -> None:
     """Let a publish take effect. `message` is `NULL` if the topic is not tracked."""
     step, is_repeat = machine.model.steps[step_index], False
     if message != NULL:
-        cell_index = find_cell(machine.dictionary, resolve_name(machine, message, True))
-        is_repeat = read_cell(machine, cell_index) == TRUE
+        if not step.is_unrepeatable:
+            cell_index = find_cell(machine.dictionary, resolve_name(machine, message, True))
+            is_repeat = read_cell(machine, cell_index) == TRUE
+            write_cell(machine, cell_index, TRUE)
         record_send(machine, step, message, KEY_ELEMENT)
-        write_cell(machine, cell_index, TRUE)
         if machine.model.has_consumers:
             transition = machine.transition
             transition.sent_messages = append_element(

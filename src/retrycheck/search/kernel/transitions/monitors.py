@@ -6,14 +6,16 @@ only totals are kept. `transitions.observer` has the violations that a state is 
 
 from typing import assert_never
 
+from retrycheck.search.kernel.accessors import get_acting_input, is_relaxed
 from retrycheck.search.kernel.cells import CellKind, find_cell
-from retrycheck.search.kernel.machine import Delivery, Machine, StepMark, get_acting_input
+from retrycheck.search.kernel.enums import Delivery
+from retrycheck.search.kernel.machine import Machine, StepMark
+from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.races.monitor import record_race_return, record_race_work
 from retrycheck.search.kernel.tables import (
     NONE,
     REJECTION_ENTRY,
     Monitor,
-    Point,
     Step,
     Violation,
     get_list,
@@ -69,10 +71,21 @@ def is_counted(machine: Machine, step: Step) -> bool:
 
 
 @compiled
+def is_drop_observed(machine: Machine, input_index: int) -> bool:
+    current = machine.scenario.inputs[input_index]
+    is_judged = current.class_index != NONE or current.can_be_copy
+    return machine.model.monitor == Monitor.RECOVERABILITY and is_judged
+
+
+@compiled
 def record_start(machine: Machine) -> None:
     """Start to compare totals at the second attempt of a class. Call it before the delivery."""
     scenario = machine.scenario
-    if machine.transition.monitor != Monitor.IDEMPOTENCY or scenario.is_baseline:
+    if (
+        machine.transition.monitor != Monitor.IDEMPOTENCY
+        or scenario.is_baseline
+        or is_relaxed(machine)
+    ):
         return
     for index in range(scenario.input_count):
         other = scenario.inputs[index]
@@ -87,7 +100,8 @@ def record_start(machine: Machine) -> None:
 @compiled
 def record_uncertain_timeout(machine: Machine) -> None:
     scenario = machine.scenario
-    if machine.transition.monitor == Monitor.IDEMPOTENCY and not scenario.is_baseline:
+    has_phase = not scenario.is_baseline and not is_relaxed(machine)
+    if machine.transition.monitor == Monitor.IDEMPOTENCY and has_phase:
         write_cell(machine, scenario.phase_cell, TRUE)
 
 

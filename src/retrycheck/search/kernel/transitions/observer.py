@@ -1,20 +1,19 @@
 """The observer: the actor that judges a state and stops faults, or collects a baseline's totals."""
 
-from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind, find_cell, find_cell_of
-from retrycheck.search.kernel.continuations.arrivals import open_initial_rows
-from retrycheck.search.kernel.continuations.lineage import are_linked, has_foreign_copy, read_inputs
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    Application,
-    Delivery,
-    Machine,
-    Status,
+from retrycheck.search.kernel.accessors import (
     get_field,
     get_input_map,
     get_operation,
     get_table,
+    has_relaxed_deliveries,
     is_poller,
+    is_relaxed,
 )
+from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind, find_cell, find_cell_of
+from retrycheck.search.kernel.continuations.arrivals import open_initial_rows
+from retrycheck.search.kernel.continuations.lineage import are_linked, is_same_message, read_inputs
+from retrycheck.search.kernel.enums import ActionKind, Application, Delivery, Status
+from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import REJECTION_ENTRY, Monitor, Step, Violation, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
@@ -23,6 +22,7 @@ from retrycheck.search.kernel.terms import (
     get_element,
     get_elements,
     get_payload,
+    make_number,
     make_value,
 )
 from retrycheck.search.kernel.transitions.histories import (
@@ -32,8 +32,10 @@ from retrycheck.search.kernel.transitions.histories import (
 )
 from retrycheck.search.kernel.transitions.invariants import has_unfinished_row
 from retrycheck.search.kernel.transitions.locks import expire_orphans
+from retrycheck.search.kernel.transitions.monitors import is_drop_observed
 from retrycheck.search.kernel.transitions.totals import collect_total, has_shortfall, has_surplus
 from retrycheck.search.kernel.transitions.transition import (
+    choose_alternative,
     find_input_cell,
     have_faults_stopped,
     read_cell,
@@ -51,7 +53,7 @@ from retrycheck.search.native.primitives import compiled
 
 
 @compiled
-def _owes_step(machine: Machine, input_index: int, step: Step) -> bool:
+def _requires_step(machine: Machine, input_index: int, step: Step) -> bool:
     """An input owes a step of a loop only for the elements that its list has."""
     iterations = get_list(machine.model, step.iterations)
     for index in range(0, len(iterations), 2):
@@ -63,12 +65,16 @@ def _owes_step(machine: Machine, input_index: int, step: Step) -> bool:
 
 @compiled
 def _has_executed(machine: Machine, input_index: int, step: Step) -> bool:
-    """A linked input can execute a step with the same label instead."""
+    """A linked input or a copy can execute a step with the same label instead."""
     inputs, entries = machine.scenario.inputs, get_list(machine.model, step.equivalent_entries)
     if has_entry(machine, inputs[input_index], step.executed_entry):
         return True
     for index in range(machine.scenario.input_count):
-        for item in range(len(entries) * are_linked(machine, input_index, index)):
+        is_linked = are_linked(machine, input_index, index) or (
+            has_bit(machine.scenario.copy_inputs, index)
+            and is_same_message(machine, input_index, index)
+        )
+        for item in range(len(entries) * is_linked):
             if has_entry(machine, inputs[index], entries[item]):
                 return True
     return False
@@ -89,7 +95,7 @@ def _has_skipped_step(machine: Machine, kind: Violation, input_index: int) -> bo
         if (
             is_open
             and not _has_executed(machine, input_index, step)
-            and _owes_step(machine, input_index, step)
+            and _requires_step(machine, input_index, step)
         ):
             return not has_entry(machine, current, REJECTION_ENTRY)
     return False
@@ -208,9 +214,16 @@ def _has_lost_work(machine: Machine, has_drop: bool) -> bool:
         if is_checked and _has_skipped_step(machine, skipping, index):
             return True
     loss = Violation.DROPPED_INPUT if has_drop else Violation.LOST_WORK
-    if has_peer_duplicate(machine) or not has_shortfall(machine, loss):
-        return False
-    return not has_foreign_copy(machine)
+    return not has_peer_duplicate(machine) and has_shortfall(machine, loss)
+
+
+@compiled
+def _find_foreign_copies(machine: Machine) -> int:
+    """Return the mask of the copies that another publisher can have sent."""
+    scenario, inputs = machine.scenario, 0
+    for index in range(scenario.root_count):
+        inputs |= scenario.inputs[index].can_be_copy << index
+    return inputs & scenario.copy_inputs
 
 
 @compiled
@@ -221,9 +234,12 @@ def _is_unrecovered(machine: Machine) -> bool:
     is_open = not has_bit(machine.model.closed_violations, Violation.NEVER_COMPLETES)
     if is_open and have_faults_stopped(machine) and _is_stuck(machine, unsettled_inputs):
         return True
-    if unsettled_inputs & scenario.monitored_inputs or is_abandoned(machine):
+    judged_inputs = scenario.monitored_inputs | scenario.copy_inputs
+    if unsettled_inputs & judged_inputs or is_abandoned(machine):
         return False
-    has_drop = _find_inputs(machine, Delivery.IS_DROPPED) & scenario.monitored_inputs != 0
+    if scenario.copy_inputs != _find_foreign_copies(machine):
+        return False
+    has_drop = _find_inputs(machine, Delivery.IS_DROPPED) & judged_inputs != 0
     # A drop in another component would change the kind of a loss in this one.
     if (
         not has_drop
@@ -276,11 +292,28 @@ def _ends_unfinished(machine: Machine) -> bool:
 def _is_violating_state(machine: Machine) -> bool:
     scenario, monitor = machine.scenario, machine.model.monitor
     if monitor == Monitor.IDEMPOTENCY:
-        is_compared = scenario.is_component or read_cell(machine, scenario.phase_cell) == TRUE
+        is_compared = scenario.is_component or is_relaxed(machine)
+        is_compared = is_compared or read_cell(machine, scenario.phase_cell) == TRUE
         return is_compared and not has_peer_duplicate(machine) and has_surplus(machine)
+    if is_relaxed(machine) and not have_faults_stopped(machine):
+        return False  # Its deliveries are still open, and stopping faults changes nothing else.
     if monitor == Monitor.INVARIANTS:
         return _ends_unfinished(machine)
     return _has_abandoned_call(machine) or (not scenario.is_skipped and _is_unrecovered(machine))
+
+
+@compiled
+def _resolve_delivery(machine: Machine, input_index: int) -> None:
+    """Choose how a relaxed input stands: its return may have been a crash, or it was dropped."""
+    cell_index = machine.scenario.inputs[input_index].delivery_cell
+    flags = read_number(machine, cell_index)
+    if not flags & Delivery.IS_SETTLED or choose_alternative(machine, 2) == 1:
+        flags &= ~Delivery.IS_SETTLED
+        if get_operation(machine, input_index).can_drop and choose_alternative(machine, 2) == 1:
+            flags |= (
+                Delivery.IS_SETTLED | is_drop_observed(machine, input_index) * Delivery.IS_DROPPED
+            )
+    write_cell(machine, cell_index, make_number(flags))
 
 
 @compiled
@@ -290,6 +323,8 @@ def _stop_faults(machine: Machine) -> None:
     write_cell(machine, scenario.phase_cell, TRUE)
     for index in range(scenario.input_count):
         spend_budgets(machine, scenario.inputs[index])
+        if has_bit(scenario.active_inputs, index) and has_relaxed_deliveries(machine, index):
+            _resolve_delivery(machine, index)
         if model.has_late_calls:
             write_cell(machine, find_input_cell(machine, CellKind.LATE_CALLS, index), NULL)
     expire_orphans(machine)
@@ -312,6 +347,10 @@ def _is_complete(machine: Machine) -> bool:
                 has_bit(returned_inputs, index) << scenario.inputs[index].operation
             )
     is_excluded = is_abandoned(machine) or read_cell(machine, scenario.paused_cell) != NULL
+    if scenario.copy_inputs != 0:
+        is_excluded |= (
+            _find_inputs(machine, Delivery.IS_STARTED) & _find_foreign_copies(machine) != 0
+        )
     return incomplete_inputs & scenario.monitored_inputs == 0 and not is_excluded
 
 

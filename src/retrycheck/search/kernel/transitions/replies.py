@@ -1,19 +1,17 @@
 """The reply to a call, and the faults that take its place."""
 
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    Machine,
-    Status,
-    get_acting_input,
-    has_alternatives,
-)
-from retrycheck.search.kernel.tables import NONE, Call, Mismatch, Point, ReplyKind
+from retrycheck.search.kernel.accessors import get_acting_input, has_alternatives
+from retrycheck.search.kernel.enums import ActionKind, Status
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.points import Point, ReplyKind
+from retrycheck.search.kernel.tables import NONE, Call, Mismatch
 from retrycheck.search.kernel.terms import NULL, make_number
-from retrycheck.search.kernel.transitions.calls import meets_call_faults
+from retrycheck.search.kernel.transitions.calls import allows_call_faults
 from retrycheck.search.kernel.transitions.monitors import record_uncertain_timeout
 from retrycheck.search.kernel.transitions.serialization import record_effect
 from retrycheck.search.kernel.transitions.transition import (
     choose_alternative,
+    get_retry_limit,
     read_number,
     record_action,
     record_observation,
@@ -24,7 +22,7 @@ from retrycheck.search.native.primitives import compiled
 
 
 @compiled
-def _time_out(machine: Machine, point: Point, call: Call) -> int:
+def _handle_timeout(machine: Machine, point: Point, call: Call) -> int:
     record_action(machine, ActionKind.TIMEOUT, NULL)
     if point.other_point == NONE:
         set_status(machine, Status.FAILED)
@@ -40,7 +38,7 @@ def _resend_call(machine: Machine, point: Point, call: Call) -> int:
     record_action(machine, ActionKind.RESEND, NULL)
     cell_index = get_acting_input(machine).retry_cell
     spent_count = read_number(machine, cell_index)
-    if spent_count == machine.model.retry_limit:
+    if spent_count == get_retry_limit(machine):
         set_status(machine, Status.DISABLED)
     write_cell(machine, cell_index, make_number(spent_count + 1))
     if point.reply_kind != ReplyKind.LOST:
@@ -53,12 +51,12 @@ def receive_reply(machine: Machine, point: Point) -> int:
     """Choose among `step`, `timeout` and `resend`, and return the next point."""
     call, kind = machine.model.calls[point.target], point.reply_kind
     is_lost, fault_count = kind == ReplyKind.LOST, 0
-    if kind != ReplyKind.TRANSIENT and meets_call_faults(machine, call, is_lost):
+    if kind != ReplyKind.TRANSIENT and allows_call_faults(machine, call, is_lost):
         fault_count = 2 if call.can_resend and not machine.scenario.is_baseline else 1
     # A lost call has no `step`, and it was lost only because it meets call faults.
     fault = is_lost + choose_alternative(machine, 1 + fault_count - is_lost)
     if fault == 1:
-        return _time_out(machine, point, call)
+        return _handle_timeout(machine, point, call)
     if fault == 2:
         return _resend_call(machine, point, call)
     record_action(machine, ActionKind.STEP, NULL)

@@ -4,9 +4,12 @@ A result is `NULL`, a generated value, or the pair of a generated value and a se
 for the members that it takes from the scenario.
 """
 
+from retrycheck.search.kernel.accessors import get_field, get_operation
 from retrycheck.search.kernel.cells import CellKind, find_cell
-from retrycheck.search.kernel.machine import ActionKind, Machine, Status, get_input_field
-from retrycheck.search.kernel.tables import NONE, Call, Point, get_list
+from retrycheck.search.kernel.enums import ActionKind, Status
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.points import Point
+from retrycheck.search.kernel.tables import NONE, Call, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
     TRUE,
@@ -48,15 +51,17 @@ def was_returned(machine: Machine, value: int) -> bool:
 
 
 @compiled
-def _take_members(machine: Machine, call: Call, is_distinct: bool) -> int:
+def _bind_scenario_members(machine: Machine, call: Call, owner: int, is_distinct: bool) -> int:
+    """Return the members that the scenario has for the input `owner`."""
     store, fields, members = machine.terms, get_list(machine.model, call.result_fields), NULL
+    field_count = get_operation(machine, owner).field_count
     for index in range(0, len(fields), 2):
-        value = get_input_field(machine, fields[index + 1])
+        value = get_field(machine, owner, field_count - fields[index + 1])
         members = add_member(store, members, make_pair(store, make_number(fields[index]), value))
         if is_distinct and was_returned(machine, value):
             set_status(machine, Status.DISABLED)
     for index in range(0, len(fields) * is_distinct, 2):
-        value = get_input_field(machine, fields[index + 1])
+        value = get_field(machine, owner, field_count - fields[index + 1])
         write_cell(machine, _find_returned_cell(machine, value), TRUE)
     return members
 
@@ -68,15 +73,24 @@ def generate_result(machine: Machine, call: Call) -> int:
 
 @compiled
 def choose_result(machine: Machine, point: Point, outcome: int, is_distinct: bool) -> int:
-    """Record the action `step` with the literal `outcome`, and return the result of the call."""
+    """Record the action `step` with the literal `outcome`, and return the result of the call.
+
+    The index of the action is the step. A shared result adds its owner plus 1 as a higher digit.
+    """
     call = machine.model.calls[point.target]
     generated = generate_result(machine, call)
-    has_arisen = machine.actor.input_index >= machine.scenario.root_count
-    if call.result_fields == 0 or has_arisen or choose_alternative(machine, 2) == 0:
+    owner_count = machine.scenario.root_count if call.shares_results else 1
+    choice = 0 if call.result_fields == 0 else choose_alternative(machine, 1 + owner_count)
+    if choice == 0:
         record_action(machine, ActionKind.STEP, outcome)
         return generated
-    record_indexed_action(machine, ActionKind.STEP, outcome, point.step)
-    return make_pair(machine.terms, generated, _take_members(machine, call, is_distinct))
+    owner, index = machine.actor.input_index, point.step
+    if call.shares_results:
+        owner, index = choice - 1, point.step + choice * len(machine.model.steps)
+    record_indexed_action(machine, ActionKind.STEP, outcome, index)
+    return make_pair(
+        machine.terms, generated, _bind_scenario_members(machine, call, owner, is_distinct)
+    )
 
 
 @compiled

@@ -1,20 +1,16 @@
 """Keys and rows that vanish between attempts."""
 
-from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind, find_cell
-from retrycheck.search.kernel.continuations.arrivals import follow_step
+from retrycheck.search.kernel.accessors import get_operation
+from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind, find_cell, find_cell_of
+from retrycheck.search.kernel.continuations.arrivals import update_consumer_inputs
 from retrycheck.search.kernel.continuations.lineage import are_linked
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    Application,
-    Delivery,
-    Machine,
-    Status,
-    get_operation,
-)
-from retrycheck.search.kernel.tables import NONE, is_listed
+from retrycheck.search.kernel.enums import ActionKind, Application, Delivery, Status
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.tables import NONE, Retention, is_listed
 from retrycheck.search.kernel.terms import (
     NULL,
     TRUE,
+    get_element,
     get_elements,
     get_payload,
     make_number,
@@ -22,13 +18,17 @@ from retrycheck.search.kernel.terms import (
 )
 from retrycheck.search.kernel.transitions.stored_rows import set_retainer, store_row
 from retrycheck.search.kernel.transitions.transition import (
+    choose_alternative,
     find_input_cell,
+    is_retained,
     read_cell,
     read_number,
     record_action,
     set_status,
     write_cell,
 )
+from retrycheck.search.kernel.values import has_null_key
+from retrycheck.search.kernel.words import has_bit
 from retrycheck.search.native.primitives import compiled
 
 
@@ -79,9 +79,39 @@ def _end_windows(machine: Machine, retention_index: int) -> None:
 
 
 @compiled
+def _forget_initial_rows(machine: Machine, target: Retention) -> None:
+    """Pollers learn of the rows that the inputs name."""
+    store, table = machine.terms, make_number(target.target)
+    cell_index = find_cell_of(machine.dictionary, CellKind.EXPIRED_TABLE, table)
+    if read_cell(machine, cell_index) == TRUE:
+        set_status(machine, Status.DISABLED)
+        return
+    for input_index in range(machine.scenario.input_count):
+        is_active = has_bit(machine.scenario.active_inputs, input_index)
+        rows = get_elements(store, machine.scenario.inputs[input_index].rows if is_active else NULL)
+        for index in range(len(rows)):
+            is_in_table = get_element(store, rows[index], TARGET_ELEMENT) == table
+            if is_in_table and not (
+                has_null_key(machine, rows[index]) or is_retained(machine, rows[index])
+            ):
+                store_row(machine, rows[index], NULL, NULL)
+    write_cell(machine, cell_index, TRUE)
+    record_action(machine, ActionKind.FORGET_TABLE, target.name_literal)
+    update_consumer_inputs(machine, NONE)
+
+
+@compiled
 def forget_entries(machine: Machine, retention_index: int) -> None:
-    """Let all that the acting input has stored at one external or in one table vanish."""
+    """Let all that the acting input has stored at one external or in one table vanish.
+
+    Another path lets the initial rows of that table vanish.
+    """
     target = machine.model.retentions[retention_index]
+    is_table = target.cell_kind == CellKind.ROW
+    can_expire = is_table and machine.model.tables[target.target].is_expiring
+    if can_expire and choose_alternative(machine, 2) == 1:
+        _forget_initial_rows(machine, target)
+        return
     store, input_index, is_enabled = machine.terms, machine.actor.input_index, False
     names = get_elements(
         store, read_cell(machine, find_input_cell(machine, CellKind.RETAINED, input_index))
@@ -94,7 +124,6 @@ def forget_entries(machine: Machine, retention_index: int) -> None:
         ):
             _forget_name(machine, names[index], target.cell_kind)
             is_enabled = True
-    is_table = target.cell_kind == CellKind.ROW
     record_action(
         machine, ActionKind.FORGET_ROWS if is_table else ActionKind.FORGET_KEYS, target.name_literal
     )
@@ -102,4 +131,4 @@ def forget_entries(machine: Machine, retention_index: int) -> None:
         set_status(machine, Status.DISABLED)
     elif not machine.scenario.is_baseline:
         _end_windows(machine, retention_index)
-    follow_step(machine, NONE)
+    update_consumer_inputs(machine, NONE)

@@ -6,9 +6,12 @@ class. The members of an attempt's footprint are sets of resources, and a set of
 
 from enum import IntEnum
 
+from retrycheck.search.kernel.accessors import get_table
 from retrycheck.search.kernel.cells import CellKind
-from retrycheck.search.kernel.machine import Attempt, EventKind, LateCall, Machine, get_table
-from retrycheck.search.kernel.tables import CHECKED_OPERATION, NONE, Monitor, Point, Step, Violation
+from retrycheck.search.kernel.enums import EventKind, LateCall
+from retrycheck.search.kernel.machine import Attempt, Machine
+from retrycheck.search.kernel.points import Point
+from retrycheck.search.kernel.tables import CHECKED_OPERATION, NONE, Monitor, Step, Violation
 from retrycheck.search.kernel.terms import (
     FALSE,
     NULL,
@@ -24,7 +27,6 @@ from retrycheck.search.kernel.terms import (
     intersect_sets,
     make_boolean,
     make_number,
-    make_triple,
     pop_term,
     push_operand,
     remove_member,
@@ -35,8 +37,8 @@ from retrycheck.search.kernel.terms import (
 from retrycheck.search.kernel.transitions.transition import (
     emit_event,
     find_input_cell,
-    note_row_change,
     read_cell,
+    record_row_conflict,
     report_violation,
     write_cell,
 )
@@ -158,10 +160,11 @@ def _check_effect(machine: Machine, step: Step, resource: int) -> None:
 
 
 @compiled
-def _interrupt_late_calls(machine: Machine) -> None:
-    store = machine.terms
+def _interrupt_late_calls(machine: Machine, includes_own_input: bool) -> None:
+    store, own_index = machine.terms, machine.actor.input_index
     for input_index in range(machine.scenario.input_count):
-        if _relate_inputs(machine, machine.actor.input_index, input_index) == _Relation.SAME_CLASS:
+        is_included = includes_own_input or input_index != own_index
+        if is_included and _relate_inputs(machine, own_index, input_index) == _Relation.SAME_CLASS:
             cell_index, marked = find_input_cell(machine, CellKind.LATE_CALLS, input_index), NULL
             late_calls = get_elements(store, read_cell(machine, cell_index))
             for index in range(len(late_calls)):
@@ -171,28 +174,31 @@ def _interrupt_late_calls(machine: Machine) -> None:
 
 
 @compiled
-def _announce_effects(machine: Machine, resources: int) -> None:
+def _emit_effect_event(machine: Machine, resources: int, is_late: bool) -> None:
     """Add the effects of one event to the footprint, and interrupt the others."""
     store, attempt = machine.terms, machine.actor
     _add_accesses(machine, resources, False)
-    rows = remove_member(store, resources, _CLASS_WIDE)
-    attempt.written_rows = unite_sets(store, attempt.written_rows, rows)
+    is_first_in_class = not has_member(store, attempt.written_rows, _CLASS_WIDE)
+    attempt.written_rows = unite_sets(store, attempt.written_rows, resources)
     named = unite_sets(store, attempt.accesses, attempt.pending_accesses)
-    sets = make_triple(
-        store, resources, remove_member(store, named, _CLASS_WIDE), attempt.written_rows
-    )
-    emit_event(
-        machine, EventKind.EFFECT, append_element(store, sets, make_number(attempt.input_index))
-    )
-    if machine.model.has_late_calls and rows != resources:
-        _interrupt_late_calls(machine)
+    for element in (
+        resources,
+        remove_member(store, named, _CLASS_WIDE),
+        remove_member(store, attempt.written_rows, _CLASS_WIDE),
+        make_number(attempt.input_index),
+        make_boolean(is_late and attempt.interruptions == NULL),
+    ):
+        push_operand(store, element)
+    emit_event(machine, EventKind.EFFECT, pop_term(store, TermKind.TUPLE, 5))
+    if machine.model.has_late_calls and has_member(store, resources, _CLASS_WIDE):
+        _interrupt_late_calls(machine, is_first_in_class)
 
 
 @compiled
 def record_effect(machine: Machine, step: Step) -> None:
     """An immediate publish, a send or a reply has an effect."""
     if machine.transition.monitor == Monitor.SERIALIZATION:
-        _announce_effects(machine, add_member(machine.terms, NULL, _CLASS_WIDE))
+        _emit_effect_event(machine, add_member(machine.terms, NULL, _CLASS_WIDE), False)
         _check_effect(machine, step, _CLASS_WIDE)
 
 
@@ -231,10 +237,10 @@ def record_commit_effects(machine: Machine) -> None:
         if resource != NULL:
             resources = add_member(store, resources, resource)
             if resource != _CLASS_WIDE and machine.model.watches_peers:
-                note_row_change(machine, resource)
+                record_row_conflict(machine, resource)
     end_transaction(machine, resources)
     if resources != NULL:
-        _announce_effects(machine, resources)
+        _emit_effect_event(machine, resources, False)
     for index in range(len(effects)):
         effect = get_elements(store, effects[index])
         resource = _get_resource(machine, effect)
@@ -244,8 +250,14 @@ def record_commit_effects(machine: Machine) -> None:
 
 @compiled
 def interrupt_attempt(machine: Machine, attempt: Attempt, event: Vector) -> None:
-    """`event` has the effects, the named and the written rows, and the input of another attempt."""
+    """`event` has the effects, the named and the written rows, and the input of another attempt.
+
+    Its last element is true for a late call that no other attempt has followed.
+    """
     store, named = machine.terms, event[1]
+    is_own_input = get_payload(event[3]) == attempt.input_index
+    if event[4] == TRUE and is_own_input and has_member(store, attempt.written_rows, _CLASS_WIDE):
+        return
     relation = _relate_inputs(machine, get_payload(event[3]), attempt.input_index)
     if relation == _Relation.SAME_CLASS:
         named = add_member(store, named, _CLASS_WIDE)
@@ -253,6 +265,7 @@ def interrupt_attempt(machine: Machine, attempt: Attempt, event: Vector) -> None
     effects, has_snapshot = intersect_sets(store, event[0], named), attempt.snapshot_tables != NULL
     if (
         relation != _Relation.NOT_COMPARED
+        and not attempt.is_unjudged
         and effects != NULL
         and (accesses != NULL or has_snapshot)
     ):
@@ -261,9 +274,16 @@ def interrupt_attempt(machine: Machine, attempt: Attempt, event: Vector) -> None
 
 
 @compiled
-def interrupt_late_sender(machine: Machine) -> None:
-    """Give the actor the footprint of the sender of a late call that an effect has followed."""
+def record_late_effect(machine: Machine, step: Step, is_interleaved: bool) -> None:
+    """A late call does work. The actor gets the footprint of its sender first."""
+    if machine.transition.monitor != Monitor.SERIALIZATION:
+        return
     store = machine.terms
     resources = add_member(store, NULL, _CLASS_WIDE)
-    interruption = _make_interruption(store, resources, resources, resources, NULL, False)
-    machine.actor.interruptions = add_member(store, NULL, interruption)
+    if is_interleaved:
+        interruption = _make_interruption(store, resources, resources, resources, NULL, False)
+        machine.actor.interruptions = add_member(store, NULL, interruption)
+    else:
+        machine.actor.written_rows = resources
+    _emit_effect_event(machine, resources, True)
+    _check_effect(machine, step, _CLASS_WIDE)

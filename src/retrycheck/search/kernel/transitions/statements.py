@@ -7,28 +7,14 @@ it. A write to a *hidden* row matches, but no later statement sees it. Row locks
 
 from typing import assert_never
 
+from retrycheck.search.kernel.accessors import has_alternatives
 from retrycheck.search.kernel.cells import KEY_ELEMENT, CellKind
+from retrycheck.search.kernel.enums import ActionKind, Claim, EventKind, Precision, Status
 from retrycheck.search.kernel.initial_rows import create_initial_row
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    Claim,
-    EventKind,
-    Machine,
-    OverwriteFlag,
-    Status,
-    StepMark,
-    has_alternatives,
-)
+from retrycheck.search.kernel.machine import Machine, OverwriteFlag, StepMark
+from retrycheck.search.kernel.points import Conflict, Output, Point, PointKind
 from retrycheck.search.kernel.races.monitor import record_race_statement
-from retrycheck.search.kernel.tables import (
-    NONE,
-    Conflict,
-    Monitor,
-    Output,
-    Point,
-    PointKind,
-    get_list,
-)
+from retrycheck.search.kernel.tables import NONE, Monitor, get_list
 from retrycheck.search.kernel.terms import (
     FALSE,
     NULL,
@@ -46,6 +32,11 @@ from retrycheck.search.kernel.terms import (
     put_entry,
 )
 from retrycheck.search.kernel.transitions.commits import commit_transaction
+from retrycheck.search.kernel.transitions.contention import (
+    choose_other_row,
+    find_key_history,
+    store_key_history,
+)
 from retrycheck.search.kernel.transitions.events import outdate_copies
 from retrycheck.search.kernel.transitions.expressions import (
     evaluate_condition,
@@ -65,14 +56,25 @@ from retrycheck.search.kernel.transitions.transition import (
     emit_event,
     is_running,
     mark_step,
-    note_row_change,
     read_claim,
     read_committed_row,
+    record_row_conflict,
     set_status,
     wait_for_holder,
 )
 from retrycheck.search.kernel.values import are_equal, has_null_key, resolve_name
 from retrycheck.search.native.primitives import compiled
+
+
+@compiled
+def _is_inert(machine: Machine, point: Point) -> bool:
+    """A serial baseline has no waits, and a concurrent one must keep them."""
+    model, scenario = machine.model, machine.scenario
+    can_skip_waits = (
+        model.monitor == Monitor.RECOVERABILITY if scenario.is_baseline else not model.can_deadlock
+    )
+    is_relaxed_leaf = scenario.precision == Precision.RELAXED
+    return point.is_inert or (point.is_relaxed_inert and is_relaxed_leaf and can_skip_waits)
 
 
 @compiled
@@ -88,10 +90,11 @@ def _find_own_write(machine: Machine) -> int:
 @compiled
 def _lock_row(machine: Machine) -> None:
     attempt, transition = machine.actor, machine.transition
-    if _holds_lock(machine) or _find_own_write(machine) != NULL or not is_running(machine):
+    is_owned = _holds_lock(machine) or _find_own_write(machine) != NULL
+    if is_owned or transition.action_kind == ActionKind.OTHER_ROW or not is_running(machine):
         return
     if machine.model.can_deadlock:
-        note_row_change(machine, transition.row_name)
+        record_row_conflict(machine, transition.row_name)
     if read_claim(machine, transition.row_name) != Claim.FREE:
         wait_for_holder(machine, transition.row_name)
     elif transition.is_overwritten:
@@ -110,19 +113,12 @@ def _buffer_row(machine: Machine, point: Point, row: int, is_append: bool) -> No
             attempt.appended_rows = add_member(store, attempt.appended_rows, row_name)
         attempt.newest_appends = add_member(store, attempt.newest_appends, row_name)
         emit_event(machine, EventKind.APPEND, row_name)
-        note_row_change(machine, row_name)
+        record_row_conflict(machine, row_name)
     if machine.model.tables[point.target].is_retained and (is_append or transition.row == NULL):
         attempt.inserted_rows = add_member(store, attempt.inserted_rows, row_name)
     attempt.writes = put_entry(store, attempt.writes, make_pair(store, row_name, row))
-    if (
-        point.can_replace
-        and (is_append or row == NULL)
-        and transition.row != NULL
-        and has_alternatives(machine)
-        and find_entry(store, attempt.replacements, row_name) == NULL
-    ):
-        entry = make_pair(store, row_name, transition.row if is_append else NULL)
-        attempt.replacements = add_member(store, attempt.replacements, entry)
+    if point.can_replace and row == NULL and has_alternatives(machine):
+        attempt.replacements = add_member(store, attempt.replacements, row_name)
 
 
 @compiled
@@ -132,6 +128,7 @@ def _write_row(machine: Machine, point: Point, row: int, is_append: bool) -> boo
     if not is_running(machine):
         return False
     mark_step(machine, point.step, StepMark.REACHED)
+    transition.new_row = row
     counts_change = is_counted(machine, step) and machine.model.monitor != Monitor.SERIALIZATION
     is_change = True
     if (counts_change or point.skips_unchanged) and not is_append and not point.always_changes:
@@ -204,7 +201,8 @@ def _insert_row(machine: Machine, point: Point) -> bool:
     transition, inserted_row = machine.transition, evaluate_tuple(machine, point.values, 0)
     if is_running(machine):
         _check_inserted_key(machine, point)
-    if transition.has_null_key or not machine.model.tables[point.target].is_unique:
+    is_append = not machine.model.tables[point.target].is_unique
+    if transition.has_null_key or is_append or _is_inert(machine, point):
         return _write_row(machine, point, inserted_row, True)
     if not _holds_lock(machine) and is_running(machine):
         if read_claim(machine, transition.row_name) == Claim.WRITTEN:
@@ -240,10 +238,9 @@ def _find_visible_row(machine: Machine, point: Point) -> int:
     """Also set `Transition.is_hidden` and `is_overwritten`."""
     store, transition = machine.terms, machine.transition
     row_name, own_write = transition.row_name, _find_own_write(machine)
-    replaced = find_entry(store, machine.actor.replaced_rows, row_name)
-    if replaced != NULL and choose_alternative_action(machine, ActionKind.MISS):
-        transition.is_hidden = True
-        return get_element(store, replaced, 1)
+    is_replaced = has_member(store, machine.actor.replaced_rows, row_name)
+    if is_replaced and choose_alternative_action(machine, ActionKind.MISS):
+        return NULL
     is_insert = point.kind == PointKind.INSERT
     overwrite = NULL
     if point.needs_snapshot:
@@ -261,7 +258,11 @@ def _find_visible_row(machine: Machine, point: Point) -> int:
         transition.is_hidden = not is_insert and own_write == NULL
     else:
         transition.is_overwritten = True
-    return row if own_write != NULL else get_element(store, overwrite, 1)
+    if own_write == NULL or (
+        point.follows_reinsert and choose_alternative_action(machine, ActionKind.DELETED_ROW)
+    ):
+        return get_element(store, overwrite, 1)
+    return row
 
 
 @compiled
@@ -275,6 +276,11 @@ def _select_row(machine: Machine, point: Point) -> None:
     transition.is_overwritten = False
     if transition.has_null_key:
         return
+    if _is_inert(machine, point):
+        transition.is_hidden = True
+        if machine.model.monitor in (Monitor.RACE_FREEDOM, Monitor.SERIALIZATION):
+            transition.row_name = resolve_name(machine, row_name, True)
+        return
     transition.row_name = resolve_name(machine, row_name, table.is_written)
     assume_invariants(machine, transition.row_name)
     if point.is_lagging:
@@ -286,6 +292,21 @@ def _select_row(machine: Machine, point: Point) -> None:
     transition.row = _find_visible_row(machine, point)
     if not table.is_unique:
         transition.is_visible = True  # A commit of a newer row changes what the actor sees.
+
+
+@compiled
+def _choose_new_version(machine: Machine) -> None:
+    """In MySQL, a write that has locked a row can make its latest commit visible to later reads."""
+    store, attempt, row_name = machine.terms, machine.actor, machine.transition.row_name
+    machine.transition.is_visible = True
+    if (
+        _holds_lock(machine)
+        and _find_own_write(machine) == NULL
+        and find_entry(store, attempt.overwrites, row_name) != NULL
+        and choose_alternative_action(machine, ActionKind.NEW_VERSION)
+    ):
+        entry = make_pair(store, row_name, machine.transition.row)
+        attempt.writes = put_entry(store, attempt.writes, entry)
 
 
 @compiled
@@ -321,17 +342,22 @@ def run_statement(machine: Machine, point: Point) -> None:
     """Run a statement, and commit at once if it is outside a transaction."""
     transition = machine.transition
     _select_row(machine, point)
+    has_history = is_running(machine) and not _is_inert(machine, point)
+    history = find_key_history(machine, point) if has_history else NULL
+    transition.is_hidden |= choose_other_row(machine, point, history)
     is_match = is_running(machine) and _access_row(machine, point)
     if not is_running(machine):
         return
+    if history != NULL:
+        store_key_history(machine, history, is_match)
     is_unique = machine.model.tables[point.target].is_unique
     if is_unique and _holds_lock(machine):
         # The lock protects all that the statement touched, but for `expired()` and results.
         transition.is_visible = point.expired_count > 0 or point.result_parts != 0
     _bind_outputs(machine, point, is_match)
-    # An append, and an insert that ignores a conflict, take no predicate lock.
-    is_ignored = point.on_conflict == Conflict.IGNORE and not is_match
-    is_unnamed = point.kind == PointKind.INSERT and (is_ignored or not is_unique)
-    record_statement(machine, point, is_match, not is_unnamed and not transition.has_null_key)
+    if point.can_add_version:
+        _choose_new_version(machine)
+    is_named = point.kind != PointKind.INSERT and not transition.has_null_key
+    record_statement(machine, point, is_match, is_named)
     if point.scope_tables == NONE:
         commit_transaction(machine, False)

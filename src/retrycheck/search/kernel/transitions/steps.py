@@ -2,26 +2,28 @@
 
 from typing import assert_never
 
+from retrycheck.search.kernel.accessors import (
+    get_acting_input,
+    has_alternatives,
+    has_relaxed_deliveries,
+    is_exact,
+    is_fused,
+    is_poller,
+    is_relaxed,
+    uses_reduction,
+)
 from retrycheck.search.kernel.cells import CellKind
-from retrycheck.search.kernel.continuations.arrivals import follow_step
+from retrycheck.search.kernel.continuations.arrivals import update_consumer_inputs
 from retrycheck.search.kernel.continuations.lineage import (
     add_acting_input,
     has_shared_target,
     read_inputs,
 )
-from retrycheck.search.kernel.machine import (
-    ACTION_WORD_COUNT,
-    ActionKind,
-    Delivery,
-    Machine,
-    Status,
-    get_acting_input,
-    has_alternatives,
-    is_poller,
-    uses_reduction,
-)
-from retrycheck.search.kernel.races.monitor import judge_skips, record_race_step
-from retrycheck.search.kernel.tables import NONE, Monitor, Point, PointKind, Reduction, get_list
+from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind, Delivery, Status
+from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.points import Point, PointKind
+from retrycheck.search.kernel.races.monitor import has_open_skip, judge_skips, record_race_step
+from retrycheck.search.kernel.tables import NONE, Monitor, Reduction, get_list
 from retrycheck.search.kernel.terms import NULL, Tag, make_number, make_value
 from retrycheck.search.kernel.transitions.attempts import clear_transaction, load_attempt
 from retrycheck.search.kernel.transitions.calls import send_call
@@ -36,6 +38,7 @@ from retrycheck.search.kernel.transitions.locks import (
     acquire_lock,
     count_locks,
     find_session_lock,
+    holds_any_lock,
     lose_connection,
     release_all_locks,
     release_lock,
@@ -67,7 +70,7 @@ from retrycheck.search.kernel.words import has_bit
 from retrycheck.search.native.primitives import compiled
 
 # A block ends once its path has made this many choices, which bounds the paths of one actor.
-_MAX_BLOCK_CHOICES = 5
+_MAX_BLOCK_CHOICES = 7
 
 
 @compiled
@@ -106,25 +109,35 @@ def _count_failure(machine: Machine) -> None:
 
 
 @compiled
+def _settle_input(machine: Machine) -> None:
+    """A relaxed search does not remember whether an arisen input has returned before."""
+    input_index = machine.actor.input_index
+    if have_faults_stopped(machine):
+        is_repeat = input_index >= machine.scenario.root_count and (
+            choose_alternative(machine, 2) == 1
+            if has_relaxed_deliveries(machine, input_index)
+            else has_bit(read_inputs(machine, CellKind.RETURNED_INPUTS), input_index)
+        )
+        if not is_repeat:
+            restart_failure_counts(machine)
+    cell_index = get_acting_input(machine).delivery_cell
+    flags = read_number(machine, cell_index) | Delivery.IS_SETTLED
+    write_cell(machine, cell_index, make_number(flags))
+
+
+@compiled
 def _return_result(machine: Machine, point: Point) -> None:
     values, input_index = evaluate_tuple(machine, point.values, 0), machine.actor.input_index
     if not is_running(machine):
         return
     record_return(machine, point, values)
+    is_open = has_relaxed_deliveries(machine, input_index)
     if is_poller(machine, input_index):
         _count_failure(machine)  # Only its row settles the input of a poller.
-    else:
-        has_arisen = input_index >= machine.scenario.root_count
-        is_repeat = has_arisen and has_bit(
-            read_inputs(machine, CellKind.RETURNED_INPUTS), input_index
-        )
-        if have_faults_stopped(machine) and not is_repeat:
-            restart_failure_counts(machine)
-        cell_index = get_acting_input(machine).delivery_cell
-        write_cell(
-            machine, cell_index, make_number(read_number(machine, cell_index) | Delivery.IS_SETTLED)
-        )
-    if machine.model.has_consumers:
+    elif machine.model.has_recovery or not is_open:
+        _settle_input(machine)
+    is_read_later = machine.model.has_recovery and input_index >= machine.scenario.root_count
+    if machine.model.has_consumers and (is_exact(machine) or (is_read_later and not is_open)):
         add_acting_input(machine, CellKind.RETURNED_INPUTS)
     set_status(machine, Status.ENDED)
 
@@ -278,7 +291,7 @@ def _run_step(machine: Machine) -> None:
             _finish_step(machine, point, next_point)
     if transition.status == Status.RAISED:
         _catch_error(machine, point)
-    follow_step(machine, attempt.input_index)
+    update_consumer_inputs(machine, attempt.input_index)
 
 
 @compiled
@@ -308,16 +321,52 @@ def _is_observed_waiting(machine: Machine) -> bool:
 
 
 @compiled
-def _run_block(machine: Machine) -> None:
-    """Run right movers, then one step of any kind, then left movers (docs/reductions.md)."""
+def _is_eager(machine: Machine) -> bool:
+    """Return whether a fused attempt loses nothing by taking its next step or crashing now."""
+    model, attempt = machine.model, machine.actor
+    point = model.points[attempt.point]
+    if not is_fused(machine) or (
+        model.has_observable_locks and holds_any_lock(machine.terms, attempt.locks)
+    ):
+        return False
+    if point.kind == PointKind.REPLY:
+        return model.monitor != Monitor.SERIALIZATION
+    if point.kind == PointKind.COMMIT:
+        is_judged = model.monitor == Monitor.RACE_FREEDOM and not attempt.is_unjudged
+        is_empty = attempt.writes == NULL and attempt.effects == NULL and attempt.named_rows == NULL
+        return is_empty and not (is_judged and attempt.visits != NULL)
+    if point.kind in (PointKind.FINISH, PointKind.RELEASE):
+        return not has_open_skip(machine) and not (point.is_rejected and model.has_compensations)
+    return point.kind == PointKind.ABORT
+
+
+@compiled
+def _needs_crash(machine: Machine) -> bool:
+    """Return whether a crash before an eager step can lead further than one after it."""
+    model, point = machine.model, machine.model.points[machine.actor.point]
+    is_recorded = point.kind == PointKind.REPLY or point.is_rejected or model.can_abandon
+    is_needed = not is_relaxed(machine) or (model.has_recovery and is_recorded)
+    return is_needed and not have_faults_stopped(machine)
+
+
+@compiled
+def _run_block(machine: Machine) -> bool:
+    """Run right movers, then one step of any kind, then left movers (docs/reductions.md).
+
+    Return whether the attempt crashes after them.
+    """
     transition = machine.transition
     _run_step(machine)
-    while is_running(machine) and not transition.is_violation:
+    while is_running(machine) and not transition.is_violation and not _is_observed_waiting(machine):
         is_open = not transition.is_visible and transition.choice_index < _MAX_BLOCK_CHOICES
-        if (not is_open and not _is_left_mover(machine)) or _is_observed_waiting(machine):
-            return
+        if not is_open and not _is_left_mover(machine):
+            if not _is_eager(machine):
+                return False
+            if _needs_crash(machine) and choose_alternative(machine, 2) == 1:
+                return True
         _run_step(machine)
         transition.is_visible = transition.is_visible or not is_open
+    return False
 
 
 @compiled
@@ -335,28 +384,50 @@ def _restrict_baseline(machine: Machine) -> None:
 
 
 @compiled
-def run_attempt(machine: Machine, attempt_code: int) -> None:
-    """Take one path through the actions of an attempt."""
+def _can_violate(machine: Machine) -> bool:
+    """Return whether a later step of the actor can violate race freedom or serialization."""
+    attempt = machine.actor
+    return is_running(machine) and (
+        machine.model.points[attempt.point].kind not in (PointKind.FINISH, PointKind.ABORT)
+        or attempt.conflicting_step != NULL
+        or attempt.missed_steps != NULL
+    )
+
+
+@compiled
+def continue_attempt(machine: Machine) -> None:
+    """Take one path through the actions of the actor."""
     attempt, transition = machine.actor, machine.transition
-    load_attempt(machine, attempt, attempt_code)
-    select_monitor(machine)
     can_become_stale = get_acting_input(machine).can_become_stale and not attempt.is_stale
     fault_count = 2 if can_become_stale and not machine.scenario.is_baseline else 1
     fault = 0 if have_faults_stopped(machine) else choose_alternative(machine, 1 + fault_count)
+    is_crash = fault == 1
     if fault == 2:
         record_action(machine, ActionKind.STALE, NULL)
         attempt.is_stale = True
-    elif fault == 1:
+    elif fault == 0 and uses_reduction(machine, Reduction.ATOMIC_BLOCKS):
+        is_crash = _run_block(machine)
+    elif fault == 0:
+        _run_step(machine)
+    if is_crash:
         record_action(machine, ActionKind.CRASH, NULL)
         set_status(machine, Status.ENDED)
-    elif uses_reduction(machine, Reduction.ATOMIC_BLOCKS):
-        _run_block(machine)
-    else:
-        _run_step(machine)
     transition.has_attempt = is_running(machine)
     if transition.status == Status.FAILED:
         _count_failure(machine)
     if machine.model.has_consumers and machine.scenario.is_baseline:
         _restrict_baseline(machine)
     if not is_running(machine):
-        release_all_locks(machine, fault == 1)
+        release_all_locks(machine, is_crash)
+    is_judged_attempt = machine.model.judges_one_attempt and not (
+        is_exact(machine) or attempt.is_unjudged
+    )
+    if is_judged_attempt and not transition.is_violation and not _can_violate(machine):
+        transition.status = Status.DISABLED
+
+
+@compiled
+def run_attempt(machine: Machine, attempt_code: int) -> None:
+    load_attempt(machine, machine.actor, attempt_code)
+    select_monitor(machine)
+    continue_attempt(machine)

@@ -1,6 +1,6 @@
 """Totals, each with one count for each label, and their comparison with those of the baseline."""
 
-from retrycheck.search.kernel.continuations.lineage import find_descendant_classes
+from retrycheck.search.kernel.continuations.lineage import are_linked, find_descendant_classes
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.stacks import extend_stack, push_word
 from retrycheck.search.kernel.tables import (
@@ -12,7 +12,9 @@ from retrycheck.search.kernel.tables import (
     get_list,
 )
 from retrycheck.search.kernel.terms import (
+    NULL,
     TermKind,
+    add_member,
     get_element,
     get_elements,
     get_payload,
@@ -20,6 +22,7 @@ from retrycheck.search.kernel.terms import (
     make_number,
     pop_term,
     push_operand,
+    unite_sets,
 )
 from retrycheck.search.kernel.transitions.transition import read_cell
 from retrycheck.search.kernel.words import fill_words, has_bit
@@ -37,7 +40,7 @@ def _count_total(machine: Machine, inputs: int) -> Vector:
         has_entries = (
             scenario.inputs[index].class_index == index or scenario.inputs[index].shares_row
         )
-        if has_entries and has_bit(inputs, index):
+        if has_entries and has_bit(inputs & ~scenario.uncounted_inputs, index):
             history = read_cell(machine, scenario.inputs[index].history_cell)
             entries = get_elements(machine.terms, history)
             for item in range(len(entries)):
@@ -50,7 +53,27 @@ def _count_total(machine: Machine, inputs: int) -> Vector:
 
 
 @compiled
+def _read_checked_history(machine: Machine, input_index: int) -> int:
+    """Return the entries of an active input of the checked operation, and of linked inputs."""
+    scenario, history = machine.scenario, NULL
+    is_checked = has_bit(scenario.active_inputs & scenario.monitored_inputs, input_index)
+    is_checked &= scenario.inputs[input_index].operation == CHECKED_OPERATION
+    for index in range(scenario.input_count * is_checked):
+        is_linked = are_linked(machine, input_index, index)
+        if index == input_index or (is_linked and not has_bit(scenario.uncounted_inputs, index)):
+            entries = read_cell(machine, scenario.inputs[index].history_cell)
+            history = unite_sets(machine.terms, history, entries)
+    return history
+
+
+@compiled
 def collect_total(machine: Machine) -> None:
+    scenario = machine.scenario
+    for index in range(scenario.input_count * machine.model.has_recovery):
+        history = _read_checked_history(machine, index)
+        scenario.complete_histories = add_member(
+            machine.terms, scenario.complete_histories, history
+        )
     counts, totals = _count_total(machine, machine.scenario.active_inputs), machine.scenario.totals
     for label in range(len(counts)):
         push_operand(machine.terms, counts[label])
@@ -126,7 +149,9 @@ def _push_fallback(machine: Machine, kind: Violation, history: int, call: Call) 
 
 
 @compiled
-def _suffices_for_all(machine: Machine, kind: Violation, counts: Vector, start: int) -> bool:
+def _is_complete_for_all_outcomes(
+    machine: Machine, kind: Violation, counts: Vector, start: int
+) -> bool:
     """Return whether each choice of outcomes, for the fallbacks from `start` on, completes it."""
     labels, totals = machine.scenario.fallback_labels, machine.scenario.totals
     if start == labels.count:
@@ -139,7 +164,7 @@ def _suffices_for_all(machine: Machine, kind: Violation, counts: Vector, start: 
         label = labels.words[item]
         addend = 0 if label == NONE else make_number(1)
         counts[max(label, 0)] += addend
-        suffices = _suffices_for_all(machine, kind, counts, labels.words[start])
+        suffices = _is_complete_for_all_outcomes(machine, kind, counts, labels.words[start])
         counts[max(label, 0)] -= addend
         if not suffices:
             return False
@@ -160,12 +185,51 @@ def _add_fallbacks(machine: Machine, kind: Violation, counts: Vector) -> None:
                 has_fault |= has_member(machine.terms, history, make_number(faults[index]))
             if has_fault:
                 _push_fallback(machine, kind, history, model.calls[fallbacks[item]])
-    start = 0 if labels.count > 0 and _suffices_for_all(machine, kind, counts, 0) else labels.count
+    start = (
+        0
+        if labels.count > 0 and _is_complete_for_all_outcomes(machine, kind, counts, 0)
+        else labels.count
+    )
     while start < labels.count:
         for item in range(start + 1, labels.words[start]):
             if labels.words[item] != NONE:
                 counts[labels.words[item]] += make_number(1)
         start = labels.words[start]
+
+
+@compiled
+def _has_label(machine: Machine, history: int, label: int) -> bool:
+    entries = get_elements(machine.terms, history)
+    for index in range(len(entries)):
+        if machine.model.entries[get_payload(entries[index])].label == label:
+            return True
+    return False
+
+
+@compiled
+def _lacks_followers(machine: Machine, history: int, label: int) -> bool:
+    """Return whether each complete history with `label`, and there is one, has more followers."""
+    followers = get_list(machine.model, machine.model.label_followers[label])
+    examples, has_example = get_elements(machine.terms, machine.scenario.complete_histories), False
+    for index in range(len(examples)):
+        if _has_label(machine, examples[index], label):
+            has_example, is_lacking = True, False
+            for item in range(len(followers)):
+                is_lacking |= _has_label(
+                    machine, examples[index], followers[item]
+                ) and not _has_label(machine, history, followers[item])
+            if not is_lacking:
+                return False
+    return has_example
+
+
+@compiled
+def _is_orphaned(machine: Machine, label: int) -> bool:
+    for index in range(machine.scenario.input_count):
+        history = _read_checked_history(machine, index)
+        if _has_label(machine, history, label) and _lacks_followers(machine, history, label):
+            return True
+    return False
 
 
 @compiled
@@ -189,7 +253,11 @@ def has_shortfall(machine: Machine, kind: Violation) -> bool:
         if (
             label >= 0
             and counts[label] > explained_count
-            and (largest_count > explained_count or machine.scenario.is_component)
+            and (
+                largest_count > explained_count
+                or machine.scenario.is_component
+                or _is_orphaned(machine, label)
+            )
         ):
             return True
     return False

@@ -3,21 +3,31 @@
 Every read of the state goes through `_record_read`, so the memo knows all that a result depends on.
 """
 
-from retrycheck.search.kernel.cells import CellKind, find_cell, find_cell_of, get_item
-from retrycheck.search.kernel.initial_rows import create_initial_row
-from retrycheck.search.kernel.machine import (
-    ActionKind,
-    Claim,
-    Delivery,
-    Input,
-    Machine,
-    Status,
-    StepMark,
+from retrycheck.search.kernel.accessors import (
     get_acting_input,
+    get_operation,
+    get_table,
     has_alternatives,
+    has_relaxed_deliveries,
 )
+from retrycheck.search.kernel.cells import (
+    TARGET_ELEMENT,
+    CellKind,
+    find_cell,
+    find_cell_of,
+    get_item,
+)
+from retrycheck.search.kernel.enums import ActionKind, Claim, Delivery, Status
+from retrycheck.search.kernel.initial_rows import create_initial_row
+from retrycheck.search.kernel.machine import Attempt, Input, Machine, StepMark
 from retrycheck.search.kernel.stacks import push_word
-from retrycheck.search.kernel.tables import MAX_INPUT_COUNT, NONE, Monitor, Violation
+from retrycheck.search.kernel.tables import (
+    MAX_INPUT_COUNT,
+    NONE,
+    REJECTION_ENTRY,
+    Monitor,
+    Violation,
+)
 from retrycheck.search.kernel.terms import (
     FALSE,
     NULL,
@@ -28,18 +38,23 @@ from retrycheck.search.kernel.terms import (
     add_member,
     append_element,
     find_entry,
+    get_element,
     get_elements,
     get_payload,
     get_tag,
     get_term,
     has_generated,
     has_member,
+    make_boolean,
     make_number,
+    make_pair,
     make_triple,
     make_value,
     pop_term,
     push_operand,
+    unite_sets,
 )
+from retrycheck.search.kernel.transitions.attempts import load_attempt
 from retrycheck.search.kernel.words import has_bit
 from retrycheck.search.native.primitives import Abort, abort, compiled, inlined
 
@@ -89,8 +104,30 @@ def read_summary(machine: Machine, cell_index: int) -> int:
 
 
 @compiled
+def is_retained(machine: Machine, name: int) -> bool:
+    for input_index in range(machine.scenario.input_count):
+        names = read_cell(machine, find_input_cell(machine, CellKind.RETAINED, input_index))
+        if has_member(machine.terms, names, name):
+            return True
+    return False
+
+
+@compiled
+def has_table_expired(machine: Machine, row_name: int) -> bool:
+    """Return whether the initial rows of the table of `row_name` have vanished."""
+    if not get_table(machine, row_name).is_expiring:
+        return False
+    table = get_element(machine.terms, row_name, TARGET_ELEMENT)
+    return (
+        read_cell(machine, find_cell_of(machine.dictionary, CellKind.EXPIRED_TABLE, table)) == TRUE
+    )
+
+
+@compiled
 def read_committed_row(machine: Machine, row_name: int) -> int:
     stored = read_cell(machine, find_cell(machine.dictionary, row_name))
+    if has_table_expired(machine, row_name) and not is_retained(machine, row_name):
+        return NULL
     if stored == NULL:
         return create_initial_row(machine, row_name)
     return NULL if stored == FALSE else stored
@@ -128,7 +165,7 @@ def emit_event(machine: Machine, kind: int, subject: int) -> None:
 
 
 @compiled
-def note_access(machine: Machine, cell_index: int, is_change: bool) -> None:
+def record_cell_access(machine: Machine, cell_index: int, is_change: bool) -> None:
     """Extend the footprint of the acting input, or if inputs can arise, of the whole component."""
     cell, inputs = machine.dictionary.cells[cell_index], 1 << machine.actor.input_index
     if machine.model.has_consumers:
@@ -138,9 +175,9 @@ def note_access(machine: Machine, cell_index: int, is_change: bool) -> None:
 
 
 @compiled
-def note_row_change(machine: Machine, row_name: int) -> None:
+def record_row_conflict(machine: Machine, row_name: int) -> None:
     """The step affects the attempts that name the row, even if its cell keeps its value."""
-    note_access(machine, find_cell(machine.dictionary, row_name), True)
+    record_cell_access(machine, find_cell(machine.dictionary, row_name), True)
 
 
 @compiled
@@ -240,7 +277,8 @@ def add_entry(machine: Machine, owner: Input, entry: int) -> None:
 
 @compiled
 def record_observation(machine: Machine, entry: int) -> None:
-    if machine.transition.monitor == Monitor.RECOVERABILITY and entry != NONE:
+    is_copied = get_acting_input(machine).can_be_copy and entry != REJECTION_ENTRY
+    if (machine.transition.monitor == Monitor.RECOVERABILITY or is_copied) and entry != NONE:
         add_entry(machine, get_acting_input(machine), entry)
 
 
@@ -260,6 +298,15 @@ def restart_failure_counts(machine: Machine) -> None:
         write_cell(machine, cell_index, make_number(flags))
     if machine.model.has_counter_limits:
         write_cell(machine, find_cell_of(machine.dictionary, CellKind.COUNTER_ROWS, NULL), NULL)
+
+
+@compiled
+def get_retry_limit(machine: Machine) -> int:
+    """The retries of the actor include its redeliveries, if those are relaxed."""
+    model, operation = machine.model, get_operation(machine, machine.actor.input_index)
+    can_redeliver = operation.can_redeliver_running or operation.can_redeliver_settled
+    is_merged = can_redeliver and has_relaxed_deliveries(machine, machine.actor.input_index)
+    return model.retry_limit + is_merged * model.redelivery_limit
 
 
 @compiled
@@ -329,11 +376,50 @@ def _find_claim(machine: Machine, row_name: int) -> int:
 
 
 @compiled
+def _has_overlap(machine: Machine, attempt: Attempt, row_name: int, is_append: bool) -> bool:
+    store = machine.terms
+    if is_append:
+        is_written = find_entry(store, attempt.writes, row_name) != NULL
+        return is_written or has_member(store, attempt.row_locks, row_name)
+    return has_member(
+        store, unite_sets(store, attempt.appended_rows, attempt.newest_appends), row_name
+    )
+
+
+@compiled
+def _count_slot_overlaps(machine: Machine, row_name: int, is_append: bool) -> int:
+    count = 0
+    for slot in range(machine.dictionary.slot_count):
+        if machine.dictionary.codes[slot] != 0:
+            load_attempt(machine, machine.listener, machine.dictionary.codes[slot])
+            count += _has_overlap(machine, machine.listener, row_name, is_append)
+    return count
+
+
+@compiled
 def derive_answer(machine: Machine, question: int) -> int:
-    """Answer a question that no cell stores: `~question` names a row, or a source of serials."""
-    if get_tag(~question) == Tag.TERM:
-        return _find_claim(machine, ~question)
-    return _find_unused_serial(machine, get_payload(~question))
+    """Answer a question that no cell stores.
+
+    `~question` is a source of serials, the name of a row, or the arguments of `count_overlaps`.
+    """
+    if get_tag(~question) != Tag.TERM:
+        return _find_unused_serial(machine, get_payload(~question))
+    elements = get_elements(machine.terms, ~question)
+    if get_tag(elements[0]) == Tag.TERM:
+        return _count_slot_overlaps(machine, elements[0], elements[1] == TRUE)
+    return _find_claim(machine, ~question)
+
+
+@compiled
+def count_overlaps(machine: Machine, row_name: int, is_append: bool) -> int:
+    """Count the other open transactions that have appended to a key, or with `is_append` hold it.
+
+    Each statement on such a key is visible, so the actor's slot shows what it has done to the key.
+    """
+    question = ~make_pair(machine.terms, row_name, make_boolean(is_append))
+    count = derive_answer(machine, question)
+    _record_read(machine, question, count)
+    return count - _has_overlap(machine, machine.actor, row_name, is_append)
 
 
 @compiled

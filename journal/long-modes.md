@@ -1,0 +1,116 @@
+# The long modes on new seeds
+
+Only about 240 seeds of the differential tests had ever run. The first two runs used 21 machines of 8 cores for 41 minutes,
+which is 115 core-hours.
+
+## Method
+
+A driver called each seeded test of `tests/differential`, `tests/search/test_reductions.py` and
+`tests/search/test_state_space.py` with one seed in a forked process, so that a failure or a timeout cost only that seed.
+The timeout was 120 s in the first run and 100 s in the second. One seed can be repeated with:
+
+```sh
+RETRYCHECK_MODEL_COUNT=1 RETRYCHECK_SEED=1003933 scripts/test tests/differential/test_rules.py
+```
+
+A seed is *empty* if it had nothing to compare, such as a model without a proof by a rule. The tests reject a batch of only
+such seeds. A seed means another model once a generator changes, so use the commit of its run. `tests/databases` and the
+tests without seeds did not run.
+
+## Counts
+
+The first run is of 34d13c1, with seeds from 1,000,000. The second is of 30405c1, which has the first fixes and some
+changes of the semantics, with seeds from 2,000,000. Each cell is seeds / empty / timeouts / **failures**.
+
+| Tests | First run | Second run |
+|---|---|---|
+| rules | 59,337 / 21,371 / 0 / **28** | 39,757 / 14,291 / 0 / **2** |
+| mutants | 19,236 / 282 / 7 / **18** | 19,679 / 279 / 5 / **13** |
+| solver | 10,827 / 0 / 5 / **2** | 13,629 / 0 / 11 / **198** |
+| kernel | 6,616 / 9 / 7 / **38** | 4,272 / 8 / 0 / **0** |
+| the kernel's transitions | 22,976 / 6,848 / 1 / **44** | 13,838 / 4,254 / 0 / **0** |
+| symbolic values | 12,339 / 304 / 0 / **28** | 7,248 / 168 / 0 / **19** |
+| reductions | 2,547 / 20 / 23 / **0** | 1,623 / 10 / 15 / **1** |
+| partitioned leaves | 8,524 / 1,757 / 6 / **0** | 5,581 / 1,134 / 1 / **0** |
+| pipeline, its six tests together | 9,324 / 0 / 285 / **108** | 3,210 / 0 / 105 / **45** |
+| edit sequences | 622 / 0 / 44 / **0** | 409 / 0 / 33 / **1** |
+
+The search confirmed 216,380 proofs by rules, and ran out of time on 666.
+
+## Failures
+
+| Kind | Seeds | Effect |
+|---|---|---|
+| A rule started from the declared rows where the search starts from later ones | 1003622, 1016546 | a proof where the search says unknown |
+| `stable-result` took an `overwrite` external to replay a failed outcome | 1003933 | wrong proof |
+| `guarded-work` on a serializable append to a `unique: false` table; on a key that only another subscriber makes `null` | 1016937; mutant 1003102 | the rule contradicts the search |
+| Rules ignored that a call's result can equal another value, or that a callee rejects a shared request | mutants 1000129, 1003366, 2002255, 2010339 | wrong proof |
+| The rules for serialization ignored a `null` lock key, and an `update` without `set` | mutants 1004507, 1005435 | wrong proof |
+| `kept-conditions` missed a stored `null`; `merged-work` missed a peer's compensated write | 2012567; 2033272 | the rule contradicts the search |
+| The solver missed a race of a prefix read with a row whose key has `null` | `prefixes` 1000076 | wrong proof |
+| The solver dropped attempts that could not continue | `isolation` 1000132 | missed steps |
+| The solver had not yet followed the expiry of initial rows, a change that was minutes old | 196 seeds, such as `retention` 2000052 | wrong proofs, and traces that did not replay |
+| The solver disagreed on lagging reads | `lags` 2001038, 2001150 | not examined: both passed on a later commit |
+| The kernel without reductions had fewer states than the interpreter | 1000203 | gone in the second run |
+| A leaf reported a step that its values do not reach; an `IndexError` in the comparison | 1001111; 1000439 | pass on a later commit |
+| Equal goals had different digests, so a pipeline that had run other versions reported another `check_digest` | 2000521 | same verdict |
+| Tests that failed on a fact from a preset, or on an honest limit | pipeline 1000001, 1000280; reductions 2000843 | none |
+
+In the first run, the cause of the pipeline's 90 failures on a limit or a fault was not recorded. The one that was examined
+was the test's budget. No comparison of the pipeline's verdicts failed in either run.
+
+## What we learned
+
+- The rules failed on 1 seed in 2,000, and the kernel on 1 in 170, so the 240 seeds could well pass. After the fixes, the rules
+  failed on 1 in 20,000.
+- The mutants found 31 failures in 13 core-hours, and the random models of the rules 30 in 20.
+- A change of the semantics made the solver wrong on 1 in 60 random models. Run the long modes after the last such change.
+- In the second run, half of the pipeline's time went to the 3% of its seeds that hit the timeout.
+- Neither run covers the speed changes that came after 30405c1. [The fourth review](fourth-soundness-review.md) has other samples.
+
+## After the lazy solver, joined paths and reduced slices
+
+Three more runs used 24 machines of 8 cores, for 50, 21 and 17 core-hours, with timeouts of 100, 60 and 45 s. Fixes landed between them. They
+added the seeded tests outside `tests/differential`, which had never run on many seeds. Skipped seeds, and those whose generator made an invalid model, count as empty.
+
+| Tests | 9d9c792, from 5,000,000 | b63f695, from 6,000,000 | 645b37f, from 7,000,000 |
+|---|---|---|---|
+| covered lists | 11,463 / 0 / 0 / **0** | 4,475 / 0 / 0 / **0** | 3,425 / 0 / 0 / **0** |
+| edit sequences | 343 / 0 / 14 / **0** | 180 / 0 / 9 / **0** | 164 / 0 / 11 / **0** |
+| plan/test_evaluation.py | 656 / 0 / 0 / **0** | 267 / 0 / 0 / **0** | 224 / 0 / 0 / **0** |
+| kernel | 3,741 / 3 / 5 / **0** | 1,681 / 0 / 3 / **1** | 1,287 / 3 / 1 / **0** |
+| agreement of the layers | 8,758 / 45 / 0 / **5** | 6,768 / 30 / 0 / **1** | 5,475 / 21 / 0 / **0** |
+| mutants | 21,585 / 295 / 4 / **3** | 8,139 / 105 / 7 / **1** | 6,988 / 74 / 2 / **0** |
+| pipeline | 3,947 / 7 / 57 / **5** | 1,795 / 5 / 30 / **1** | 1,441 / 2 / 36 / **0** |
+| semantics/test_random_models.py | 11,313 / 2,198 / 1 / **42** | 4,143 / 872 / 0 / **0** | 3,408 / 700 / 1 / **0** |
+| reduced slices | 3,382 / 26 / 52 / **9** | 1,830 / 0 / 33 / **6** | 1,524 / 0 / 34 / **0** |
+| reductions | 707 / 0 / 8 / **0** | 301 / 0 / 4 / **1** | 238 / 0 / 6 / **0** |
+| rules | 105,511 / 26,072 / 0 / **3** | 39,998 / 9,912 / 0 / **1** | 32,933 / 8,186 / 0 / **0** |
+| the solver's backend against Z3 | 72,667 / 633 / 0 / **0** | 13,369 / 104 / 0 / **0** | 5,331 / 37 / 0 / **0** |
+| snapshots | 498 / 0 / 18 / **0** | 244 / 0 / 12 / **0** | 234 / 0 / 11 / **0** |
+| solver | 30,062 / 0 / 5 / **11** | 15,673 / 0 / 8 / **1** | 12,518 / 0 / 10 / **2** |
+| partitioned leaves and transitions | 9,619 / 2,566 / 0 / **4** | 7,294 / 1,885 / 1 / **0** | 6,020 / 1,637 / 0 / **1** |
+| symbolic values | 5,610 / 107 / 0 / **0** | 2,190 / 68 / 0 / **0** | 1,798 / 41 / 0 / **0** |
+
+Every failed seed was run again on later commits, but for some of the 42 of `semantics/test_random_models.py`, of which 28 were and passed. docs/reliability.md lists those that still fail. These pass:
+
+| Kind | Seeds | Effect |
+|---|---|---|
+| Partitioned leaves lacked the baseline's complete histories, and missed lost work | 5000755, and three more | wrong proof |
+| The solver missed races, some of lagging reads, and a violation of ordering | agreement 5000064 and four more; `lags` 5001577, 5001683; 5000443 | wrong proof |
+| `resumed-work` missed an input that fails on every retry | staged mutant 5000547 | wrong proof |
+| `resumed-work` against a finding of mixed values; `guarded-work` omitted a repeat | 5038004, 5060652, mutants 5003275, 6007897; 5034146 | the rule contradicts the search |
+| The solver built a circular term, or a strategy that did not explain its execution | `lags` 5000463 and two more; 5001798, 5008511 | an exception |
+| A trace did not replay on the whole slice, or at all | 5001709, 5001865, 5003208 and eight more; 5000803, 6000539 | a refused replay, or an unknown by `fault` |
+| Fewer facts disabled a delivery; the reduced baseline lacked a total | 5000232; 5000578 | not examined here |
+
+- The backend never disagreed with Z3 in 91,367 seeds. The solver's failures were in what it encodes.
+- The tests that had never had a long mode gave 56 of the first run's 82 failures, in a fifth of its time.
+- Failures fell from 82 to 13 to 3, in runs that were also shorter: 1.6, 0.6 and 0.2 for each core-hour. Each run still found a new kind.
+
+## Two proofs of race freedom that the search contradicted
+
+In seed 6003923 a read follows the attempt's own insert into a table that is not unique, and may lets it find no row. In mutant
+5019393 a rival inserts a row and another attempt of the checked input deletes it, which the monitor does not follow. Both executions look
+harmless in a real database. But the contract defines the verdict, so `current-reads` now steps aside for both. A company at scale 0.2
+lost no proof.

@@ -1,0 +1,127 @@
+"""What the steps of one operation use of the rows and results that earlier steps bound."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    InputField,
+    iter_subexpressions,
+)
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Insert,
+    Let,
+    Publish,
+    Step,
+    TableStatement,
+    Write,
+    iter_steps,
+)
+from retrycheck.plan.footprints import can_reach_end
+from retrycheck.plan.step_dependencies import StepDependencies
+
+# The member of a use that reads only whether a row exists.
+EXISTENCE = ""
+
+
+class Use(NamedTuple):
+    """A `member` of what the step with `index` binds."""
+
+    step_index: int
+    member: str
+
+
+def is_marked_as_work(step: Step) -> bool:
+    return isinstance(step, Write | Publish | Call) and not step.bookkeeping
+
+
+class DataFlow:
+    """`steps` is in index order."""
+
+    def __init__(self, operation: Operation) -> None:
+        self.steps = tuple(iter_steps(operation.steps))
+        analysis = StepDependencies(operation.steps, is_marked_as_work)
+        self._dependencies, self._transactions = analysis.work_dependencies, analysis.transactions
+        self._values: dict[str, list[Expression]] = defaultdict(list)
+        self._definitions: dict[str, list[int]] = defaultdict(list)
+        for step in self.steps:
+            for name, value in step.bindings if isinstance(step, Let) else ():
+                self._values[name].append(value)
+            if binding := getattr(step, "binding", None):
+                self._definitions[binding].append(step.index)
+
+    def list_dependencies(self, step: Step) -> list[Step]:
+        return [self.steps[index] for index in sorted(self._dependencies[step.index])]
+
+    def list_work_dependencies(self, step: Step) -> list[Step]:
+        return list(filter(is_marked_as_work, self.list_dependencies(step)))
+
+    def depends_on(self, step: Step, other: Step) -> bool:
+        return other.index in self._dependencies[step.index]
+
+    def is_guarded(self, step: Step) -> bool:
+        """Tell whether `step` depends on a table statement, or commits with a plain insert."""
+        transaction = self._transactions.get(step.index)
+        return any(
+            isinstance(each, TableStatement) for each in self.list_dependencies(step)
+        ) or any(
+            isinstance(each, Insert) and each.on_conflict == "fail"
+            for each in iter_steps(transaction.steps if transaction else ())
+        )
+
+    def share_transaction(self, step: Step, other: Step) -> bool:
+        return self._transactions.get(step.index, step) is self._transactions.get(other.index)
+
+    def can_both_run(self, step: Step, other: Step) -> bool:
+        """Tell whether one path can have both steps, whatever the conditions are."""
+        first, second = sorted((step.index, other.index))
+        for branch in (step for step in self.steps[:first] if isinstance(step, If)):
+            for block in (branch.then_steps, branch.else_steps):
+                indexes = {step.index for step in iter_steps(block)}
+                if first in indexes and second not in indexes:
+                    is_alternative = any(s.index == second for s in iter_steps(branch.else_steps))
+                    if is_alternative or not can_reach_end(block):
+                        return False
+        return True
+
+    def list_conditions(self, step: Step) -> list[Expression]:
+        """Return the condition of each `if` on which `step` depends."""
+        return [each.condition for each in self.list_dependencies(step) if isinstance(each, If)]
+
+    def iter_nodes(self, expressions: Iterable[Expression]) -> Iterator[Expression]:
+        """Yield each subexpression of `expressions`, and of the `let` bindings that they use."""
+        pending, followed = list(expressions), set()
+        while pending:
+            for node in iter_subexpressions(pending.pop()):
+                yield node
+                if isinstance(node, Binding) and node.name not in followed:
+                    followed.add(node.name)
+                    pending += self._values.get(node.name, ())
+
+    def collect_uses(self, expressions: Iterable[Expression]) -> set[Use]:
+        return {
+            Use(index, node.member if isinstance(node, BindingMember) else EXISTENCE)
+            for node in self.iter_nodes(expressions)
+            if isinstance(node, BindingMember | Exists)
+            for index in self._definitions[node.binding]
+        }
+
+    def collect_fields(self, expressions: Iterable[Expression]) -> set[str]:
+        return {node.name for node in self.iter_nodes(expressions) if isinstance(node, InputField)}
+
+    def resolve_value(self, expression: Expression) -> Constant | InputField | None:
+        """Return the literal or the input field that `expression` is on every path, if any."""
+        followed = set()
+        while isinstance(expression, Binding) and expression.name not in followed:
+            followed.add(expression.name)
+            if len(values := self._values[expression.name]) == 1:
+                expression = values[0]
+        return expression if isinstance(expression, Constant | InputField) else None

@@ -1,0 +1,1 @@
+"""Faults between operations that their steps show, and that no slice holds."""

@@ -1,0 +1,87 @@
+"""Calls that act on what an external answered, while another input acts on the same answer."""
+
+from collections.abc import Iterator
+
+from retrycheck.model.expressions import InputField
+from retrycheck.model.steps import Call, Lookup, get_expressions
+from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, locate_lock
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.index import Relations
+from retrycheck.schema.requirements import get_service_name
+
+
+def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
+    """Yield the calls of externals that act on what a `read_only` call said of the same entity.
+
+    The model does not say whether a call changes what another external answers. So a hazard needs
+    a call that cannot refuse, or that overwrites, and that names every field of the read.
+    """
+    profile = relations.profiles[get_service_name(name)]
+    calls = {
+        step.index: (step, relations.externals[step.target])
+        for step in profile.footprints[name].steps
+        if isinstance(step, Call) and not step.calls_operation and not step.bookkeeping
+    }
+    readers = {i for i, (s, e) in calls.items() if e.idempotency == "read_only" and s.binding}
+    if not readers:
+        return
+    operation, flow = profile.service.operations[name], profile.get_data_flow(name)
+    analysis = AccessAnalysis(operation, flow, profile.service.tables, {})
+    for work, external in calls.values():
+        is_overwrite = external.idempotency == "overwrite"
+        if external.idempotency == "read_only" or len(external.outcomes) > 1:
+            continue
+        expressions = [*flow.list_conditions(work), *(work.values.values() if is_overwrite else ())]
+        for use in sorted(use for use in flow.collect_uses(expressions) if use[0] in readers):
+            reader, source = calls[use.step_index]
+            fields = flow.collect_fields(get_expressions(reader))
+            named = flow.collect_fields(work.key if is_overwrite else get_expressions(work))
+            if (
+                (use.member != "outcome" or len(source.outcomes) > 1)
+                and fields
+                and fields <= named
+                and not fields >= set(operation.input.identity)
+                and not any(
+                    locate_lock(lock, tuple(map(InputField, fields)))
+                    for lock in analysis.collect_locks(reader, work)
+                )
+            ):
+                reason = (
+                    f"Its call of {work.target} depends on what {reader.target} answered for the "
+                    f"same {', '.join(sorted(fields))}, and another input can act on that answer "
+                    "too. Hold a `session` lock from the read to the call, or declare the outcome "
+                    f"with which {work.target} refuses. If the call cannot change the answer, "
+                    "mark the read `bookkeeping`."
+                )
+                yield Hazard(name, "repeats_test", work.target, reason)
+
+
+def iter_shared_lookups(relations: Relations, name: str) -> Iterator[Hazard]:
+    """Yield each call that a `lookup` guards, under a key that two classes of inputs can share."""
+    profile = relations.profiles[get_service_name(name)]
+    operation = profile.service.operations[name]
+    for lookup in (step for step in profile.footprints[name].steps if isinstance(step, Lookup)):
+        flow = profile.get_data_flow(name)
+        key = tuple(map(flow.resolve_value, lookup.key))
+        requirement = operation.requirements.get("idempotency")
+        classes = (operation.input.identity, requirement.key if requirement else None)
+        if (
+            None in key
+            or relations.externals[lookup.target].idempotency != "none"
+            or any(each and set(map(InputField, each)) <= set(key) for each in classes)
+        ):
+            continue
+        analysis = AccessAnalysis(operation, flow, profile.service.tables, {})
+        for call in (s for s in flow.steps if isinstance(s, Call) and flow.depends_on(s, lookup)):
+            is_guarded = (
+                call.target == lookup.target and tuple(map(flow.resolve_value, call.key)) == key
+            )
+            locks = analysis.collect_locks(lookup, call)
+            if is_guarded and not any(locate_lock(lock, key) for lock in locks):
+                reason = (
+                    f"Its call of {call.target} depends on a `lookup` of a key that another input "
+                    "can look up too, and both then find nothing. Hold a `session` lock on that "
+                    "key from the `lookup` to the call, or make its fields the `key` of "
+                    "`idempotency`."
+                )
+                yield Hazard(name, "repeats_test", call.target, reason)

@@ -1,0 +1,114 @@
+"""The writes that run only after another write has missed, which is a decision without a `read`."""
+
+from collections.abc import Iterator
+
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    Constant,
+    Expression,
+    RowColumn,
+    Unary,
+    iter_conjuncts,
+)
+from retrycheck.model.steps import (
+    Delete,
+    Fail,
+    If,
+    PrefixRead,
+    Read,
+    Return,
+    Step,
+    Transaction,
+    Update,
+    Write,
+    get_blocks,
+    iter_steps,
+)
+from retrycheck.plan.data_flows import EXISTENCE
+from retrycheck.plan.hazards.cell_accesses import CellWrite
+from retrycheck.plan.profiles import ServiceProfile
+
+
+def iter_miss_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Update | Delete, Write]]:
+    """Yield each write with the work that needs its miss, on another table that some step tests.
+
+    A serializable transaction names the key of a miss, so it is left out if it has both steps.
+    """
+    steps, block = profile.footprints[name].steps, profile.service.operations[name].steps
+    for miss in (step for step in steps if isinstance(step, Update | Delete) and step.binding):
+        missed, matched = set[int](), set[int]()
+        for indexes, value in ((missed, False), (matched, True)):
+            _add_reached_steps(block, Binding(miss.binding or ""), value, indexes)
+        for work in (steps[index] for index in sorted(missed - matched)):
+            if (
+                isinstance(work, Write)
+                and not work.bookkeeping
+                and work.table != miss.table
+                and _is_tested(profile, work.table)
+                and not any(_is_serializable(step, miss, work) for step in steps)
+            ):
+                yield miss, work
+
+
+def can_end_miss(miss: Update | Delete, change: CellWrite) -> bool:
+    """Tell whether `miss` can match after `change`. A guarded version only rises."""
+    column = RowColumn(change.cell.column)
+    if change.cell.column == EXISTENCE:
+        return change.kind != "set"
+    for test in iter_conjuncts(miss.where):
+        if isinstance(test, Binary) and test.left == column:
+            is_literal = isinstance(test.right, Constant) and isinstance(change.value, Constant)
+            if test.operator == "==" and is_literal and test.right != change.value:
+                return False
+            if (
+                test.operator in ("<", "<=")
+                and change.kind == "set"
+                and change.cell in change.tested
+            ):
+                return False
+    return True
+
+
+def _is_tested(profile: ServiceProfile, table: str) -> bool:
+    return any(
+        isinstance(step, Read | PrefixRead | Update | Delete)
+        and step.table == table
+        and step.binding is not None
+        for footprint in profile.footprints.values()
+        if table in footprint.accessed_tables
+        for step in footprint.steps
+    )
+
+
+def _is_serializable(step: Step, *members: Step) -> bool:
+    is_serializable = isinstance(step, Transaction) and step.isolation == "serializable"
+    return is_serializable and all(member in iter_steps((step,)) for member in members)
+
+
+def _add_reached_steps(
+    steps: tuple[Step, ...], binding: Binding, value: bool, indexes: set[int]
+) -> bool:
+    """Add the steps that can run if `binding` has `value`. Return whether the end is reached."""
+    for step in steps:
+        indexes.add(step.index)
+        blocks = get_blocks(step)
+        if isinstance(step, If) and (known := _decide(step.condition, binding, value)) is not None:
+            blocks = (step.then_steps if known else step.else_steps,)
+        ends = [_add_reached_steps(block, binding, value, indexes) for block in blocks]
+        if isinstance(step, Return | Fail) or (
+            isinstance(step, If | Transaction) and not any(ends)
+        ):
+            return False
+    return True
+
+
+def _decide(condition: Expression, binding: Binding, value: bool) -> bool | None:
+    if isinstance(condition, Unary) and condition.operator == "not":
+        operand = _decide(condition.operand, binding, value)
+        return None if operand is None else not operand
+    if isinstance(condition, Binary) and condition.operator in ("and", "or"):
+        sides = [_decide(each, binding, value) for each in (condition.left, condition.right)]
+        deciding_value = condition.operator == "or"
+        return deciding_value if deciding_value in sides else None if None in sides else sides[0]
+    return value if condition == binding else None

@@ -1,0 +1,362 @@
+"""Races that no search sees, such as a read through a call: see docs/dependencies.md.
+
+It applies the definition of a stale read to the steps, since no slice holds two services, and a
+search follows only what a `read` has seen.
+"""
+
+import functools
+import itertools
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+from retrycheck.model.expressions import Constant, Expression, InputField
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Fail,
+    If,
+    PrefixRead,
+    Read,
+    Step,
+    Update,
+    Write,
+    get_expressions,
+)
+from retrycheck.plan.data_flows import EXISTENCE, DataFlow, is_marked_as_work
+from retrycheck.plan.footprints import Channel, Footprint
+from retrycheck.plan.hazards.call_cycles import list_transitive_callees
+from retrycheck.plan.hazards.cell_accesses import (
+    AccessAnalysis,
+    Accesses,
+    Cell,
+    CellWrite,
+    get_assignments,
+    locate_lock,
+)
+from retrycheck.plan.hazards.deferred_writes import feeds_own_writer, iter_deferred_writes
+from retrycheck.plan.hazards.missed_writes import can_end_miss, iter_miss_work
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.index import Relations
+from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
+from retrycheck.schema.requirements import get_service_name
+
+
+class _DependentWrite(NamedTuple):
+    """`work` makes `write`, and depends on `cell` as `reader` returned or stored it.
+
+    With `is_sent`, the cell's value is among those of `work`, and not only in a condition. If
+    `reader` is a write and the value is not sent, `work` depends on its miss.
+    """
+
+    reader: Step
+    cell: Cell
+    is_sent: bool
+    work: Write | Call
+    write: CellWrite
+    fails_on_miss: bool
+
+    @property
+    def miss(self) -> Update | Delete | None:
+        return (
+            self.reader if isinstance(self.reader, Update | Delete) and not self.is_sent else None
+        )
+
+
+class RemoteReads:
+    def __init__(self, relations: Relations) -> None:
+        self._relations = relations
+        self._accesses: dict[str, Accesses] = {}
+
+    def iter_hazards(self, operation: str) -> Iterator[Hazard]:
+        callees = list_transitive_callees(self._relations, operation)[:-1]
+        service = get_service_name(operation)
+        profile = self._relations.profiles[service]
+        misses = list(iter_miss_work(profile, operation))
+        has_remote_read = any(
+            get_service_name(name) == service or self._can_report(name) for name in callees
+        )
+        can_defer = has_remote_read or feeds_own_writer(profile, operation)
+        can_copy = _can_store_copy(profile.footprints[operation])
+        if not (misses or can_defer or can_copy):
+            return
+        for name in callees:
+            self._get_accesses(name)
+        analysis = self._create_analysis(operation)
+        if can_defer:
+            yield from iter_deferred_writes(self._relations.profiles, analysis)
+        for dependent in (
+            *(_iter_dependent_writes(analysis, self._can_fail) if has_remote_read else ()),
+            *(_iter_copies(analysis) if can_copy else ()),
+            *_iter_misses(analysis, misses),
+        ):
+            for rival in self._list_rivals(dependent.cell):
+                yield from self._check_rival(analysis, dependent, rival)
+
+    def _can_report(self, operation: str) -> bool:
+        profile = self._relations.profiles[get_service_name(operation)]
+        return profile.can_report_cells(operation)
+
+    def _can_fail(self, operation: str) -> bool:
+        steps = self._relations.profiles[get_service_name(operation)].footprints[operation].steps
+        return any(isinstance(step, Fail) for step in steps)
+
+    def _can_lag(self, dependent: _DependentWrite) -> bool:
+        steps: list[Step] = [dependent.reader]
+        if isinstance(dependent.reader, Call):
+            for name in list_transitive_callees(self._relations, dependent.reader.target):
+                steps += self._relations.profiles[get_service_name(name)].footprints[name].steps
+        table = dependent.cell.table.partition(".")[2]
+        return any(
+            isinstance(s, Read | PrefixRead) and s.lagging and s.table == table for s in steps
+        )
+
+    def _create_analysis(self, name: str) -> AccessAnalysis:
+        profile = self._relations.profiles[get_service_name(name)]
+        operation, flow = profile.service.operations[name], profile.get_data_flow(name)
+        return AccessAnalysis(operation, flow, profile.service.tables, self._accesses)
+
+    def _get_accesses(self, operation: str) -> Accesses:
+        if operation not in self._accesses:
+            for name in list_transitive_callees(self._relations, operation):
+                if name not in self._accesses:
+                    self._accesses[name] = self._create_analysis(name).summarize_accesses()
+        return self._accesses[operation]
+
+    def _list_rivals(self, cell: Cell) -> list[str]:
+        """Return the operations without callers that can lead to a write of the table of `cell`."""
+        service, _, table = cell.table.partition(".")
+        writers = self._relations.profiles[service].table_writers.get(table, ())
+        queue, roots = sorted({name for name, _ in writers}), []
+        for name in queue:
+            channel = Channel(name, is_topic=False)
+            callers = [
+                caller
+                for other in sorted(self._relations.sending_services.get(channel, ()))
+                for caller in self._relations.profiles[other].senders[channel]
+            ]
+            queue += [caller for caller in callers if caller not in queue]
+            if set(callers) <= set(list_transitive_callees(self._relations, name)):
+                roots.append(name)
+        return roots
+
+    def _check_rival(
+        self, analysis: AccessAnalysis, dependent: _DependentWrite, rival: str
+    ) -> Iterator[Hazard]:
+        operation, cell, write = analysis.operation, dependent.cell, dependent.write
+        identity = operation.input.identity if rival == operation.name else None
+        can_share_row = functools.partial(_can_share_row, identity)
+        accesses = self._get_accesses(rival)
+        changes = [
+            other
+            for other in accesses.writes
+            if other.cell.column == cell.column
+            and can_share_row(other.cell, cell)
+            and (dependent.miss is None or can_end_miss(dependent.miss, other))
+            and not _is_change_noticed(analysis.flow, dependent, other)
+        ]
+        has_conflict = any(
+            can_share_row(write.cell, other) and write.cell.column == other.column
+            for other in accesses.relied
+        ) or any(
+            can_share_row(write.cell, other.cell) and _are_conflicting(write, other)
+            for other in accesses.writes
+        )
+        if not changes or not has_conflict:
+            return
+        target = dependent.work.target if isinstance(dependent.work, Call) else dependent.work.table
+        hazard = functools.partial(Hazard, operation.name, "repeats_test", target)
+        is_lagging = self._can_lag(dependent)
+        exclusions = (
+            () if is_lagging else self._iter_exclusions(analysis, dependent, rival, changes)
+        )
+        missing_facts: tuple[FactPath, ...] = ()
+        for facts in exclusions:
+            declared = {path: self._relations.facts.get(path) for path in facts}
+            if declared == facts:
+                yield hazard("", consumed_facts=tuple(Fact(*item) for item in facts.items()))
+                return
+            if all(declared[path] in (None, value) for path, value in facts.items()):
+                missing_facts = missing_facts or tuple(p for p in facts if declared[p] is None)
+        subject = f"{cell.table}.{cell.column}" if cell.column else f"the rows of {cell.table}"
+        source = f" through {dependent.reader.target}" if isinstance(dependent.reader, Call) else ""
+        verb = "writes" if isinstance(dependent.reader, Write) and dependent.is_sent else "reads"
+        remedy = (
+            "A write that misses locks nothing: read the row with `for_update` first, in one "
+            "transaction with both writes."
+            if dependent.miss
+            else "Write both in one transaction, or let that write ignore an older version."
+            if isinstance(dependent.reader, Write) and isinstance(dependent.work, Write)
+            else "Test it again in the `where` of that write, as a compare-and-set if the value is "
+            "sent, and do all other work only if it matched."
+            if write.cell.table == cell.table
+            else "Send a version with it, and let that write ignore an older one."
+            if dependent.is_sent and write.kind == "set"
+            else "Replace the read by a call that tests and reserves in one statement."
+        )
+        reason = (
+            f"It {verb} {subject}{source}, and another input of {rival} can change that before the "
+            f"write to {write.cell.table} that depends on it. {remedy}"
+        )
+        yield hazard(reason, missing_facts)
+
+    def _iter_exclusions(
+        self,
+        analysis: AccessAnalysis,
+        dependent: _DependentWrite,
+        rival: str,
+        changes: list[CellWrite],
+    ) -> Iterator[dict[FactPath, FactValue]]:
+        """Yield the facts of each mechanism that keeps `changes` from the read until the write."""
+        key, name = dependent.cell.key, analysis.operation.name
+        for lock in sorted(analysis.collect_locks(dependent.reader, dependent.work), key=repr):
+            positions = locate_lock(lock, key)
+            if positions and all(
+                positions in (locate_lock(each, other.cell.key) for each in other.locks)
+                for other in changes
+            ):
+                path = ("services", lock.service, "connection_loss")
+                is_local = isinstance(dependent.reader, Write) and isinstance(dependent.work, Write)
+                yield {path: "excluded"} if lock.needs_connection and not is_local else {}
+        facts = self._relations.facts
+        pool, routing = (facts.get(("operations", name, each)) for each in ("pool", "routing"))
+        is_routed = routing == "single_member" or (
+            isinstance(routing, KeyFields)
+            and all(
+                InputField(field) in key
+                and all(InputField(field) in other.cell.key for other in changes)
+                for field in routing.key
+            )
+        )
+        if rival == name and isinstance(pool, str) and routing and is_routed:
+            yield {
+                ("operations", name, "pool"): pool,
+                ("operations", name, "routing"): routing,
+                ("pools", pool, "concurrency"): 1,
+                ("pools", pool, "handoff"): "exclusive",
+            }
+
+
+def _iter_dependent_writes(
+    analysis: AccessAnalysis, can_fail: Callable[[str], bool]
+) -> Iterator[_DependentWrite]:
+    """The checks of the operation's own slice cover the pairs in which neither step is a call."""
+    flow = analysis.flow
+    for work in flow.steps:
+        if not isinstance(work, Write | Call) or work.bookkeeping:
+            continue
+        fails_on_miss = isinstance(work, Call) and work.calls_operation and can_fail(work.target)
+        sent = flow.collect_uses(get_expressions(work))
+        for use in sorted(sent | analysis.collect_deciding_uses(work)):
+            reader, cells = flow.steps[use.step_index], analysis.list_cells(use)
+            if not cells or not (isinstance(work, Call) or isinstance(reader, Call)):
+                continue
+            for write in sorted(analysis.iter_writes(work, reader.index + 1), key=_order_write):
+                for cell in sorted(cells, key=repr):
+                    if isinstance(reader, Call) or write.cell.table == cell.table:
+                        is_sent = use in sent and cell.column != EXISTENCE
+                        yield _DependentWrite(reader, cell, is_sent, work, write, fails_on_miss)
+
+
+def _can_store_copy(footprint: Footprint) -> bool:
+    """Tell whether a field that a write stores goes to an operation, or to a second table."""
+    tables: dict[Expression, set[str]] = {}
+    for step in footprint.steps:
+        if isinstance(step, Write) and not step.bookkeeping:
+            for value in get_assignments(step).values():
+                if isinstance(value, InputField):
+                    tables.setdefault(value, set()).add(step.table)
+    return any(len(each) > 1 for each in tables.values()) or any(
+        value in tables
+        for channel, sends in footprint.sends.items()
+        for send in (() if channel.is_topic else sends)
+        for value in send.values.values()
+    )
+
+
+def _iter_copies(analysis: AccessAnalysis) -> Iterator[_DependentWrite]:
+    """Yield each write that stores, untested, what an earlier write has stored in another table."""
+    work = [step for step in analysis.flow.steps if is_marked_as_work(step)]
+    for source, target in itertools.combinations(work, 2):
+        if isinstance(source, Write) and _can_copy(analysis.flow, source, target):
+            assert isinstance(target, Write | Call)
+            originals = sorted(analysis.iter_writes(source), key=_order_write)
+            copies = sorted(analysis.iter_writes(target, target.index), key=_order_write)
+            for original, copy in itertools.product(originals, copies):
+                if (
+                    isinstance(copy.value, InputField)
+                    and copy.value == original.value
+                    and None not in copy.cell.key
+                    and set(copy.cell.key) == set(original.cell.key)
+                    and not any(
+                        cell.column and cell.table == copy.cell.table for cell in copy.tested
+                    )
+                ):
+                    yield _DependentWrite(source, original.cell, True, target, copy, False)
+
+
+def _can_copy(flow: DataFlow, source: Write, target: Step) -> bool:
+    if not isinstance(target, Write):
+        return isinstance(target, Call) and target.calls_operation
+    values = (set(map(flow.resolve_value, get_assignments(s).values())) for s in (source, target))
+    return (
+        target.table != source.table
+        and set(target.key) == set(source.key)
+        and not flow.share_transaction(source, target)
+        and any(isinstance(value, InputField) for value in set.intersection(*values))
+        and flow.can_both_run(source, target)
+    )
+
+
+def _iter_misses(
+    analysis: AccessAnalysis, misses: list[tuple[Update | Delete, Write]]
+) -> Iterator[_DependentWrite]:
+    for miss, work in misses:
+        for write in sorted(analysis.iter_writes(work, miss.index + 1), key=_order_write):
+            for cell in sorted(analysis.collect_tests(miss)[0], key=repr):
+                yield _DependentWrite(miss, cell, False, work, write, False)
+
+
+def _order_write(write: CellWrite) -> str:
+    """Return a sort key, as the order of a set would make the reported write vary."""
+    members = (sorted(map(repr, each)) for each in (write.tested, write.compared, write.locks))
+    return repr((write.cell, write.kind, write.value, *members))
+
+
+def _is_change_noticed(flow: DataFlow, dependent: _DependentWrite, change: CellWrite) -> bool:
+    """Tell whether the write misses after `change`, and no other stale work ignores that."""
+    cell, write, work = dependent.cell, dependent.write, dependent.work
+    is_compared = any(cell._replace(column=name) in write.compared for name in change.columns)
+    if not is_compared and (dependent.is_sent or cell not in write.tested):
+        return False
+    if any(step.index > dependent.reader.index for step in flow.list_work_dependencies(work)):
+        return True
+    compensated = {index for step in flow.steps for index in getattr(step, "compensates", ())}
+    is_tested = any(isinstance(step, If) and flow.depends_on(step, work) for step in flow.steps)
+    return dependent.fails_on_miss or not any(
+        is_marked_as_work(step)
+        and step.index not in (work.index, *compensated)
+        and flow.depends_on(step, dependent.reader)
+        and flow.can_both_run(step, work)
+        and not (is_tested if step.index < work.index else flow.depends_on(step, work))
+        for step in flow.steps
+    )
+
+
+def _are_conflicting(write: CellWrite, other: CellWrite) -> bool:
+    """An update finds only a row that exists, so it follows the insert of that row."""
+    if write.kind == other.kind and write.kind in ("append", "increment"):
+        return False
+    is_delete = other.cell.column == EXISTENCE and other.kind == "set"
+    return is_delete or write.cell.column in (EXISTENCE, other.cell.column)
+
+
+def _can_share_row(identity: tuple[str, ...] | None, first: Cell, second: Cell) -> bool:
+    """With `identity`, the two cells belong to different inputs of one operation."""
+    pairs = list(zip(first.key, second.key, strict=False))
+    return (
+        first.table == second.table
+        and not any(
+            isinstance(a, Constant) and isinstance(b, Constant) and a != b for a, b in pairs
+        )
+        and not (identity and all((InputField(n), InputField(n)) in pairs for n in identity))
+    )

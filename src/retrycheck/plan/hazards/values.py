@@ -1,0 +1,60 @@
+"""A premise that the steps of several operations decide."""
+
+from collections.abc import Iterable
+from typing import Literal
+
+from msgspec.structs import replace
+
+from retrycheck.plan.facts import sort_facts
+from retrycheck.schema.facts import Fact, FactPath
+from retrycheck.schema.requirements import RequirementName
+from retrycheck.schema.values import Value
+
+HazardKind = Literal[
+    "separates_keys",
+    "ends_calls",
+    "orders_locks",
+    "publishes_late",
+    "repeats_test",
+    "excludes_null",
+]
+
+_REQUIREMENTS: dict[HazardKind, RequirementName | None] = {
+    "separates_keys": "recoverability",
+    "ends_calls": "recoverability",
+    "orders_locks": "recoverability",
+    "publishes_late": "recoverability",
+    "repeats_test": "race_freedom",
+    "excludes_null": None,
+}
+
+
+class Hazard(Value, frozen=True):
+    """A premise of `operation` on `target`, which fails for `reason` unless that is empty.
+
+    Declaring `missing_facts` can make it hold. If it holds, that rests on `consumed_facts`.
+    """
+
+    operation: str
+    kind: HazardKind
+    target: str
+    reason: str
+    missing_facts: tuple[FactPath, ...] = ()
+    consumed_facts: tuple[Fact, ...] = ()
+
+    @property
+    def requirement(self) -> RequirementName | None:
+        """The property that needs the premise, or `None` if all do."""
+        return _REQUIREMENTS[self.kind]
+
+
+def merge_hazards(hazards: Iterable[Hazard]) -> tuple[Hazard, ...]:
+    """Return one hazard for each premise: the first that fails, or else one with all the facts."""
+    merged: dict[tuple[str, str, str], Hazard] = {}
+    for hazard in hazards:
+        key = (hazard.operation, hazard.kind, hazard.target)
+        first = merged.setdefault(key, hazard)
+        if not first.reason:
+            facts = sort_facts({*first.consumed_facts, *hazard.consumed_facts})
+            merged[key] = hazard if hazard.reason else replace(first, consumed_facts=facts)
+    return tuple(merged.values())

@@ -1,0 +1,59 @@
+"""The locks for which a step can wait, and those that its attempt holds meanwhile."""
+
+from collections.abc import Iterator
+
+from retrycheck.model.steps import Call, Lock, Read, Step, Transaction, Write, get_blocks
+
+
+def describe_lock(step: Step) -> str | None:
+    """Name the lock for which `step` can wait, and which its attempt then holds."""
+    if isinstance(step, Lock):
+        return f"the lock {step.name}"
+    if isinstance(step, Write) or (isinstance(step, Read) and step.for_update):
+        return f"a row of {step.table}"
+    return None
+
+
+def iter_held_locks(
+    steps: tuple[Step, ...], locks: tuple[Step, ...] = (), row_locks: list[Step] | None = None
+) -> Iterator[tuple[Step, tuple[Step, ...]]]:
+    """Yield each step with the steps whose locks can be held before it, unless they expire."""
+    for step in steps:
+        yield step, (*locks, *(row_locks or ()))
+        if row_locks is not None and not isinstance(step, Lock) and describe_lock(step):
+            row_locks.append(step)
+        for position, block in enumerate(get_blocks(step)):
+            if position == 0 and isinstance(step, Transaction):
+                yield from iter_held_locks(block, locks, [])
+            elif position == 0 and isinstance(step, Lock) and step.lifetime != "ttl":
+                yield from iter_held_locks(block, (*locks, step), row_locks)
+            else:
+                yield from iter_held_locks(block, locks, row_locks)
+
+
+def list_locked_calls(steps: tuple[Step, ...]) -> list[tuple[Call, str]]:
+    """Return each call of an operation with each lock that the caller can hold."""
+    return [
+        (step, lock)
+        for step, holders in iter_held_locks(steps)
+        if isinstance(step, Call) and step.calls_operation
+        for lock in dict.fromkeys(filter(None, map(describe_lock, holders)))
+    ]
+
+
+def map_waits(steps: tuple[Step, ...]) -> dict[str | None, set[tuple[str, bool]]]:
+    """Return what a step can wait for while each lock is held, and under `None` at any time.
+
+    That is a lock, or with the flag set a callee.
+    """
+    waits: dict[str | None, set[tuple[str, bool]]] = {None: set()}
+    for step, holders in iter_held_locks(steps):
+        if isinstance(step, Call) and step.calls_operation:
+            awaited = step.target, True
+        elif (lock := describe_lock(step)) and getattr(step, "on_busy", None) is None:
+            awaited = lock, False
+        else:
+            continue
+        for held in (None, *map(describe_lock, holders)):
+            waits.setdefault(held, set()).add(awaited)
+    return waits

@@ -1,0 +1,136 @@
+"""Lists the steps in which a finding can hide a second bug.
+
+A check reports one execution for each kind and target, and then ignores that kind on every step
+with that target. A comparison must so tell from the model alone whether an edit may have added a
+second bug: in one of these steps, or in a write or a runtime fact that their protections rest on.
+"""
+
+import functools
+from collections.abc import Iterator, Mapping
+
+from retrycheck.model.declarations import Operation, Table
+from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.facts import DELIVERIES, get_definition
+from retrycheck.model.locations import OperationLocations
+from retrycheck.model.steps import (
+    Call,
+    Fail,
+    Insert,
+    Lock,
+    Publish,
+    Return,
+    Step,
+    Write,
+    iter_steps,
+)
+from retrycheck.plan.facts import is_replay_path
+from retrycheck.plan.nullability import collect_nullable_fields
+from retrycheck.plan.slices import Slice
+from retrycheck.report.digests import compute_short_digest
+from retrycheck.report.marks import get_step_target
+from retrycheck.report.protections import ProtectionFinder
+from retrycheck.schema.findings import FindingReport, FindingStep
+from retrycheck.schema.locations import Location
+
+# The steps of the kinds whose target is the operation.
+_OPERATION_STEP_TYPES: dict[str, type[Step]] = {
+    "result-differs": Return,
+    "never-completes": Fail,
+    "always-fails": Fail,
+    "deadlock": Lock,
+}
+
+
+class FindingStepLister:
+    """Serves the findings of the check of `slice_`."""
+
+    def __init__(self, slice_: Slice, locations: Mapping[str, OperationLocations]) -> None:
+        self._slice, self._locations = slice_, locations
+        self._finders: dict[str, ProtectionFinder] = {}
+
+    def list_steps(self, finding: FindingReport) -> tuple[FindingStep, ...]:
+        """The iterations of a `for_each` have one position, and count as one step."""
+        operation, cited = self._slice.operation, finding.segments[0].violation.step
+        cited_location = cited and self._locations[cited.operation].steps[cited.index]
+        steps: dict[Location, FindingStep] = {}
+        guard_tables = set[str]()
+        for step in iter_steps(operation.steps):
+            location = self._locations[operation.name].steps[step.index]
+            is_cited = location == cited_location
+            if location not in steps and self._can_violate(step, finding, is_cited):
+                protections = self._get_finder(operation).collect_protections(step)
+                tables = set[str]().union(*(protection.tables for protection in protections))
+                guard_tables.update(() if is_cited else tables)
+                digests = {protection.digest for protection in protections} | self._fact_digests
+                digests.update(d for t in tables for d in _digest_table(self._slice.tables[t]))
+                steps[location] = FindingStep(location, tuple(sorted(digests)), is_cited)
+        for member, step in (
+            self._iter_guard_writes(guard_tables, finding) if len(steps) > 1 else ()
+        ):
+            location = self._locations[member.name].steps[step.index]
+            digests = {item.digest for item in self._get_finder(member).collect_protections(step)}
+            steps.setdefault(location, FindingStep(location, tuple(sorted(digests)), False))
+        return tuple(steps.values())
+
+    def _get_finder(self, operation: Operation) -> ProtectionFinder:
+        if operation.name not in self._finders:
+            self._finders[operation.name] = ProtectionFinder(operation)
+        return self._finders[operation.name]
+
+    def _iter_guard_writes(
+        self, tables: set[str], finding: FindingReport
+    ) -> Iterator[tuple[Operation, Step]]:
+        """Yield the steps of the slice that can undo a protection. An insert resets no row."""
+        counts_inserts = self._slice.goal.property not in ("idempotency", "result_replay")
+        for member in (self._slice.operation, *self._slice.peers):
+            for step in iter_steps(member.steps):
+                if isinstance(step, Write) and step.table in tables:
+                    is_insert = isinstance(step, Insert) and step.on_conflict != "update"
+                    if counts_inserts or not is_insert:
+                        yield member, step
+                elif finding.kind == "key-collision" and get_step_target(step) == finding.target:
+                    yield member, step
+
+    @functools.cached_property
+    def _fact_digests(self) -> set[str]:
+        """A digest for each fact that excludes executions, or each event that a delivery does."""
+        claims: list[object] = []
+        for fact in (fact for fact in self._slice.facts if not is_replay_path(fact.path)):
+            definition = get_definition(fact.path)
+            subject = (fact.path[0], fact.path[1] == self._slice.operation.name, fact.path[2])
+            if definition.attribute == "delivery":
+                events = DELIVERIES[str(fact.value)]._asdict()
+                events["drop"] |= self._slice.goal.property != "recoverability"
+                claims += (
+                    (subject, name) for name, is_possible in events.items() if not is_possible
+                )
+            elif fact.value != definition.may_value:
+                may_be_name = definition.argument in ("key_fields", "name")
+                is_name = may_be_name and fact.value not in definition.choices
+                claims.append((subject, None if is_name else fact.value))
+        return set(map(compute_short_digest, claims))
+
+    def _can_violate(self, step: Step, finding: FindingReport, is_cited: bool) -> bool:
+        if step_type := _OPERATION_STEP_TYPES.get(finding.kind):
+            return isinstance(step, step_type)
+        if not isinstance(step, Write | Publish | Call) or get_step_target(step) != finding.target:
+            return False
+        is_deduplicated = finding.kind == "duplicate-work" and self._is_deduplicated(step)
+        return is_cited or not (step.bookkeeping or is_deduplicated)
+
+    def _is_deduplicated(self, step: Step) -> bool:
+        """Return whether every attempt sends the same key to a provider that keeps it."""
+        if not isinstance(step, Call) or not step.key or step.calls_operation:
+            return False
+        external = self._slice.externals[step.target]
+        fields = {*self._slice.goal.key} - collect_nullable_fields(self._slice.operation)
+        return (external.idempotency, external.retention) == ("by_key", None) and all(
+            isinstance(part, Constant) or (isinstance(part, InputField) and part.name in fields)
+            for part in step.key
+        )
+
+
+def _digest_table(table: Table) -> list[str]:
+    """Return a digest for each member that makes the rows of `table` a reliable guard."""
+    members = {"unique": table.unique, "kept rows": table.retention is None}
+    return [compute_short_digest(name) for name, is_set in members.items() if is_set]

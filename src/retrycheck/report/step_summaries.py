@@ -1,0 +1,110 @@
+"""What the summary of an operation says of its steps, which most edits leave as they are."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import BindingMember, RowColumn, iter_subexpressions
+from retrycheck.model.steps import (
+    Call,
+    Lookup,
+    PrefixRead,
+    Publish,
+    Read,
+    Return,
+    Step,
+    Write,
+    get_blocks,
+    get_expressions,
+)
+from retrycheck.plan.footprints import Column, Footprint
+from retrycheck.report.digests import compute_short_digest, erase_name
+from retrycheck.report.marks import describe_subject, get_step_target, list_step_marks
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.summaries import OperationSummary
+
+
+class StepSummary(NamedTuple):
+    """`summary` has only the members that follow from the steps and the source of the input."""
+
+    digest: str
+    summary: OperationSummary
+    read_columns: frozenset[Column]
+    marked_steps: list[tuple[str, Step]]
+
+
+_SUMMARIES = WeakKeyDictionary[Footprint, StepSummary]()
+
+
+def get_step_summary(operation: Operation, footprint: Footprint) -> StepSummary:
+    if (summary := _SUMMARIES.get(footprint)) is None:
+        summary = _SUMMARIES[footprint] = StepSummary(
+            compute_short_digest((operation.topic, operation.poll, operation.steps)),
+            _summarize_steps(operation, footprint.steps),
+            frozenset(_iter_read_columns(operation, footprint)),
+            list_step_marks(footprint.steps),
+        )
+    return summary
+
+
+def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> OperationSummary:
+    service = get_service_name(operation.name)
+    named = {step.index: _get_declaration_key(service, step) for step in steps}
+    keys = dict.fromkeys((_get_input_key(service, operation), *filter(None, named.values())))
+    indexes = {key: index for index, key in enumerate(keys)}
+    returns = [step for step in steps if isinstance(step, Return)]
+    return OperationSummary(
+        uses=(),
+        marks=(),
+        identity=(),
+        peers=(),
+        required_steps=tuple(
+            describe_subject(s)
+            for s in steps
+            if isinstance(s, Write | Publish | Call) and s.required
+        ),
+        targets=tuple(keys),
+        shape=compute_short_digest([(indexes.get(named[s.index]), _erase_names(s)) for s in steps]),
+        lagging_tables=tuple(
+            step.table for step in steps if isinstance(step, Read | PrefixRead) and step.lagging
+        ),
+        statuses=tuple(step.status for step in returns if not step.rejected),
+        rejections=tuple(step.status for step in returns if step.rejected),
+    )
+
+
+def _iter_read_columns(operation: Operation, footprint: Footprint) -> Iterator[Column]:
+    if operation.poll is not None:
+        yield from (Column(operation.poll.table, field) for field in footprint.read_fields)
+    reads = [step for step in footprint.steps if isinstance(step, Read)]
+    for step in footprint.steps:
+        for node in (node for each in get_expressions(step) for node in iter_subexpressions(each)):
+            if isinstance(node, RowColumn):
+                yield Column(get_step_target(step), node.name)
+            elif isinstance(node, BindingMember):
+                yield from (
+                    Column(r.table, node.member) for r in reads if r.binding == node.binding
+                )
+
+
+def _get_input_key(service: str, operation: Operation) -> str:
+    if operation.poll is not None:
+        return f"table {service}.{operation.poll.table}"
+    return f"request {operation.name}" if operation.topic is None else f"topic {operation.topic}"
+
+
+def _get_declaration_key(service: str, step: Step) -> str:
+    target = get_step_target(step)
+    if isinstance(step, Call | Lookup):
+        is_callee = isinstance(step, Call) and step.calls_operation
+        return f"{'operation' if is_callee else 'external'} {target}"
+    if isinstance(step, Publish):
+        return f"topic {target}"
+    return target and f"table {service}.{target}"
+
+
+def _erase_names(step: Step) -> object:
+    """Return the structure of `step`. Sorting hides the order of its columns."""
+    expressions = (list(map(erase_name, iter_subexpressions(e))) for e in get_expressions(step))
+    return type(step).__name__, list(map(len, get_blocks(step))), sorted(expressions)

@@ -1,0 +1,62 @@
+"""Settle what the kernel leaves open in a counterexample, by replaying candidates.
+
+The interpreter orders the inputs that arise in one step, and the lags of a prefix read, by concrete
+values, which the kernel does not have. And some values of groups of other rows have no scenario.
+"""
+
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
+from itertools import islice, permutations
+
+from msgspec.structs import replace
+
+from retrycheck.plan.searches import ScenarioSearch
+from retrycheck.schema.traces import Action, Scenario, Trace
+from retrycheck.semantics.execution.actions import LAG
+from retrycheck.semantics.execution.evaluation import NotAnIntegerError
+from retrycheck.semantics.execution.state import State
+from retrycheck.semantics.traces.replayer import Replayer, ReplayError
+
+_MAX_SCENARIO_COUNT = 32
+
+
+def find_replaying_trace(
+    search: ScenarioSearch,
+    scenarios: Iterable[Scenario],
+    actions: Sequence[Action],
+    input_count: int,
+) -> Trace | None:
+    """Return the first candidate that replays. `input_count` is that of the last state."""
+    for scenario in islice(scenarios, _MAX_SCENARIO_COUNT):
+        with suppress(ReplayError, NotAnIntegerError):
+            replayer = Replayer(search.slice, search.semantics, scenario, None)
+            state = replayer.interpreter.get_initial_state()
+            for renumbered in _iter_renumberings(actions, range(len(scenario.inputs), input_count)):
+                if chosen := _choose_lags(replayer, state, renumbered):
+                    return Trace(scenario, chosen)
+    return None
+
+
+def _iter_renumberings(actions: Sequence[Action], arisen: range) -> Iterator[list[Action]]:
+    acting = {each.input_index for each in actions}
+    used: list[int | None] = [index for index in arisen if index in acting]
+    for images in permutations(arisen, len(used)):
+        numbers = dict(zip(used, images, strict=True))
+        yield [replace(a, input_index=numbers.get(a.input_index, a.input_index)) for a in actions]
+
+
+def _choose_lags(replayer: Replayer, state: State, actions: list[Action]) -> tuple[Action, ...]:
+    """Return `actions` with lags under which they end in a violation, or no actions."""
+    action, *rest = actions
+    candidates = [action]
+    if action.kind == LAG:
+        offers = replayer.get_offered_actions(state)
+        candidates = [each for each in offers if replace(each, index=action.index) == action]
+    for each in candidates:
+        if (transition := replayer.find_transition(state, each)) is None:
+            continue
+        if not rest and replayer.find_violation(transition):
+            return (each,)
+        if rest and (chosen := _choose_lags(replayer, transition.state, rest)):
+            return (each, *chosen)
+    return ()

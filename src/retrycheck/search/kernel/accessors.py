@@ -1,0 +1,138 @@
+"""Read the inputs, tables and search mode of a `Machine`."""
+
+from retrycheck.search.kernel.cells import KEY_ELEMENT, TARGET_ELEMENT, CellKind
+from retrycheck.search.kernel.enums import Precision
+from retrycheck.search.kernel.machine import (
+    MAX_SYMMETRIC_INPUT_COUNT,
+    Attempt,
+    Input,
+    Machine,
+    Symmetry,
+)
+from retrycheck.search.kernel.points import NodeKind
+from retrycheck.search.kernel.tables import NONE, Operation, TableType, get_list, is_listed
+from retrycheck.search.kernel.terms import (
+    NULL,
+    TermKind,
+    get_element,
+    get_payload,
+    make_number,
+    pop_term,
+    push_operand,
+)
+from retrycheck.search.kernel.words import has_bit
+from retrycheck.search.native.primitives import compiled, get_slice, inlined
+from retrycheck.search.native.records import Vector
+
+
+@inlined
+def get_operation(machine: Machine, input_index: int) -> Operation:
+    return machine.model.operations[machine.scenario.inputs[input_index].operation]
+
+
+@inlined
+def get_acting_input(machine: Machine) -> Input:
+    return machine.scenario.inputs[machine.actor.input_index]
+
+
+@compiled
+def get_field(machine: Machine, input_index: int, field: int) -> int:
+    current = machine.scenario.inputs[input_index]
+    if current.fields != NULL:
+        return get_element(machine.terms, current.fields, field)
+    return machine.scenario.values[current.first_field + field]
+
+
+@compiled
+def get_input_field(machine: Machine, field: int) -> int:
+    if machine.actor.selection != NULL:
+        return get_element(machine.terms, machine.actor.selection, field)
+    return get_field(machine, machine.actor.input_index, field)
+
+
+@compiled
+def make_fixed_name(machine: Machine, input_index: int, table: int, key: int) -> int:
+    """Return the name of a row. `key` lists nodes that are constants or fields of the input."""
+    nodes = get_list(machine.model, key)
+    push_operand(machine.terms, make_number(CellKind.ROW))
+    push_operand(machine.terms, make_number(table))
+    for index in range(len(nodes)):
+        node = machine.model.nodes[nodes[index]]
+        is_constant = node.kind == NodeKind.CONSTANT
+        push_operand(
+            machine.terms, node.left if is_constant else get_field(machine, input_index, node.left)
+        )
+    return pop_term(machine.terms, TermKind.TUPLE, KEY_ELEMENT + len(nodes))
+
+
+@inlined
+def is_poller(machine: Machine, input_index: int) -> bool:
+    return get_operation(machine, input_index).polled_table != NONE
+
+
+@compiled
+def pack_fields(machine: Machine, input_index: int, fields: Vector, start: int, stride: int) -> int:
+    """Return the tuple of the fields of an input that every `stride`th item of `fields` names."""
+    for index in range(start, len(fields), stride):
+        push_operand(machine.terms, get_field(machine, input_index, fields[index]))
+    return pop_term(machine.terms, TermKind.TUPLE, len(fields) // stride)
+
+
+@compiled
+def get_table(machine: Machine, row_name: int) -> TableType:
+    return machine.model.tables[get_payload(get_element(machine.terms, row_name, TARGET_ELEMENT))]
+
+
+@compiled
+def is_in_snapshot(machine: Machine, attempt: Attempt, row_name: int) -> bool:
+    table = get_payload(get_element(machine.terms, row_name, TARGET_ELEMENT))
+    return is_listed(machine.model, get_payload(attempt.snapshot_tables), table)
+
+
+@inlined
+def has_alternatives(machine: Machine) -> bool:
+    """Return whether executions take each behavior on which real systems differ."""
+    return machine.model.has_alternatives or machine.scenario.is_baseline
+
+
+@inlined
+def uses_reduction(machine: Machine, reduction: int) -> bool:
+    return has_bit(machine.model.reductions, reduction)
+
+
+@inlined
+def is_exact(machine: Machine) -> bool:
+    return machine.scenario.precision == Precision.EXACT or machine.scenario.is_baseline
+
+
+@inlined
+def is_relaxed(machine: Machine) -> bool:
+    return machine.scenario.precision == Precision.RELAXED and not machine.scenario.is_baseline
+
+
+@inlined
+def is_fused(machine: Machine) -> bool:
+    """Return whether the actor starts with its first block, and ends with its last."""
+    can_fuse = get_operation(machine, machine.actor.input_index).can_fuse
+    return can_fuse and not is_exact(machine)
+
+
+@inlined
+def has_relaxed_deliveries(machine: Machine, input_index: int) -> bool:
+    return is_relaxed(machine) and get_operation(machine, input_index).can_fuse
+
+
+@inlined
+def get_input_map(symmetry: Symmetry, permutation: int) -> Vector:
+    start = permutation * MAX_SYMMETRIC_INPUT_COUNT
+    return get_slice(symmetry.input_maps, start, MAX_SYMMETRIC_INPUT_COUNT)
+
+
+@inlined
+def uses_input_symmetry(machine: Machine) -> bool:
+    """A baseline is searched without it, and so is a component that a permutation can leave."""
+    scenario = machine.scenario
+    is_whole = not scenario.is_baseline and (
+        machine.valuation.is_grouped or not scenario.is_component
+    )
+    return is_whole and machine.symmetry.permutation_count > 1

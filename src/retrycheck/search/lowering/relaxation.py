@@ -1,0 +1,45 @@
+"""What a relaxed search may leave out (docs/reductions.md, "Relaxation")."""
+
+from collections.abc import Iterable
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import Fresh
+from retrycheck.model.steps import Lock, Publish, Step, iter_steps
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.execution.runtime import OperationRuntime
+
+
+def find_plain_leases(steps: Iterable[Step]) -> set[str]:
+    """Return the names of the locks that any attempt can take at any time, by their expiry."""
+    locks = [step for step in steps if isinstance(step, Lock)]
+    return {lock.name for lock in locks} - {
+        lock.name
+        for lock in locks
+        if lock.lifetime != "ttl"
+        or lock.on_busy is not None
+        or any(isinstance(s, Lock) and s.name == lock.name for s in iter_steps(lock.steps))
+    }
+
+
+def can_fuse(
+    slice_: Slice,
+    operation: Operation,
+    runtime: OperationRuntime,
+    is_consumer: bool,
+    has_window: bool,
+) -> bool:
+    """Return whether an attempt that has taken no step can wait without hindering another."""
+    concurrency, member_limit = slice_.bounds.concurrency, runtime.member_limit
+    if concurrency == 1 or (member_limit is not None and member_limit < concurrency):
+        return False
+    if has_window:  # Only what a settled input has stored may vanish.
+        return False
+    if not is_consumer:
+        return True
+    # A repeated message is delivered again only if its input is settled, which a fused one hides.
+    return operation.poll is None and all(
+        any(isinstance(value, Fresh) for value in step.values.values())
+        for each in (slice_.operation, *slice_.peers)
+        for step in iter_steps(each.steps)
+        if isinstance(step, Publish) and step.topic == operation.topic
+    )

@@ -1,0 +1,43 @@
+"""Keeps a run from waiting for a slow check that its edit did not change.
+
+The run skips such a check once its base is known to need it too. If that base has not ended, the
+comparison uses a *stand-in*: a run of the base's files that skips the same checks. The base itself
+goes on, and later runs use the result if it finishes.
+"""
+
+import time
+from collections.abc import Collection
+
+from cachetools import LRUCache
+
+from retrycheck.cluster.pool import WorkerPool
+
+# A wide handler takes about half of this, and a report without it would be of less use.
+SLOW_CHECK_SECONDS = 10.0
+SAMPLE_INTERVAL_SECONDS = 0.25
+
+_REMEMBERED_CHECK_COUNT = 10_000
+
+
+class SlowCheckTracker:
+    """Counts the time in which workers searched for each check, over all runs of one server.
+
+    Time in a queue counts only for a large search, and only while a slow one has the workers. So
+    neither a backlog nor an outage makes a check slow.
+    """
+
+    def __init__(self, workers: WorkerPool) -> None:
+        self._workers = workers
+        self._seconds = LRUCache[bytes, float](_REMEMBERED_CHECK_COUNT)
+        self._sample_time = time.monotonic()
+
+    def sample_checks(self, task_keys: Collection[bytes]) -> None:
+        previous_time, self._sample_time = self._sample_time, time.monotonic()
+        seconds = min(self._sample_time - previous_time, 2 * SAMPLE_INTERVAL_SECONDS)
+        searches = {key: search for key in task_keys if (search := self._workers.get_progress(key))}
+        running_keys = [key for key, search in searches.items() if search.worker_count]
+        for task_key in searches if self.select_slow_checks(running_keys) else running_keys:
+            self._seconds[task_key] = self._seconds.get(task_key, 0.0) + seconds
+
+    def select_slow_checks(self, task_keys: Collection[bytes]) -> set[bytes]:
+        return {key for key in task_keys if self._seconds.get(key, 0.0) >= SLOW_CHECK_SECONDS}

@@ -1,0 +1,27 @@
+# A peer takes the seat, and then decrements the version again.
+# expect shop.book/race_freedom: disproven
+externals:
+  psp: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      seats: {key: seat_id, columns: {version: int, owner: {optional: string}}, initial: present}
+      log: {key: id}
+    operations:
+      hold:
+        request: {fields: {order_id: string, seat_id: string}, identity: order_id}
+        steps:
+          - {update: seats, key: input.seat_id, where: row.owner == null, set: {version: row.version + 1, owner: input.order_id}}
+          - {update: seats, key: input.seat_id, set: {version: row.version - 1}}
+        requires: {idempotency: false, recoverability: false, race_freedom: false}
+      book:
+        request: {fields: {order_id: string, seat_id: string, other_id: string}, identity: order_id}
+        steps:
+          - {read: seats, key: input.seat_id, as: seat}
+          - {if: seat.owner != null, then: {return: taken}}
+          - {update: seats, key: input.seat_id, where: row.version == seat.version, set: {version: row.version + 1, owner: input.order_id}, as: swapped}
+          - {if: not swapped, then: {fail: conflict}}
+          - {call: psp, key: input.order_id}
+        requires: {idempotency: false, recoverability: false}
+runtime:
+  operations: {shop.book: {routing: round_robin}}

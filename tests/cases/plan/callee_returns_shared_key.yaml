@@ -1,0 +1,17 @@
+# The callee returns one value for all orders of a customer, and that is the provider key.
+# expect shop.pay/recoverability: disproven
+externals:
+  psp: {idempotency: by_key}
+services:
+  customers:
+    operations:
+      find:
+        request: {fields: {order_id: string, customer_id: string}, identity: order_id}
+        steps: {return: ok, values: {reference: input.customer_id}}
+  shop:
+    operations:
+      pay:
+        request: {fields: {order_id: string, customer_id: string}, identity: order_id}
+        steps:
+          - {call: customers.find, values: {order_id: input.order_id, customer_id: input.customer_id}, as: customer}
+          - {call: psp, key: customer.reference, values: {order_id: input.order_id}, required: true}

@@ -1,0 +1,18 @@
+# The caller still retries when the provider has forgotten the key.
+# expect payments.charge/idempotency: unknown
+# expect shop.pay/idempotency: unknown
+topics:
+  orders: &order {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key, retention: 24h}
+services:
+  payments:
+    operations:
+      charge: {request: *order, steps: {call: psp, key: input.order_id}}
+  shop:
+    operations:
+      pay: {subscribe: orders, steps: {call: payments.charge, values: {order_id: input.order_id}}}
+runtime:
+  operations:
+    payments.charge: {retry_window: 1h}
+    shop.pay: {delivery: at_least_once, retry_window: 7d}

@@ -1,0 +1,27 @@
+# The stock also decides a write of the query, but to another table.
+# expect shop.order/race_freedom: unknown
+services:
+  shop:
+    operations:
+      order:
+        request: {fields: {order_id: string, sku: string}, identity: order_id}
+        steps:
+          - {call: stock.get, values: {sku: input.sku}, as: level}
+          - {if: level.outcome == available, then: {call: stock.take, values: {order_id: input.order_id, sku: input.sku}}}
+  stock:
+    tables:
+      levels: {key: sku, columns: {count: int}, initial: present}
+      viewed: {key: sku}
+      holds: {key: [sku, order_id]}
+    operations:
+      get:
+        request: {fields: {sku: string}, identity: sku}
+        steps:
+          - {read: levels, key: input.sku, as: level}
+          - {if: level.count > 0, then: [{insert: viewed, key: input.sku, on_conflict: ignore}, {return: available}]}
+      take:
+        request: {fields: {order_id: string, sku: string}, identity: order_id}
+        steps:
+          - transaction:
+              - {insert: holds, key: [input.sku, input.order_id], on_conflict: ignore, as: is_new}
+              - {if: is_new, then: {update: levels, key: input.sku, set: {count: row.count - 1}}}

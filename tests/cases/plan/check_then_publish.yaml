@@ -1,0 +1,28 @@
+# A subscriber takes the stock later.
+# expect shop.order/race_freedom: unknown
+topics:
+  placed: {fields: {order_id: string, sku: string}, identity: order_id}
+services:
+  shop:
+    operations:
+      order:
+        request: {fields: {order_id: string, sku: string}, identity: order_id}
+        steps:
+          - {call: stock.get, values: {sku: input.sku}, as: level}
+          - {if: level.outcome == available, then: {publish: placed, values: {order_id: input.order_id, sku: input.sku}}}
+  stock:
+    tables:
+      levels: {key: sku, columns: {count: int}, initial: present}
+      holds: {key: [sku, order_id]}
+    operations:
+      get:
+        request: {fields: {sku: string}, identity: sku}
+        steps:
+          - {read: levels, key: input.sku, as: level}
+          - {if: level.count > 0, then: {return: available}}
+      take:
+        subscribe: placed
+        steps:
+          - transaction:
+              - {insert: holds, key: [input.sku, input.order_id], on_conflict: ignore, as: is_new}
+              - {if: is_new, then: {update: levels, key: input.sku, set: {count: row.count - 1}}}

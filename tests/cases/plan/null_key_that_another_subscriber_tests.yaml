@@ -1,0 +1,16 @@
+# One subscriber expects null in the field that another uses as a key.
+# expect billing.capture/idempotency: unknown
+topics:
+  orders: {fields: {order_id: string, payment_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key}
+  mailer: {idempotency: by_key}
+services:
+  billing:
+    operations:
+      capture: {subscribe: orders, steps: {call: psp, key: input.payment_id}}
+  reminders:
+    operations:
+      remind:
+        subscribe: orders
+        steps: {if: input.payment_id == null, then: {call: mailer, key: input.order_id}}

@@ -1,0 +1,26 @@
+# The publisher's retries leave the subscriber no time for its own.
+# expect billing.charge/idempotency: unknown
+topics:
+  placed: {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key, retention: 24h}
+services:
+  orders:
+    tables:
+      orders: {key: order_id, columns: {status: [placed]}}
+    operations:
+      place:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps:
+          - transaction:
+              - {insert: orders, key: input.order_id, on_conflict: ignore}
+              - {publish: placed, values: {order_id: input.order_id}}
+  billing:
+    operations:
+      charge:
+        subscribe: placed
+        steps: {call: psp, key: input.order_id}
+runtime:
+  operations:
+    orders.place: {retry_window: 20h}
+    billing.charge: {delivery: at_least_once, retry_window: 20h}

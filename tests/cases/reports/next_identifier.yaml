@@ -1,0 +1,17 @@
+# Two requests read one value of a sequence, and both write its successor.
+# expect store.next_identifier/race_freedom: disproven
+services:
+  store:
+    tables:
+      sequences: {key: name, columns: {next_id: int}, initial: present}
+    operations:
+      next_identifier:
+        request: {fields: {request_id: string}, identity: request_id}
+        steps:
+          - {read: sequences, key: order_number, as: sequence}
+          - {update: sequences, key: order_number, set: {next_id: sequence.next_id + 1}}
+          - {return: ok, values: {number: sequence.next_id}}
+        requires: {idempotency: false}
+runtime:
+  operations:
+    store.next_identifier: {routing: round_robin}

@@ -1,0 +1,31 @@
+# Only a refusal that the provider stores is refunded. A rate limit is retried.
+# expect earnings.pay_out/idempotency: proven
+# expect earnings.pay_out/race_freedom: proven
+# expect earnings.pay_out/recoverability: proven
+externals:
+  psp: {idempotency: by_key, outcomes: [ok, declined], failed_outcomes: declined, transient_outcomes: rate_limited}
+services:
+  earnings:
+    tables:
+      balances: {key: user_id, columns: {amount: int}, initial: present}
+      ledger: {key: [request_id, kind], initial: absent, bookkeeping: true}
+    operations:
+      pay_out:
+        request: {fields: {request_id: string, user_id: string, amount: {int: {min: 1}}}, identity: request_id}
+        steps:
+          - transaction:
+              - {insert: ledger, key: [input.request_id, debit], on_conflict: ignore, as: is_new}
+              - if: is_new
+                then: {update: balances, key: input.user_id, set: {amount: row.amount - input.amount}, as: debited}
+          - {call: psp, key: input.request_id, values: {amount: input.amount}, as: transfer}
+          - {if: transfer.outcome == rate_limited, then: {fail: retry_later}}
+          - if: transfer.outcome == declined
+            then:
+              - transaction:
+                  - {insert: ledger, key: [input.request_id, refund], on_conflict: ignore, as: is_first_refund}
+                  - if: is_first_refund
+                    then: {update: balances, key: input.user_id, set: {amount: row.amount + input.amount}, compensates: debited}
+              - {return: refused, rejected: true}
+runtime:
+  operations:
+    earnings.pay_out: {routing: round_robin}

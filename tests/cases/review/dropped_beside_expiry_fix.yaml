@@ -1,0 +1,13 @@
+# The input is redelivered until it is handled.
+# expect dispatch.swap/recoverability: proven
+topics:
+  swaps: {fields: {ledger_id: string}, identity: ledger_id}
+services:
+  dispatch:
+    tables:
+      ledgers: {key: ledger_id, columns: {version: int}, initial: present, retention: 24h}
+    operations:
+      swap:
+        subscribe: swaps
+        steps: {update: ledgers, key: input.ledger_id, set: {version: 1}}
+runtime: {operations: {dispatch.swap: {delivery: at_least_once, early_inputs: excluded}}}

@@ -1,0 +1,20 @@
+# Two requests both find no customer with the email, and both create one. The lock is on the request.
+# expect crm.sign_up/race_freedom: unknown
+externals:
+  billing: {idempotency: none}
+services:
+  crm:
+    operations:
+      sign_up:
+        request: {fields: {request_id: string, email: string}, identity: request_id}
+        steps:
+          - lock: request
+            key: input.request_id
+            lifetime: session
+            steps:
+              - {lookup: billing, key: input.email, as: customer}
+              - {if: not exists(customer), then: {call: billing, key: input.email}}
+runtime:
+  externals: {billing: {late_calls: excluded}}
+  services: {crm: {connection_loss: excluded}}
+  operations: {crm.sign_up: {routing: round_robin}}

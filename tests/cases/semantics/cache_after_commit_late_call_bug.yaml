@@ -1,0 +1,25 @@
+# A call that timed out reaches the cache after the lock has passed to the next rename.
+# expect catalog.rename/race_freedom: disproven
+externals:
+  cache: {idempotency: overwrite}
+services:
+  catalog:
+    tables:
+      products: {key: product_id, columns: {title: string}, initial: present}
+    operations:
+      rename:
+        request: {fields: {request_id: string, product_id: string, title: string}, identity: request_id}
+        steps:
+          - lock: product
+            key: input.product_id
+            lifetime: session
+            steps:
+              - {update: products, key: input.product_id, set: {title: input.title}}
+              - {call: cache, key: input.product_id, values: {text: input.title}}
+runtime:
+  externals:
+    cache: {late_calls: possible}
+  services:
+    catalog: {connection_loss: excluded}
+  operations:
+    catalog.rename: {routing: round_robin}

@@ -1,0 +1,28 @@
+# A reader fills the cache with a title that a rename has replaced and invalidated.
+# expect catalog.show/race_freedom: disproven
+# expect catalog.rename/race_freedom: proven
+externals:
+  cache: {idempotency: overwrite}
+services:
+  catalog:
+    tables:
+      products: {key: product_id, columns: {title: string}, initial: present}
+    operations:
+      rename:
+        request: {fields: {request_id: string, product_id: string, title: string}, identity: request_id}
+        steps:
+          - {update: products, key: input.product_id, set: {title: input.title}}
+          - {call: cache, key: input.product_id, values: {text: null}}
+      show:
+        request: {fields: {request_id: string, product_id: string}, identity: request_id}
+        steps:
+          - {read: products, key: input.product_id, as: product}
+          - {call: cache, key: input.product_id, values: {text: product.title}}
+runtime:
+  externals:
+    cache: {late_calls: excluded}
+  services:
+    catalog: {connection_loss: excluded}
+  operations:
+    catalog.rename: {routing: round_robin}
+    catalog.show: {routing: round_robin}

@@ -1,0 +1,36 @@
+# The fill and the invalidation take one lock.
+# expect catalog.show/race_freedom: proven
+# expect catalog.rename/race_freedom: proven
+externals:
+  cache: {idempotency: overwrite}
+services:
+  catalog:
+    tables:
+      products: {key: product_id, columns: {title: string}, initial: present}
+    operations:
+      rename:
+        request: {fields: {request_id: string, product_id: string, title: string}, identity: request_id}
+        steps:
+          - {update: products, key: input.product_id, set: {title: input.title}}
+          - lock: product
+            key: input.product_id
+            lifetime: session
+            steps:
+              - {call: cache, key: input.product_id, values: {text: null}}
+      show:
+        request: {fields: {request_id: string, product_id: string}, identity: request_id}
+        steps:
+          - lock: product
+            key: input.product_id
+            lifetime: session
+            steps:
+              - {read: products, key: input.product_id, as: product}
+              - {call: cache, key: input.product_id, values: {text: product.title}}
+runtime:
+  externals:
+    cache: {late_calls: excluded}
+  services:
+    catalog: {connection_loss: excluded}
+  operations:
+    catalog.rename: {routing: round_robin}
+    catalog.show: {routing: round_robin}

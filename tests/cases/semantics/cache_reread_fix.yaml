@@ -1,0 +1,26 @@
+# The rename commits without the lock, and then sends the current row under it.
+# expect catalog.rename/race_freedom: proven
+externals:
+  cache: {idempotency: overwrite}
+services:
+  catalog:
+    tables:
+      products: {key: product_id, columns: {title: string}, initial: present}
+    operations:
+      rename:
+        request: {fields: {request_id: string, product_id: string, title: string}, identity: request_id}
+        steps:
+          - {update: products, key: input.product_id, set: {title: input.title}}
+          - lock: product
+            key: input.product_id
+            lifetime: session
+            steps:
+              - {read: products, key: input.product_id, as: product}
+              - {call: cache, key: input.product_id, values: {text: product.title}}
+runtime:
+  externals:
+    cache: {late_calls: excluded}
+  services:
+    catalog: {connection_loss: excluded}
+  operations:
+    catalog.rename: {routing: round_robin}

@@ -1,0 +1,23 @@
+# Under READ COMMITTED, the read sees the inserted row.
+# expect shop.open/invariants: proven
+services:
+  shop:
+    tables:
+      sessions: {key: device_id, columns: {is_new: bool}, initial: {is_new: false}}
+      audits: {key: request_id, columns: {is_new: bool}, initial: absent, invariant: row.is_new == true}
+    operations:
+      open:
+        request: {fields: {request_id: string, device_id: string}, identity: request_id}
+        steps:
+          - isolation: read_committed
+            transaction:
+              - {insert: sessions, key: input.device_id, values: {is_new: true}}
+              - {read: sessions, key: input.device_id, as: session}
+              - {insert: audits, key: input.request_id, values: {is_new: session.is_new}, on_conflict: ignore}
+      close:
+        request: {fields: {device_id: string}, identity: device_id}
+        steps: {delete: sessions, key: input.device_id}
+runtime:
+  operations:
+    shop.open: {routing: round_robin}
+    shop.close: {routing: round_robin}

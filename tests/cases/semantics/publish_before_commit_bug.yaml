@@ -1,0 +1,17 @@
+# The operation publishes within the transaction, so a failed commit leaves an event that never happened.
+# expect store.save/recoverability: disproven
+topics:
+  events: {fields: {aggregate_id: string, version: int, command_id: string}, identity: command_id}
+services:
+  store:
+    tables:
+      events: {key: [aggregate_id, version]}
+    operations:
+      save:
+        request: {fields: {command_id: string, aggregate_id: string, version: int}, identity: command_id}
+        steps:
+          - transaction:
+              - {insert: events, key: [input.aggregate_id, input.version], on_conflict: ignore, as: is_saved}
+              - {if: not is_saved, then: {return: version_conflict}}
+              - publish: events
+                values: {aggregate_id: input.aggregate_id, version: input.version, command_id: input.command_id}

@@ -1,0 +1,15 @@
+# The row keeps the first attempt's token, and the retry mails its own.
+# expect accounts.reset/recoverability: disproven
+externals:
+  mailer: {idempotency: by_key, on_mismatch: replay}
+services:
+  accounts:
+    tables:
+      resets: {key: request_id, columns: {token: string}, initial: absent}
+    operations:
+      reset:
+        request: {fields: {request_id: string}, identity: request_id}
+        steps:
+          - let: {token: fresh()}
+          - {insert: resets, key: input.request_id, values: {token: token}, on_conflict: ignore}
+          - {call: mailer, key: input.request_id, values: {token: token}}

@@ -1,0 +1,84 @@
+"""A pipeline that `check` restores from a snapshot gives the bytes of a new one.
+
+RETRYCHECK_MODEL_COUNT and RETRYCHECK_SEED select more or other histories.
+"""
+
+import asyncio
+import os
+import pickle
+import random
+
+import pytest
+
+from retrycheck.local import snapshots
+from retrycheck.local.snapshots import decode_pipeline, encode_pipeline, is_worth_encoding
+from retrycheck.model.loader import ModelLoader
+from retrycheck.pipeline.run import Pipeline
+from retrycheck.schema.options import RunOptions
+from tests.differential.test_edit_sequences import DelayingExecutor, ForgetfulCache, load_files
+from tests.support.edit_sequences import ModelHistory
+from tests.support.models import REPOSITORY_ROOT, load_path
+from tests.support.random_slices import list_seed_batches
+from tests.support.runs import InlineExecutor, render_model
+
+VERSION_COUNT = 20
+EXAMPLE_PATH = REPOSITORY_ROOT / "tests" / "cases" / "plan" / "check_then_guarded_act.yaml"
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(6, batch_size=1), ids=str)
+def test_reports_do_not_depend_on_the_snapshot(seeds):
+    for seed in seeds:
+        rng, history, results = random.Random(seed), ModelHistory(random.Random(seed)), {}
+        encoded = b""
+
+        def run_model(pipeline, loaded):
+            pipeline.invalidate_sections(loaded)
+            executor = DelayingExecutor(results, rng)  # noqa: B023
+            report = asyncio.run(pipeline.run(loaded, RunOptions(), ForgetfulCache(), executor))
+            return report.join_chunks().splitlines()
+
+        for _ in range(VERSION_COUNT):
+            versions = (history.create_version() for _ in range(rng.choice((1, 1, 2))))
+            models = list(filter(None, (load_files(ModelLoader(), files)[0] for files in versions)))
+            if models:
+                pipeline = decode_pipeline(encoded, models[-1])
+                for loaded in models:
+                    assert run_model(pipeline, loaded) == run_model(Pipeline(), loaded), seed
+                if not encoded or rng.random() < 0.5:
+                    encoded = encode_pipeline(pipeline)
+
+
+@pytest.fixture(scope="module")
+def encoded_example():
+    pipeline = Pipeline()
+    report = render_model(load_path(EXAMPLE_PATH), pipeline=pipeline)
+    assert is_worth_encoding(pipeline)
+    return encode_pipeline(pipeline), report.join_chunks()
+
+
+def test_an_unchanged_model_needs_no_plan_and_no_check(encoded_example):
+    loaded, executor = load_path(EXAMPLE_PATH), InlineExecutor()
+    pipeline = decode_pipeline(encoded_example[0], loaded)
+    pipeline.invalidate_sections(loaded)
+    report = render_model(loaded, pipeline=pipeline, executor=executor)
+    assert report.join_chunks() == encoded_example[1]
+    assert not executor.tasks
+    assert not is_worth_encoding(pipeline)
+
+
+@pytest.mark.parametrize("position", [0, 20, 500, -1])
+def test_a_corrupt_snapshot_is_ignored(encoded_example, position):
+    encoded = bytearray(encoded_example[0])
+    encoded[position] ^= 1
+    assert decode_pipeline(bytes(encoded), load_path(EXAMPLE_PATH)).latest_plan is None
+
+
+def test_a_snapshot_cannot_call_a_function(tmp_path):
+    class Directory:
+        def __reduce__(self):
+            return os.mkdir, (str(tmp_path / "created"),)
+
+    body = pickle.dumps(Directory())
+    pipeline = decode_pipeline(snapshots._build_header(body) + body, load_path(EXAMPLE_PATH))
+    assert pipeline.latest_plan is None
+    assert not (tmp_path / "created").exists()

@@ -1,0 +1,17 @@
+# expect exit: 3
+# The second call duplicates too, but its finding has the kind and the target of the first.
+topics:
+  orders: {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key}
+services:
+  billing:
+    operations:
+      charge:
+        subscribe: orders
+        steps:
+          - {call: psp, values: {purpose: fee}}
+          - {call: psp, values: {purpose: freight}}
+runtime:
+  operations:
+    billing.charge: {delivery: at_least_once}

@@ -1,0 +1,67 @@
+"""A run waits for a slow check only if its own edit changed that check."""
+
+import json
+
+import pytest
+
+from tests.support.cluster import run_command
+from tests.support.models import REPOSITORY_ROOT
+
+HOT_TEXT = (REPOSITORY_ROOT / "benchmarks" / "hot_operation.yaml").read_text()
+# Without these layers, the search of the hot operation takes hours.
+OPTIONS = ("--no-rules", "--no-solver", "--no-reductions", "--format=json")
+SHORTEN_THRESHOLD = """
+from retrycheck.service import slow_checks
+
+slow_checks.SLOW_CHECK_SECONDS = 0.5
+"""
+DUPLICATING_TEXT = """
+externals: {mailer: {idempotency: none}}
+services:
+  mail:
+    operations:
+      send:
+        request: {fields: {id: string}, identity: id}
+        steps: [{call: mailer}]
+        bounds: {inputs: 2, concurrency: 2, retries: 1, redeliveries: 1}
+runtime: {operations: {mail.send: {delivery: at_least_once}}}
+"""
+
+
+@pytest.fixture
+def submit(sqlite_deployment, tmp_path):
+    server = sqlite_deployment.start_server(prelude=SHORTEN_THRESHOLD)
+    sqlite_deployment.start_workers(server)
+    environment = {"RETRYCHECK_SERVER": server.url, "RETRYCHECK_TOKEN": sqlite_deployment.token}
+
+    def submit(base_texts, texts, *options):
+        for name, contents in (("base", base_texts), ("edit", texts)):
+            (tmp_path / name).mkdir(exist_ok=True)
+            (tmp_path / name / "model.yaml").write_text("\n---\n".join(contents))
+        arguments = ("submit", tmp_path / "edit", "--base", tmp_path / "base", *OPTIONS, *options)
+        result = run_command(*arguments, environment=environment)
+        return result.returncode, json.loads(result.stdout)
+
+    submit.client = sqlite_deployment.create_client(server)
+    return submit
+
+
+def list_reasons(report):
+    return [item["reason"] for item in report["obligations"] if item["cause"] == "deadline"]
+
+
+def test_gate_decides_an_edit_while_the_base_runs_a_slow_check(submit):
+    exit_code, report = submit([HOT_TEXT], [HOT_TEXT, DUPLICATING_TEXT])
+    assert exit_code == 1
+    assert {change["id"].partition("/")[0] for change in report["comparison"]["changes"]} == {
+        "mail.send"
+    }
+    assert {"did not wait" in reason for reason in list_reasons(report)} == {True}
+    stand_in, _, base = submit.client.iter_runs(limit=3)
+    assert (stand_in.submitter, stand_in.state, base.state) == ("retrycheck", "finished", "running")
+
+
+def test_run_waits_for_a_slow_check_that_its_edit_adds(submit):
+    exit_code, report = submit([DUPLICATING_TEXT], [DUPLICATING_TEXT, HOT_TEXT], "--deadline=8")
+    assert exit_code == 4
+    assert {"within the deadline" in reason for reason in list_reasons(report)} == {True}
