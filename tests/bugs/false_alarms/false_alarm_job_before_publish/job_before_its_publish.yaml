@@ -1,0 +1,31 @@
+# A request inserts a row and then enqueues a job for it. Nothing else publishes the job. The job marks the row as done, and
+# reports if the row is no longer open. The trace delivers the job before its only publisher has published it, although
+# the model declares `early_inputs: excluded`.
+# expect batches.run/idempotency: not_disproven
+# expect batches.run/recoverability: not_disproven
+# expected failure: A counterexample delivers a job before its only publisher has published it
+topics:
+  jobs: {fields: {job_id: string}, identity: job_id}
+externals:
+  summary: {idempotency: by_key}
+services:
+  batches:
+    tables:
+      jobs: {key: job_id, columns: {status: [open, done]}, initial: absent}
+    operations:
+      create:
+        request: {fields: {job_id: string}, identity: job_id}
+        steps:
+          - transaction:
+              - {insert: jobs, key: input.job_id, values: {status: open}, on_conflict: ignore, as: is_new}
+              - {if: is_new, then: {publish: jobs, outbox: events, values: {job_id: input.job_id}}}
+      run:
+        subscribe: jobs
+        steps:
+          - {update: jobs, key: input.job_id, set: {status: done}}
+          - {read: jobs, key: input.job_id, as: job}
+          - {if: job.status != open, then: {call: summary, key: input.job_id}}
+runtime:
+  operations:
+    batches.create: {routing: round_robin}
+    batches.run: {delivery: at_least_once, routing: round_robin, early_inputs: excluded}

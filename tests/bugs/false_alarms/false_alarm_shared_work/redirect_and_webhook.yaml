@@ -1,0 +1,29 @@
+# A redirect and a webhook each capture one payment under the same provider key, and mark the order as paid. That is correct.
+# Both are disproven by a trace without a fault, in which the order becomes paid, under the headline that the
+# update "never happened".
+# expect shop.on_redirect/recoverability: proven
+# expect shop.on_webhook/recoverability: proven
+# expected failure: Two inputs that do the same work are disproven, under a headline that the trace contradicts
+topics:
+  authorizations: {fields: {intent_id: string}, identity: intent_id}
+externals:
+  captures: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      orders: {key: intent_id, columns: {status: [pending, paid]}, initial: {status: pending}}
+    operations:
+      on_redirect:
+        request: {fields: {intent_id: string}, identity: intent_id}
+        steps:
+          - {call: captures, key: input.intent_id}
+          - {update: orders, key: input.intent_id, set: {status: paid}}
+      on_webhook:
+        subscribe: authorizations
+        steps:
+          - {call: captures, key: input.intent_id}
+          - {update: orders, key: input.intent_id, set: {status: paid}}
+runtime:
+  operations:
+    shop.on_redirect: {routing: round_robin}
+    shop.on_webhook: {delivery: at_least_once, routing: round_robin}

@@ -1,0 +1,18 @@
+# A request stores a text and raises a flag, and then lowers the flag. Two requests overlap, without a fault. Every statement runs,
+# and the row ends as after a serial run. The report says that an update "happened for too few inputs".
+# expect s.go/recoverability: proven
+# expected failure: Two inputs that do the same work are disproven, under a headline that the trace contradicts
+services:
+  s:
+    tables:
+      items: {key: item_id, columns: {body: string, is_dirty: bool}, initial: present}
+    operations:
+      go:
+        request: {fields: {request_id: string, item_id: string, body: string}, identity: request_id}
+        steps:
+          - {update: items, key: input.item_id, set: {body: input.body, is_dirty: true}}
+          - {update: items, key: input.item_id, set: {is_dirty: false}}
+        requires: {idempotency: false}
+runtime:
+  operations:
+    s.go: {routing: round_robin}
