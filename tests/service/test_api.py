@@ -32,6 +32,16 @@ def test_each_route_is_public_or_needs_a_token_as_documented(api):
             assert status == (401 if operation["security"] else 200), path
 
 
+def test_equal_files_in_other_pages_reuse_the_report(api):
+    files = {"a.yaml": b"format: 1"} | create_unique_files()
+    api.get_report(api.submit(files)[1]["id"])
+    pages = [json.dumps([[name, *encode_blobs(text)]]).encode() for name, text in files.items()]
+    body = {"manifest": list(encode_blobs(*pages)), "blobs": encode_blobs(*pages)}
+    headers = {"Idempotency-Key": uuid.uuid4().hex}
+    run, retry = (api.call("POST", "/v1/runs", body, headers)[1] for _ in range(2))
+    assert (run["state"], retry, api.get_files(run["id"])) == ("finished", run, files)
+
+
 def test_report_is_the_same_with_and_without_compression(api):
     model = (CORPUS / "dual_write_loses_shipment.yaml").read_bytes()
     status, run = api.submit({"modèle.yaml": model})

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import hashlib
+import io
 
 import pytest
 
@@ -10,14 +11,19 @@ from retrycheck.client.errors import RefusalError
 from retrycheck.cluster.partitioned.store import NO_EPOCH
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage import runs
+from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.blobs import compress_blobs, read_frames
+from retrycheck.service.storage.migrations import migrate_schema
 from retrycheck.service.storage.searches import SqlSearchStore
-from retrycheck.service.storage.transactions import DamagedDataError
+from retrycheck.service.storage.transactions import DamagedDataError, Mode
+from tests.service.test_projects import Project, create_linked_component
+from tests.support.api import Api
 from tests.support.cluster import kill_process_tree, wait_until
 from tests.support.nodes import create_unique_files, get_causes
 from tests.support.stores import Store, create_run
 
 FILES = {"model.yaml": b"content"}
+TEXTS = [create_linked_component(f"s{index}") for index in range(5)]
 
 
 def flip_bit(content, index=0):
@@ -112,3 +118,72 @@ def test_damaged_report_is_refused_until_an_equal_submission_repairs_it(deployme
             return client.wait_for_report(client.submit_run(files).id)
 
     assert wait_until(submit_again) == client.wait_for_report(run_id) == report
+
+
+def test_damaged_run_is_listed_as_failed_and_refused_to_a_retry(sqlite_deployment):
+    server, files = sqlite_deployment.start_server(), {"model.yaml": TEXTS[0].encode()}
+    client = sqlite_deployment.create_client(server)
+    client.wait_for_run(client.submit_run(files, idempotency_key="key").id)
+    with contextlib.closing(Store(sqlite_deployment.store_url)) as store:
+        store.query("UPDATE runs SET model_hash = 'sha256:damaged'")
+        (status,) = store.read(runs.list_runs, runs.RunFilter(), 10)
+    assert (status.state, status.model_hash) == ("failed", None)
+    with pytest.raises(RefusalError, match="is damaged"):
+        client.submit_run(files, idempotency_key="key")
+
+
+@pytest.mark.parametrize(
+    "column", ["id", "submitter", "checker_version", "options", "state", "details"]
+)
+def test_invalid_utf8_in_one_run_stops_neither_the_queue_nor_a_backup(tmp_path, postgres, column):
+    with contextlib.closing(Store(f"sqlite:{tmp_path / 'store'}")) as store:
+        store.write(migrate_schema)
+        damaged_id, other_id = (store.admit_run(create_run()).run.status.id for _ in range(2))
+        store.query(f"UPDATE runs SET {column} = x'e100' || {column} WHERE id = ?", damaged_id)
+        assert other_id in [lease.fence.run_id for lease in store.claim_runs()]
+        assert len(store.read(runs.list_runs, runs.RunFilter(), 10)) == 2
+        asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, file := io.BytesIO()))
+    with contextlib.closing(Store(postgres.get_url(postgres.create_database()))) as copy:
+        copy.write(restore_backup, file)
+        assert copy.count_rows("runs") == 2
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "UPDATE blobs SET frame = substr(frame, 2)",
+        "UPDATE blobs SET is_pinned = 2",
+        "DELETE FROM blobs",
+        "UPDATE projects SET manifest = substr(manifest, 2)",
+        "UPDATE components SET pending_manifest = substr(pending_manifest, 2)",
+    ],
+)
+def test_damaged_head_blocks_no_component(deployment, statement):
+    server = deployment.start_server()
+    project = Project(Api(server.url, deployment.create_token("a", "--scope=publish:*/*")))
+    for component, text in {"billing": TEXTS[1], "labels": TEXTS[2], "pending": "["}.items():
+        project.publish(component, text)
+    kill_process_tree(server.process.pid)
+    with contextlib.closing(Store(deployment.store_url)) as store:
+        store.query(statement)
+    deployment.start_server(predecessor=server)
+    assert "id" in project.submit("labels", TEXTS[3])
+    assert "run" in project.publish("labels", TEXTS[4])
+    assert project.get_head() == {"billing": TEXTS[1], "labels": TEXTS[4]}
+
+
+def test_head_of_an_earlier_release_gets_copies_and_a_publication_repairs_it(sqlite_deployment):
+    server = sqlite_deployment.start_server()
+    project = Project(Api(server.url, sqlite_deployment.create_token("a", "--scope=publish:*/*")))
+    project.publish("billing", TEXTS[1])
+    kill_process_tree(server.process.pid)
+    with contextlib.closing(Store(sqlite_deployment.store_url)) as store:
+        store.query("DELETE FROM blob_copies")
+        store.query(
+            "DELETE FROM blobs WHERE digest = ?", hashlib.sha256(TEXTS[1].encode()).digest()
+        )
+        sqlite_deployment.start_server(predecessor=server)
+        wait_until(lambda: store.count_rows("blob_copies") == 1)
+    assert project.publish("labels", TEXTS[2])["code"] == "damaged_data"
+    assert "run" in project.publish("billing", TEXTS[1])
+    assert "run" in project.publish("labels", TEXTS[2])

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import io
 
 import msgspec
 import pytest
@@ -9,9 +10,11 @@ import pytest
 from retrycheck.client.protocol import RunProgress
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.peers import MISSED_HEARTBEAT_LIMIT, PeerMonitor
-from retrycheck.service.storage import leases, runs, servers
+from retrycheck.service.storage import leases, reservations, runs, servers
+from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.reports import MissingChunksError
 from retrycheck.service.storage.servers import ServerActivity, ServerIdentity
+from retrycheck.service.storage.transactions import Mode
 from tests.support.stores import VERSION, Store, create_run
 
 FIRST = ServerIdentity("first", "host/1", VERSION)
@@ -96,6 +99,34 @@ def test_run_moves_to_another_version_only_when_its_own_has_no_server(store):
         "version-2",
         True,
     )
+
+
+def list_runs_claimable_by_earlier_releases(store):
+    """Their servers delete the row of a silent server, and then claim by this condition."""
+    for row in store.query("SELECT id, heartbeat_count FROM servers"):
+        store.query("DELETE FROM servers WHERE id = ? AND heartbeat_count = ?", *row)
+    return store.query(
+        "SELECT id FROM runs WHERE finished_at IS NULL AND state = 'queued' AND "
+        "(checker_version = 'old' OR checker_version NOT IN (SELECT checker_version FROM servers))"
+    )
+
+
+def test_earlier_release_cannot_claim_a_run_whose_servers_have_stopped(store, lease, tmp_path):
+    store.write(servers.unregister_server, FIRST.id)
+    assert list_runs_claimable_by_earlier_releases(store) == []
+    assert store.read(servers.list_servers) == []
+    asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, file := io.BytesIO()))
+    with contextlib.closing(Store(f"sqlite:{tmp_path / 'copy'}")) as copy:
+        copy.write(restore_backup, file)
+        assert list_runs_claimable_by_earlier_releases(copy) == []
+        assert len(copy.claim_runs()) == 1
+
+
+def test_run_of_a_later_release_is_not_claimed(store, monkeypatch):
+    monkeypatch.setattr(reservations, "RELEASE_NUMBER", reservations.RELEASE_NUMBER + 1)
+    store.admit_run(create_run(checker_version="later"))
+    assert store.claim_runs() == []
+    assert len(store.claim_runs(version="later")) == 1
 
 
 def test_concurrent_claims_lease_each_run_once(store):

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import contextlib
+import json
 import uuid
 
 import pytest
@@ -125,16 +126,17 @@ def test_publication_is_compared_with_the_head_before_it(company):
 
 
 def test_retries_return_the_first_outcome_although_the_head_has_moved(company):
-    headers = {"Idempotency-Key": uuid.uuid4().hex}
-    run = company.submit("dispatch", DUPLICATING_SUBSCRIBER, headers)
+    headers, run_headers = ({"Idempotency-Key": uuid.uuid4().hex} for _ in range(2))
+    run = company.submit("dispatch", DUPLICATING_SUBSCRIBER, run_headers)
     version = company.publish("dispatch", SUBSCRIBER + "# first", headers)["version"]
     company.publish("dispatch", SUBSCRIBER + "# second")
     company.publish("orders", TOPIC + PUBLISHER + "# second")
     head = company.get_head()
     assert company.publish("dispatch", SUBSCRIBER + "# first", headers)["version"] == version
-    assert company.submit("dispatch", DUPLICATING_SUBSCRIBER, headers)["id"] == run["id"]
+    assert company.submit("dispatch", DUPLICATING_SUBSCRIBER, run_headers)["id"] == run["id"]
     for call in (company.publish, company.submit):
-        assert call("dispatch", SUBSCRIBER, headers)["code"] == "idempotency_key_reused"
+        for key in (headers, run_headers):
+            assert call("dispatch", SUBSCRIBER, key)["code"] == "idempotency_key_reused"
     assert company.get_head() == head
 
 
@@ -170,6 +172,34 @@ def test_pending_components_enter_with_the_publication_that_they_need(project):
         ["dispatch", "orders", "topics"],
         ["broken"],
     )
+
+
+def create_linked_component(name, *needed_names):
+    """Return a component that declares the topic `name`, and subscribes to `needed_names`."""
+    operations = {f"on_{n}": {"subscribe": n, "steps": [{"call": name}]} for n in needed_names}
+    model = {
+        "topics": {name: {"fields": {"id": "string"}, "identity": "id"}},
+        "externals": {name: {"idempotency": "by_key"}},
+        "services": {name: {"operations": operations}},
+    }
+    return json.dumps(model)
+
+
+def test_pending_component_keeps_no_valid_group_out_of_the_head(company):
+    assert "error" in company.publish("orders", "# Without the topic.")
+    assert "error" in company.publish("broken", "services: [")
+    for name, *needed_names in (("labels", "packing"), ("audit", "shipments", "scanners")):
+        assert "error" in company.publish(name, create_linked_component(name, *needed_names))
+    assert "error" not in company.publish("packing", create_linked_component("packing", "labels"))
+    assert "error" not in company.publish("scanners", create_linked_component("scanners"))
+    assert company.list_pending_components() == ["broken", "orders"]
+
+
+def test_conflict_of_two_pending_components_keeps_only_one_out(project):
+    for component in ("labels", "copy"):
+        assert "error" in project.publish(component, create_linked_component("labels", "packing"))
+    assert "error" not in project.publish("packing", create_linked_component("packing", "labels"))
+    assert project.list_pending_components() == ["copy"]
 
 
 def test_pending_removal_takes_effect_when_nothing_needs_the_component(company):

@@ -27,6 +27,7 @@ from retrycheck.service.storage.database import Database, retry_until_available
 from retrycheck.service.storage.leases import Claim, Completion, Failure, Fence, Lease
 from retrycheck.service.storage.manifests import ManifestIndex, VerifiedFiles
 from retrycheck.service.storage.queue import QueueLimit
+from retrycheck.service.storage.reports import MissingChunksError
 from retrycheck.service.storage.results import SECONDS_PER_DAY
 from retrycheck.service.storage.runs import StoredRun
 from retrycheck.service.storage.servers import Heartbeat, ServerActivity, ServerIdentity
@@ -83,7 +84,9 @@ class Coordinator:
         self._active: dict[str, _ActiveRun] = {}
         self._unknown_fences: set[Fence] = set()
         self._damaged_digests = frozenset[bytes]()
-        self._ended_run_count = 0
+        # The report chunks that a planner remembers as stored, although the store has lost them.
+        self._lost_chunk_digests: set[bytes] = set()
+        self._heartbeat_count = self._ended_run_count = 0
         self._may_have_queued_runs = self._is_claiming = False
         # The new blobs of the runs that this server has accepted, by run.
         self._frames = LRUCache[str, dict[bytes, bytes]](_FORWARDED_BYTES, _count_frame_bytes)
@@ -233,7 +236,13 @@ class Coordinator:
             await self._heartbeat_database.run(Mode.WRITE, leases.release_runs, fences, None)
 
     def _observe_heartbeat(self, heartbeat: Heartbeat) -> None:
-        self.is_store_available = True
+        server_id = self.identity.id
+        count = next(s.heartbeat_count for s in heartbeat.servers if s.identity.id == server_id)
+        if not self.is_store_available or count <= self._heartbeat_count:
+            # The store may have been restored, or recovered from an old disk.
+            self.manifests.forget_files()
+            self.watcher.forget_runs()
+        self.is_store_available, self._heartbeat_count = True, count
         self._peers.observe_servers(heartbeat.servers, time.monotonic())
         if heartbeat.damaged_digests - self._damaged_digests:
             self.manifests.forget_files()
@@ -287,7 +296,8 @@ class Coordinator:
     async def _execute_run(self, execution: RunExecution) -> None:
         lease, database = execution.lease, self._database
         try:
-            outcome = await execution.compute_outcome(self._planners, self._damaged_digests)
+            absent_digests = self._damaged_digests | self._lost_chunk_digests
+            outcome = await execution.compute_outcome(self._planners, absent_digests)
             if outcome.state == "failed":
                 # If a file is damaged, the next submission must upload it again.
                 self.manifests.forget_files()
@@ -299,13 +309,17 @@ class Coordinator:
             # Whatever the cause, it must be counted, or the run would be retried forever.
             _LOGGER.error("a run failed: %r", error, extra={"run_id": lease.fence.run_id})
             self._metrics.planner_failures.inc()
-            failure: Failure = "interruption" if isinstance(error, InterruptionError) else "crash"
+            if isinstance(error, MissingChunksError):
+                self._lost_chunk_digests |= error.digests
+            is_interrupted = isinstance(error, InterruptionError | MissingChunksError)
+            failure: Failure = "interruption" if is_interrupted else "crash"
             await database.run_until_available(
                 Mode.WRITE, leases.release_runs, [lease.fence], failure
             )
             return
         if lease.details.is_publication and outcome.has_passed_deadline:
             self._tasks.start_task(self._submit_long_run(lease, outcome.overdue_checks))
+        self._lost_chunk_digests.difference_update(chunk.digest for chunk in outcome.chunks)
         self._ended_run_count += len(ended_runs)
         for run in ended_runs:
             self.watcher.announce_run(run)

@@ -6,8 +6,9 @@ tries the pending ones again. Components that need each other can so be publishe
 """
 
 import asyncio
+import contextlib
 import functools
-from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping, Sequence
 from http import HTTPStatus
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -35,6 +36,8 @@ from retrycheck.service.submissions import (
 )
 
 _MAX_STORED_DIAGNOSTIC_COUNT = 100
+# While many components wait for each other, validating each alone would delay every publication.
+_MAX_EXAMINED_COMPONENT_COUNT = 16
 
 # Returns the errors that the head gains if these components enter it.
 FindErrors = Callable[[Collection[str]], Awaitable[Sequence[Diagnostic]]]
@@ -65,6 +68,13 @@ class PublicationService:
         self._locks = WeakValueDictionary[str, asyncio.Lock]()
 
     async def publish_component(
+        self, sender: Sender, target: PublicationTarget, body: Publication, sent: SentFiles
+    ) -> PublicationStatus:
+        return await self._manifests.retry_without_memory(
+            lambda: self._publish_files(sender, target, body, sent)
+        )
+
+    async def _publish_files(
         self, sender: Sender, target: PublicationTarget, body: Publication, sent: SentFiles
     ) -> PublicationStatus:
         project, component, has_project_scope = target
@@ -101,13 +111,15 @@ class PublicationService:
         self, request: PublicationRequest, body: Publication, head: Head
     ) -> HeadChange:
         component = request.component
-        head_files = (await self._manifests.read_files(head.manifest)).list_files()
+        head_files = (await self._manifests.read_head(head.manifest, request.files)).list_files()
         if body.is_removal and not _has_component(head, head_files, component):
             raise NotFoundError(f"the project {request.project!r} has no component {component!r}")
         candidates = {component: request.files.list_files()}
         for name in head.pending_manifests.keys() - {component}:
-            pending_files = await self._manifests.read_files(head.pending_manifests[name])
-            candidates[name] = pending_files.list_files()
+            # A damaged component stays pending until it is published again.
+            with contextlib.suppress(DamagedDataError):
+                pending_files = await self._manifests.read_files(head.pending_manifests[name])
+                candidates[name] = pending_files.list_files()
 
         def build_model(names: Collection[str]) -> VerifiedFiles:
             files = replace_components(head_files, {name: candidates[name] for name in names})
@@ -122,11 +134,13 @@ class PublicationService:
         async def find_errors(names: Collection[str]) -> list[Diagnostic]:
             errors = await validate_model(frozenset(names))
             # A later release can reject a head. Its components must then be able to repair it.
-            known_errors = set(await validate_model(frozenset())) if errors else set()
-            return [error for error in errors if error not in known_errors]
+            known_errors = await validate_model(frozenset()) if errors else []
+            known_keys = set(map(_get_error_key, known_errors))
+            return [error for error in errors if _get_error_key(error) not in known_keys]
 
         errors = await select_components(component, candidates.keys(), find_errors)
         entering = [name for name in candidates if name not in errors]
+        pending_names = {*head.pending_manifests, component}.difference(entering)
         run = None
         if entering and (model := build_model(entering)).manifest:
             run = self._submissions.create_run(Sender(request.submitter, ""), body, model)
@@ -134,7 +148,7 @@ class PublicationService:
                 idempotency_key=run.id,
                 project=request.project,
                 component=component,
-                details=RunDetails(body.labels, None, True, sorted(errors)),
+                details=RunDetails(body.labels, None, True, sorted(pending_names)),
                 base_manifest=head.manifest,
                 predecessor_id=head.run_id,
             )
@@ -168,22 +182,57 @@ async def select_components(
 ) -> dict[str, Sequence[Diagnostic]]:
     """Return the `candidates` that must stay out of the head, each with its errors.
 
-    All are tried together, without those whose own files have errors. An error can also lie in a
-    file of another component, so `published` and those not yet blamed are then tried one by one.
+    All are tried together, without those that cause errors. That repeats for the rejected ones,
+    until none enters.
     """
-    rejected: dict[str, Sequence[Diagnostic]] = {}
-    entering = set(candidates)
-    while entering and (errors := await find_errors(entering)):
-        blamed = {name: own for name in entering if (own := _select_own_errors(errors, name))}
-        rejected |= blamed
-        entering = entering - blamed.keys() if blamed else set()
-    for name in dict.fromkeys([published, *sorted(set(candidates) - rejected.keys())]):
-        if name not in entering:
-            rejected[name] = await find_errors({*entering, name})
-            if not rejected[name]:
-                del rejected[name]
-                entering.add(name)
-    return rejected
+    entered: set[str] = set()
+
+    async def find_added_errors(names: Collection[str]) -> Sequence[Diagnostic]:
+        return await find_errors(entered.union(names))
+
+    while True:
+        rejected: dict[str, Sequence[Diagnostic]] = {}
+        entering = set(candidates) - entered
+        while entering and (errors := await find_added_errors(entering)):
+            rejected |= await _find_causes(entering, errors, published, find_added_errors)
+            entering -= rejected.keys()
+        if not entering and published in rejected:
+            rejected[published] = await find_added_errors({published})
+            entering = set() if rejected[published] else {published}
+        if not entering:
+            return rejected
+        entered |= entering
+
+
+async def _find_causes(
+    names: set[str], errors: Sequence[Diagnostic], published: str, find_errors: FindErrors
+) -> Mapping[str, Sequence[Diagnostic]]:
+    """Return at least one of the components `names` that cause `errors`, with its errors."""
+    blamed = {name: own for name in names if (own := _select_own_errors(errors, name))}
+    is_head_valid = sum(map(len, blamed.values())) == len(errors)
+    if is_head_valid and len(blamed) > _MAX_EXAMINED_COMPONENT_COUNT:
+        return blamed
+    keys = set(map(_get_error_key, errors))
+    # No other component resolves an error that remains from the component's attempt alone.
+    for suspects in (blamed.keys(), names - blamed.keys()):
+        causes = {}
+        for name in sorted(suspects):
+            if remaining := [e for e in await find_errors({name}) if _get_error_key(e) in keys]:
+                causes[name] = remaining
+        if causes:
+            return causes
+    # The components conflict with each other. One that can enter alone is left out last.
+    ranks = {name: (not await find_errors({name}), name == published, name) for name in names}
+    order = sorted(names, key=ranks.__getitem__)
+    for name in order:
+        if _get_error_key(errors[0]) not in map(_get_error_key, await find_errors(names - {name})):
+            return {name: errors}
+    return {order[0]: errors}
+
+
+def _get_error_key(error: Diagnostic) -> Hashable:
+    """The hint is left out, because it lists names that other components declare."""
+    return error.location, error.code, error.message
 
 
 def _select_own_errors(errors: Sequence[Diagnostic], component: str) -> list[Diagnostic]:

@@ -23,6 +23,7 @@ from retrycheck.service.storage.projects import get_heads
 from retrycheck.service.storage.runs import (
     RunDetails,
     StoredRun,
+    compute_content_digest,
     convert_options,
     get_manifests,
     get_models,
@@ -71,6 +72,13 @@ class SubmissionService:
     async def submit_run(
         self, sender: Sender, submission: Submission, sent: SentFiles
     ) -> StoredRun:
+        return await self._manifests.retry_without_memory(
+            lambda: self._try_submission(sender, submission, sent)
+        )
+
+    async def _try_submission(
+        self, sender: Sender, submission: Submission, sent: SentFiles
+    ) -> StoredRun:
         files = await self._manifests.verify_files(*sent)
         run = self.create_run(sender, submission, files)
         target = (
@@ -86,6 +94,8 @@ class SubmissionService:
             run = await self._replace_component(run, submission.project, submission.component)
         elif submission.base is not None:
             run = await self._apply_base(run, submission.base, submission)
+        if run.files is files:
+            run = self._split_canonically(run)
         try:
             return await self._coordinator.submit_run(run)
         except RequestError as error:
@@ -127,12 +137,20 @@ class SubmissionService:
             raise UnknownRunError(run_id)
         return await self._manifests.read_files(manifests[run_id])
 
+    def _split_canonically(self, run: NewRun) -> NewRun:
+        """Give equal files equal pages, so that their runs have the same content digest."""
+        files = self._manifests.build_files(run.files.list_files(), run.files)
+        if files.manifest == run.files.manifest:
+            return run
+        digest = run.request_digest or compute_content_digest(run.files.manifest, run.options)
+        return run._replace(files=files, request_digest=digest)
+
     async def _replace_component(self, run: NewRun, project: str, component: str) -> NewRun:
         head = (await self._database.look_up(Mode.READ, get_heads, [project])).get(project)
         if head is None:
             raise create_unknown_project_error(project)
         changes = {component: run.files.list_files(get_component_prefix(component))}
-        head_files = (await self._manifests.read_files(head.manifest)).list_files()
+        head_files = (await self._manifests.read_head(head.manifest, run.files)).list_files()
         pending_components = sorted(head.pending_manifests.keys() - {component})
         return run._replace(
             files=self._manifests.build_files(replace_components(head_files, changes), run.files),

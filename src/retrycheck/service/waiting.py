@@ -34,13 +34,19 @@ class RunWatcher:
         self._is_closed = False
 
     def announce_run(self, run: StoredRun) -> None:
-        """Publish a run whose state is durable."""
+        """Publish a run whose state is durable, or raise `DamagedDataError`."""
+        if not run.is_intact:
+            raise DamagedDataError(run.status.error)
         if run.status.has_ended:
             self._ended_runs[run.status.id] = run
             self._known_run_ids.pop(run.status.id, None)
             self._wake_waiters(run.status.id)
         elif run.status.id not in self._ended_runs:
             self._known_run_ids[run.status.id] = None
+
+    def forget_runs(self) -> None:
+        self._ended_runs.clear()
+        self._known_run_ids.clear()
 
     async def find_run(self, run_id: str, timeout_seconds: float) -> StoredRun:
         """Return the run when it has ended or after the timeout, or raise `UnknownRunError`."""
@@ -77,7 +83,5 @@ class RunWatcher:
         run = (await self._database.look_up(Mode.READ, get_runs, [run_id])).get(run_id)
         if run is None:
             raise UnknownRunError(run_id)
-        if not run.is_intact:
-            raise DamagedDataError(f"the stored run {run_id} is damaged")
         self.announce_run(run)
         return run

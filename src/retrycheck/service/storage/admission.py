@@ -10,14 +10,15 @@ import msgspec
 from retrycheck.client.names import generate_run_id
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.values import compute_digest
-from retrycheck.service.errors import KeyReusedError, MissingContentError, RequestError
+from retrycheck.service.errors import KeyReusedError, RequestError
 from retrycheck.service.storage import runs
 from retrycheck.service.storage.batches import Operation, WriteOrder
 from retrycheck.service.storage.blobs import insert_blobs, pin_blobs
-from retrycheck.service.storage.manifests import VerifiedFiles
+from retrycheck.service.storage.manifests import LostContentError, VerifiedFiles
 from retrycheck.service.storage.queue import QueueLimit, RunQueue
+from retrycheck.service.storage.reservations import reserve_versions
 from retrycheck.service.storage.runs import RUN_COLUMNS, RunDetails, StoredRun
-from retrycheck.service.storage.transactions import RolledBackError, Transaction
+from retrycheck.service.storage.transactions import RolledBackError, Row, Transaction
 
 _INSERTED_COLUMNS = (
     *("submitter", "idempotency_key", "id", "content_digest", "request_digest", "job_key"),
@@ -82,9 +83,10 @@ class _Batch:
         self._reusable = _find_reusable_runs(transaction, new_runs)
         predecessor_ids = list({run.predecessor_id for run in new_runs if run.predecessor_id})
         self._overdue_checks = runs.get_overdue_checks(transaction, predecessor_ids)
-        uploads = sorted({digest for run in new_runs for digest in run.files.unpinned_digests})
-        # An upload expires, and a failover can undo it.
-        self._lost_digests = pin_blobs(transaction, uploads)
+        self._publication_keys = _find_publication_keys(transaction, new_runs)
+        digests = set[bytes]().union(*(run.files.list_required_digests() for run in new_runs))
+        # An upload expires, a failover can undo it, and a restore also removes pinned blobs.
+        self._lost_digests = pin_blobs(transaction, sorted(digests))
         self._admitted: list[NewRun] = []
         self._rows: list[_Columns] = []
 
@@ -100,8 +102,10 @@ class _Batch:
             if request != (saved_digest, saved["deadline_seconds"]):
                 raise KeyReusedError(run.idempotency_key)
             return Admission(runs.decode_run(saved), is_new=False)
-        if lost_digests := self._lost_digests.intersection(run.files.unpinned_digests):
-            raise MissingContentError(lost_digests)
+        if (run.submitter, run.idempotency_key) in self._publication_keys:
+            raise KeyReusedError(run.idempotency_key)
+        if self._lost_digests and (lost := self._lost_digests & run.files.list_required_digests()):
+            raise LostContentError(lost)
         manifests = filter(None, (run.files.manifest, run.base_manifest))
         if not all(self._get_reusable_run(run, manifest) for manifest in manifests):
             self._queue.check_limit(run.submitter, run.queue_limit)
@@ -116,6 +120,7 @@ class _Batch:
         transaction = self._transaction
         blobs = [blob for run in self._admitted for blob in run.files.new_blobs]
         insert_blobs(transaction, blobs, is_pinned=True)
+        reserve_versions(transaction, (run.checker_version for run in self._admitted))
         inserted_count = transaction.execute_many(
             f"INSERT INTO runs ({', '.join(_INSERTED_COLUMNS)}) "
             f"VALUES ({', '.join('?' * len(_INSERTED_COLUMNS))}) ON CONFLICT DO NOTHING",
@@ -181,19 +186,27 @@ class _Batch:
 def _find_saved_runs(
     transaction: Transaction, new_runs: Sequence[NewRun]
 ) -> dict[tuple[str, str], _Columns]:
-    submitters = list({run.submitter for run in new_runs})
-    rows = transaction.query_keys(
-        f"SELECT idempotency_key, request_digest, deadline_seconds, {RUN_COLUMNS} FROM runs "
-        f"WHERE submitter IN ({', '.join('?' * len(submitters))}) AND idempotency_key IN {{keys}}",
-        [run.idempotency_key for run in new_runs],
-        *submitters,
-    )
+    source = f"idempotency_key, request_digest, deadline_seconds, {RUN_COLUMNS} FROM runs"
     saved = {}
-    for key, request_digest, deadline_seconds, *row in rows:
+    for key, request_digest, deadline_seconds, *row in _query_by_key(transaction, source, new_runs):
         columns = runs.name_columns(tuple(row))
         columns |= {"request_digest": request_digest, "deadline_seconds": deadline_seconds}
         saved[columns["submitter"], key] = columns
     return saved
+
+
+def _find_publication_keys(transaction: Transaction, new_runs: Sequence[NewRun]) -> set[Row]:
+    return set(_query_by_key(transaction, "submitter, idempotency_key FROM publications", new_runs))
+
+
+def _query_by_key(transaction: Transaction, source: str, new_runs: Sequence[NewRun]) -> list[Row]:
+    submitters = list({run.submitter for run in new_runs})
+    return transaction.query_keys(
+        f"SELECT {source} "
+        f"WHERE submitter IN ({', '.join('?' * len(submitters))}) AND idempotency_key IN {{keys}}",
+        [run.idempotency_key for run in new_runs],
+        *submitters,
+    )
 
 
 def _find_reusable_runs(

@@ -12,6 +12,7 @@ import msgspec
 import zstandard
 
 from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
+from retrycheck.service.storage.reservations import reserve_versions
 from retrycheck.service.storage.transactions import Row, StoreError, Transaction
 
 _BATCH_ROW_COUNT = 200
@@ -25,12 +26,14 @@ _INITIAL_TABLE_KEYS = {
     "runs": ("id",),
     "cached_results": ("key", "facts_digest"),
 }
-_TABLE_KEYS = _INITIAL_TABLE_KEYS | {
+_PROJECT_TABLE_KEYS = _INITIAL_TABLE_KEYS | {
     "projects": ("name",),
     "components": ("project", "name"),
     "publications": ("submitter", "idempotency_key"),
     "run_labels": ("key", "value", "run_id"),
 }
+_TABLE_KEYS = _PROJECT_TABLE_KEYS | {"blob_copies": ("digest",)}
+_EARLIER_TABLE_KEYS = {1: _INITIAL_TABLE_KEYS, 2: _PROJECT_TABLE_KEYS}
 
 
 class _Header(msgspec.Struct, tag="retrycheck backup"):
@@ -66,7 +69,7 @@ def write_backup(transaction: Transaction, file: IO[bytes]) -> int:
 
         write_record(_Header(1, schema_version))
         row_count = 0
-        for table in _TABLE_KEYS if schema_version > 1 else _INITIAL_TABLE_KEYS:
+        for table in _EARLIER_TABLE_KEYS.get(schema_version, _TABLE_KEYS):
             for batch in _iter_batches(transaction, table):
                 write_record(batch)
                 row_count += len(batch.rows)
@@ -91,6 +94,9 @@ def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
                 row_count += len(rows)
     if last_record != _End(row_count):
         raise StoreError("the backup is incomplete; nothing was restored")
+    if get_schema_version(transaction) not in _EARLIER_TABLE_KEYS:
+        rows = transaction.query("SELECT checker_version FROM runs WHERE finished_at IS NULL")
+        reserve_versions(transaction, (version for (version,) in rows))
     return row_count
 
 
@@ -104,17 +110,10 @@ def _check_version(subject: str, schema_version: int) -> None:
 
 def _iter_batches(transaction: Transaction, table: str) -> Iterator[_Rows]:
     columns = transaction.list_columns(table)
-    key_columns = _TABLE_KEYS[table]
-    key, placeholders = ", ".join(key_columns), ", ".join("?" * len(key_columns))
-    last_key: list[object] = []
-    while rows := transaction.query(
-        f"SELECT {', '.join(columns)} FROM {table} "
-        f"{f'WHERE ({key}) > ({placeholders})' if last_key else ''} ORDER BY {key} LIMIT ?",
-        *last_key,
-        _BATCH_ROW_COUNT,
-    ):
+    # Paging by the primary key would skip or repeat the rows after a damaged key.
+    sql = f"SELECT {', '.join(columns)} FROM {table}"
+    for rows in transaction.iter_row_batches(sql, _BATCH_ROW_COUNT):
         yield _Rows(table, columns, rows)
-        last_key = [rows[-1][columns.index(column)] for column in key_columns]
 
 
 def _iter_records(file: IO[bytes]) -> Iterator[_Header | _Rows | _End]:
@@ -135,5 +134,10 @@ def _insert_rows(transaction: Transaction, batch: _Rows) -> None:
     transaction.execute_many(
         f"INSERT INTO {table} ({', '.join(columns)}) VALUES ({', '.join('?' * len(columns))}) "
         f"ON CONFLICT ({', '.join(_TABLE_KEYS[table])}) DO UPDATE SET {assignments}",
-        batch.rows,
+        (tuple(map(_replace_null_characters, row)) for row in batch.rows),
     )
+
+
+def _replace_null_characters(value: object) -> object:
+    """PostgreSQL refuses U+0000, which a flipped bit in SQLite can produce."""
+    return value.replace("\0", "\N{REPLACEMENT CHARACTER}") if isinstance(value, str) else value

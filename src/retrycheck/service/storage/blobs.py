@@ -86,9 +86,11 @@ def list_damaged_digests(transaction: Transaction) -> frozenset[bytes]:
 
 async def read_frames(database: Database, digests: Collection[bytes]) -> dict[bytes, bytes]:
     """Return the verified frames of the stored blobs `digests`, or raise `DamagedDataError`."""
-    frames = await database.look_up(Mode.UNCONFIRMED, _get_intact_frames, digests)
+    frames = await database.look_up(Mode.UNCONFIRMED, get_intact_frames, digests)
     # A deposed primary can lack what its successor has accepted.
-    frames |= await database.look_up(Mode.READ, _get_intact_frames, set(digests) - frames.keys())
+    frames |= await database.look_up(Mode.READ, get_intact_frames, set(digests) - frames.keys())
+    if damaged_digests := sorted(set(digests) - frames.keys()):
+        frames |= await database.run(Mode.WRITE, restore_copies, damaged_digests)
     if damaged_digests := sorted(set(digests) - frames.keys()):
         await database.run(Mode.WRITE, _mark_damaged, damaged_digests)
         _LOGGER.error("the blob %s is damaged", damaged_digests[0].hex())
@@ -96,12 +98,27 @@ async def read_frames(database: Database, digests: Collection[bytes]) -> dict[by
     return frames
 
 
+def restore_copies(transaction: Transaction, digests: Sequence[bytes]) -> dict[bytes, bytes]:
+    """Replace those of the blobs `digests` that have an intact copy, and return their frames."""
+    rows = transaction.query_keys(
+        "SELECT digest, content FROM blob_copies WHERE digest IN {keys}", digests
+    )
+    copies = compress_blobs(row for row in rows if hashlib.sha256(row[1]).digest() == row[0])
+    transaction.query_keys(
+        "UPDATE blobs SET is_pinned = 2 WHERE digest IN {keys}", [blob.digest for blob in copies]
+    )
+    insert_blobs(transaction, copies, is_pinned=True)
+    for blob in copies:
+        _LOGGER.error("the blob %s is damaged, and its copy replaces it", blob.digest.hex())
+    return {blob.digest: blob.frame for blob in copies}
+
+
 def stop_report_reuse(transaction: Transaction) -> None:
     """Any stored report may include damaged data, so equal submissions must be executed again."""
     transaction.query("UPDATE runs SET is_reusable = 0 WHERE is_reusable = 1")
 
 
-def _get_intact_frames(transaction: Transaction, digests: Sequence[bytes]) -> dict[bytes, bytes]:
+def get_intact_frames(transaction: Transaction, digests: Sequence[bytes]) -> dict[bytes, bytes]:
     decompressor = zstandard.ZstdDecompressor()
 
     def is_intact(digest: bytes, frame: bytes) -> bool:

@@ -17,6 +17,7 @@ from retrycheck.service.storage import runs
 from retrycheck.service.storage.batches import Operation, WriteOrder
 from retrycheck.service.storage.blobs import Blob
 from retrycheck.service.storage.reports import ReportPages, insert_reports
+from retrycheck.service.storage.reservations import RESERVED_VERSIONS
 from retrycheck.service.storage.runs import RUN_COLUMNS, RunDetails, StoredRun
 from retrycheck.service.storage.transactions import Row, Transaction
 
@@ -34,9 +35,10 @@ _IS_SAME_JOB = (
     "AND is_cancelled = 0 AND runs.is_cancelled = 0"
 )
 # A run of another checker version is left to the servers of that version, while there are any.
+# One of a later release always is.
 _IS_CLAIMABLE = (
     f"{_IS_QUEUED} AND "
-    "(checker_version = ? OR checker_version NOT IN (SELECT checker_version FROM servers)) "
+    f"(checker_version = ? OR checker_version NOT IN ({RESERVED_VERSIONS})) "
     f"AND NOT EXISTS (SELECT 1 FROM runs AS other WHERE {IS_RUNNING} AND {_IS_SAME_JOB})"
 )
 _END_COLUMNS = (
@@ -146,7 +148,8 @@ def _claim_runs(transaction: Transaction, claims: Sequence[Claim]) -> list[list[
             claim.checker_version,
         )
         claimed = {row[0]: _decode_lease(row) for row in rows}
-        results.append([claimed[run_id] for run_id in run_ids.values()])
+        # No row matches a damaged identifier.
+        results.append([claimed[run_id] for run_id in run_ids.values() if run_id in claimed])
     return results
 
 

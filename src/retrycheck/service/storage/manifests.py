@@ -1,13 +1,14 @@
 """Verifies the files of a submission before its transaction, and lays files over others.
 
-A server remembers the pages that are pinned, so the cost is in proportion to the new pages.
+A server remembers the pages that are pinned, so the cost is in proportion to the new pages. A
+restore or a recovery can remove them, so the transaction confirms `list_required_digests`.
 """
 
 import asyncio
 import hashlib
 import itertools
-from collections.abc import Collection, Mapping, Sequence
-from typing import NamedTuple
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
+from typing import NamedTuple, TypeVar
 
 import msgspec
 import zstandard
@@ -21,13 +22,20 @@ from retrycheck.service.errors import InvalidRequestError, MissingContentError, 
 from retrycheck.service.storage import blobs
 from retrycheck.service.storage.blobs import Blob, BlobState, compress_blobs, split_digests
 from retrycheck.service.storage.database import Database
-from retrycheck.service.storage.transactions import DamagedDataError, Mode
+from retrycheck.service.storage.transactions import DamagedDataError, Mode, Transaction
 
 _MAX_MANIFEST_BYTES = 32 * 2**20
 _REMEMBERED_FILE_COUNT = 2 * MAX_FILE_COUNT
 # More content than this is compressed on a thread, and stored outside the batching writer.
 _MAX_INLINE_BYTES = 2**19
 _PAGE_DECODER = msgspec.json.Decoder(ManifestPage)
+
+
+_Result = TypeVar("_Result")
+
+
+class LostContentError(MissingContentError):
+    """A transaction lacks blobs that were stored when its files were verified."""
 
 
 class StoredFile(NamedTuple):
@@ -52,6 +60,16 @@ class VerifiedFiles(NamedTuple):
 
     def list_files(self, prefix: str = "") -> dict[str, StoredFile]:
         return {prefix + name: f for page in self.pages.values() for name, f in page.files.items()}
+
+    def list_required_digests(self) -> set[bytes]:
+        """Return the blobs that a transaction must pin or find pinned, beside `new_blobs`.
+
+        A page is pinned in one transaction with its files, so a pinned page stands for them.
+        """
+        new_digests = {blob.digest for blob in self.new_blobs}
+        new_pages = self.pages.keys() & new_digests.union(self.unpinned_digests)
+        files = (file.digest for page in new_pages for file in self.pages[page].files.values())
+        return {*self.pages, *files, *self.unpinned_digests} - new_digests
 
 
 class ManifestIndex:
@@ -87,10 +105,32 @@ class ManifestIndex:
 
     async def read_files(self, manifest: bytes) -> VerifiedFiles:
         """Return the files of a stored manifest."""
+        restored_digests: set[bytes] = set()
+        while True:
+            try:
+                return await self.verify_files(split_digests(manifest), {})
+            except MissingContentError as error:
+                digests = list(map(bytes.fromhex, error.reply.missing))
+            frames = await self._database.run(Mode.WRITE, blobs.restore_copies, digests)
+            if damaged_digests := set(digests) - (frames.keys() - restored_digests):
+                raise DamagedDataError(f"the stored blob {min(damaged_digests).hex()} is damaged")
+            restored_digests.update(frames)
+
+    async def retry_without_memory(self, call: Callable[[], Awaitable[_Result]]) -> _Result:
+        """Repeat `call` once if the store lacks blobs that this index may have taken for pinned."""
         try:
-            return await self.verify_files(split_digests(manifest), {})
-        except MissingContentError as error:
-            raise DamagedDataError(f"the stored blob {error.reply.missing[0]} is damaged") from None
+            return await call()
+        except (LostContentError, DamagedDataError):
+            self.forget_files()
+        return await call()
+
+    async def read_head(self, manifest: bytes, sent: VerifiedFiles) -> VerifiedFiles:
+        """Like `read_files`, but the blobs of a request, `sent`, replace damaged ones."""
+        try:
+            return await self.read_files(manifest)
+        except DamagedDataError:
+            await self._database.run(Mode.WRITE, pin_files, sent)
+        return await self.read_files(manifest)
 
     def build_files(self, files: Mapping[str, StoredFile], source: VerifiedFiles) -> VerifiedFiles:
         """Return the manifest of `files`, each of which is pinned or belongs to `source`."""
@@ -157,6 +197,12 @@ class ManifestIndex:
             return compress_blobs(contents.items())
         await upload_blobs(self._database, contents)
         return []
+
+
+def pin_files(transaction: Transaction, files: VerifiedFiles) -> None:
+    blobs.insert_blobs(transaction, files.new_blobs, is_pinned=True)
+    if lost_digests := blobs.pin_blobs(transaction, sorted(files.list_required_digests())):
+        raise LostContentError(lost_digests)
 
 
 async def upload_blobs(database: Database, contents: Mapping[bytes, bytes]) -> None:

@@ -5,7 +5,7 @@ defaults, because servers of the previous release share the store during a rolli
 migration rewrites `blobs` or `report_pages`.
 """
 
-from retrycheck.service.storage.transactions import Transaction
+from retrycheck.service.storage.transactions import DialectStatement, Transaction
 
 _INITIAL_SCHEMA = (
     """CREATE TABLE tokens (
@@ -132,7 +132,23 @@ _PROJECTS = (
     "ALTER TABLE servers ADD COLUMN ended_run_count BIGINT NOT NULL DEFAULT 0",
 )
 
-MIGRATIONS: tuple[tuple[str, ...], ...] = (_INITIAL_SCHEMA, _PROJECTS)
+_RESERVATIONS_AND_COPIES = (
+    # See `reservations`. The column is NULL in the row of a process.
+    "ALTER TABLE servers ADD COLUMN reserving_release BIGINT",
+    DialectStatement(
+        sqlite="""CREATE TRIGGER keep_reservations BEFORE DELETE ON servers
+            WHEN OLD.reserving_release IS NOT NULL BEGIN SELECT RAISE(IGNORE); END""",
+        postgres="""CREATE RULE keep_reservations AS ON DELETE TO servers
+            WHERE OLD.reserving_release IS NOT NULL DO INSTEAD NOTHING""",
+    ),
+    "CREATE TABLE blob_copies (digest BLOB PRIMARY KEY, content BLOB NOT NULL)",
+)
+
+MIGRATIONS: tuple[tuple[str | DialectStatement, ...], ...] = (
+    _INITIAL_SCHEMA,
+    _PROJECTS,
+    _RESERVATIONS_AND_COPIES,
+)
 
 
 def migrate_schema(transaction: Transaction) -> int:

@@ -13,13 +13,14 @@ down instead, and any warning during a commit counts as failure.
 import contextlib
 import os
 import socket
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeVar
 
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
 from retrycheck.service.storage.transactions import (
+    DialectStatement,
     Mode,
     RolledBackError,
     Row,
@@ -104,6 +105,12 @@ class PostgresTransaction:
         self.query(sql.format(rows=f"SELECT * FROM unnest({arrays})"), *columns)
         return self._cursor.rowcount
 
+    def iter_row_batches(self, sql: str, row_count: int) -> Iterator[list[Row]]:
+        with self._cursor.connection.cursor("row_batches", binary=True) as cursor:
+            cursor.execute(sql)
+            while rows := cursor.fetchmany(row_count):
+                yield rows
+
     def list_columns(self, table: str) -> list[str]:
         self.query(f"SELECT * FROM {table} LIMIT 0")
         return [column.name for column in self._cursor.description or ()]
@@ -114,8 +121,8 @@ class PostgresTransaction:
     def lock_schema(self) -> None:
         self.query("SELECT pg_advisory_xact_lock(?)", _SCHEMA_LOCK_ID)
 
-    def define_schema(self, sql: str) -> None:
-        self.query(sql.replace("BLOB", "BYTEA"))
+    def define_schema(self, sql: str | DialectStatement) -> None:
+        self.query(sql.replace("BLOB", "BYTEA") if isinstance(sql, str) else sql.postgres)
 
 
 class PostgresSession:
@@ -123,7 +130,9 @@ class PostgresSession:
         try:
             parameters = _DEFAULT_PARAMETERS | conninfo_to_dict(url)
         except psycopg.ProgrammingError as error:
-            raise StoreError(f"invalid PostgreSQL URL: {str(error).strip()}") from error
+            # libpq quotes the URL or a part of it, which can be the password.
+            reason = str(error).partition('"')[0].strip(": \n")
+            raise StoreError(f"invalid PostgreSQL URL: {reason}") from None
         self._conninfo = make_conninfo("", **parameters | {"target_session_attrs": "read-write"})
         self._connection: psycopg.Connection[Row] | None = None
         # A duplicate of the connection's descriptor, which libpq cannot close under `interrupt`.

@@ -5,11 +5,11 @@ from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from retrycheck.client.protocol import ComponentStatus, ProjectStatus, PublicationStatus
-from retrycheck.service.errors import KeyReusedError, MissingContentError, RequestError
+from retrycheck.service.errors import KeyReusedError, RequestError
 from retrycheck.service.storage.admission import NewRun, admit_runs
-from retrycheck.service.storage.blobs import insert_blobs, pin_blobs
-from retrycheck.service.storage.manifests import VerifiedFiles
-from retrycheck.service.storage.runs import get_run
+from retrycheck.service.storage.copies import copy_pages
+from retrycheck.service.storage.manifests import VerifiedFiles, pin_files
+from retrycheck.service.storage.runs import get_intact_manifests, get_run
 from retrycheck.service.storage.transactions import RolledBackError, Transaction
 
 
@@ -57,7 +57,12 @@ def get_heads(transaction: Transaction, projects: Sequence[str]) -> dict[str, He
     for project, *_, component, manifest in rows:
         if component is not None:
             pending[project][component] = manifest
-    return {row[0]: Head(row[1], row[2], row[3], pending[row[0]]) for row in rows}
+    # The run of a head has the same manifest, with a checksum.
+    manifests = get_intact_manifests(transaction, list({row[3] for row in rows} - {None}))
+    return {
+        name: Head(version, manifests.get(run_id) or manifest, run_id, pending[name])
+        for name, version, manifest, run_id, *_ in rows
+    }
 
 
 def get_project(transaction: Transaction, project: str) -> ProjectStatus | None:
@@ -83,6 +88,9 @@ def find_publication(
         request.idempotency_key,
     )
     if not rows:
+        sql = "SELECT 1 FROM runs WHERE submitter = ? AND idempotency_key = ?"
+        if transaction.query(sql, request.submitter, request.idempotency_key):
+            raise KeyReusedError(request.idempotency_key)
         return None
     request_digest, version, run_id, error = rows[0]
     if request_digest != request.request_digest:
@@ -105,11 +113,11 @@ def save_publication(
         if isinstance(admission, RequestError):
             raise admission
         run = admission.run.status
+        copy_pages(transaction, list(change.run.files.pages))
     if error is not None:
         run = None
-        insert_blobs(transaction, request.files.new_blobs, is_pinned=True)
-        if lost_digests := pin_blobs(transaction, request.files.unpinned_digests):
-            raise MissingContentError(lost_digests)
+        pin_files(transaction, request.files)
+        copy_pages(transaction, list(request.files.pages))
     _update_components(transaction, request, change.errors)
     version = change.previous.version + 1
     if not transaction.query(

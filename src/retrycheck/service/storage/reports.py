@@ -27,6 +27,10 @@ ReportPages = list[tuple[bytes, bytes]]
 class MissingChunksError(StoreError):
     """A report lists chunks that this node of the store does not have."""
 
+    def __init__(self, digests: set[bytes]) -> None:
+        super().__init__(f"the store lacks {len(digests)} chunks of a report")
+        self.digests = digests
+
 
 def build_pages(chunk_digests: Sequence[bytes]) -> ReportPages:
     ends = [
@@ -57,7 +61,7 @@ def insert_reports(transaction: Transaction, pages: ReportPages, chunks: Sequenc
     )
     new_pages = sorted((key, listings[key]) for key in listings.keys() - {row[0] for row in rows})
     if missing_digests := find_unpinned_digests(transaction, _list_chunks(new_pages)):
-        raise MissingChunksError(f"the store lacks {len(missing_digests)} chunks of a report")
+        raise MissingChunksError(missing_digests)
     transaction.insert_rows(
         "INSERT INTO report_pages (digest, chunk_digests) {rows} ON CONFLICT DO NOTHING", new_pages
     )

@@ -3,11 +3,11 @@
 import contextlib
 import hashlib
 from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, get_args
 
 import msgspec
 
-from retrycheck.client.protocol import RunProgress, RunStatus
+from retrycheck.client.protocol import RunProgress, RunState, RunStatus
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage.blobs import split_digests
 from retrycheck.service.storage.transactions import Row, Transaction
@@ -38,7 +38,7 @@ class RunDetails(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class StoredRun(NamedTuple):
-    """Once `status.has_ended`, a run never changes. Believe it only if `is_intact`."""
+    """Once `status.has_ended`, a run never changes. One that is not `is_intact` is `failed`."""
 
     status: RunStatus
     report_page_digests: list[bytes]
@@ -88,6 +88,9 @@ def decode_run(columns: Mapping[str, Any]) -> StoredRun:
     if (details := decode_details(columns.get("details"))) is None:
         details, is_intact = RunDetails(), False
     members: dict[str, Any] = {name: columns.get(name) for name in _STATUS_COLUMNS}
+    if not is_intact or members["state"] not in get_args(RunState):
+        is_intact, error = False, f"the stored run {members['id']} is damaged"
+        members |= {"state": "failed", "model_hash": None, "error": error}
     status = RunStatus(
         is_cancelled=bool(columns.get("is_cancelled")),
         progress=decode_progress(columns.get("progress")),
@@ -139,6 +142,17 @@ def get_models(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, St
 
 def get_manifests(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, bytes]:
     return dict(transaction.query_keys("SELECT id, manifest FROM runs WHERE id IN {keys}", run_ids))
+
+
+def get_intact_manifests(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, bytes]:
+    """Return the manifests that match the content digests of their runs."""
+    sql = "SELECT id, manifest, options, content_digest FROM runs WHERE id IN {keys}"
+    return {
+        run_id: manifest
+        for run_id, manifest, column, digest in transaction.query_keys(sql, run_ids)
+        if (options := decode_options(column))
+        and compute_content_digest(manifest, options) == digest
+    }
 
 
 def get_overdue_checks(

@@ -11,6 +11,7 @@ from typing import NamedTuple
 from retrycheck.client.protocol import RunProgress
 from retrycheck.service.storage.blobs import list_damaged_digests
 from retrycheck.service.storage.leases import IS_RUNNING, Fence, record_progress
+from retrycheck.service.storage.reservations import reserve_versions
 from retrycheck.service.storage.transactions import Transaction
 
 
@@ -77,6 +78,7 @@ def record_heartbeat(
         *server,
         *activity,
     )
+    reserve_versions(transaction, [server.checker_version])
     record_progress(transaction, progress)
     transaction.execute_many(
         "DELETE FROM servers WHERE id = ? AND heartbeat_count = ?", suspects.items()
@@ -100,6 +102,6 @@ def record_heartbeat(
 def list_servers(transaction: Transaction) -> list[ServerRecord]:
     rows = transaction.query(
         "SELECT id, name, checker_version, heartbeat_count, worker_count, ended_run_count "
-        "FROM servers ORDER BY name"
+        "FROM servers WHERE reserving_release IS NULL ORDER BY name"
     )
     return [ServerRecord(ServerIdentity(*r[:3]), r[3], ServerActivity(*r[4:])) for r in rows]

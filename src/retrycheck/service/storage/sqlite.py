@@ -22,6 +22,8 @@ from typing import TypeVar
 
 from retrycheck.batching import iter_batches
 from retrycheck.service.storage.transactions import (
+    CorruptDatabaseError,
+    DialectStatement,
     Mode,
     Row,
     StoreError,
@@ -71,6 +73,11 @@ class SqliteTransaction:
             inserted_count += cursor.rowcount
         return inserted_count
 
+    def iter_row_batches(self, sql: str, row_count: int) -> Iterator[list[Row]]:
+        cursor = self._connection.execute(sql)
+        while rows := cursor.fetchmany(row_count):
+            yield rows
+
     def list_columns(self, table: str) -> list[str]:
         return [name for (name,) in self.query("SELECT name FROM pragma_table_info(?)", table)]
 
@@ -80,8 +87,8 @@ class SqliteTransaction:
     def lock_schema(self) -> None:
         """A write transaction already excludes every other writer."""
 
-    def define_schema(self, sql: str) -> None:
-        self._connection.execute(sql)
+    def define_schema(self, sql: str | DialectStatement) -> None:
+        self._connection.execute(sql if isinstance(sql, str) else sql.sqlite)
 
 
 class SqliteSession:
@@ -99,13 +106,18 @@ class SqliteSession:
                 if self._is_interrupted or not isinstance(error, BlockingIOError):
                     raise StoreUnavailableError(f"SQLite file {self._path}: {error}") from error
             except sqlite3.OperationalError as error:
-                if error.sqlite_errorname == "SQLITE_ERROR":
+                # An error that Python's module raises itself has no name.
+                error_name = getattr(error, "sqlite_errorname", "SQLITE_ERROR")
+                if error_name == "SQLITE_ERROR":
                     raise StoreError(f"SQLite file {self._path}: {error}") from error
-                is_busy = error.sqlite_errorname.startswith("SQLITE_BUSY")
+                is_busy = error_name.startswith("SQLITE_BUSY")
                 if self._is_interrupted or not is_busy:
                     raise StoreUnavailableError(f"SQLite file {self._path}: {error}") from error
             except sqlite3.DatabaseError as error:
-                raise StoreError(f"SQLite file {self._path}: {error}") from error
+                # SQLITE_CORRUPT and SQLITE_NOTADB have no subclass.
+                is_corrupt = type(error) is sqlite3.DatabaseError
+                error_type = CorruptDatabaseError if is_corrupt else StoreError
+                raise error_type(f"SQLite file {self._path}: {error}") from error
             # SQLite's own busy handler backs off to 100 ms, which would dominate a run's latency.
             time.sleep(_LOCK_POLL_SECONDS)
 
@@ -130,6 +142,8 @@ class SqliteSession:
         connection = sqlite3.connect(
             self._path, timeout=0, isolation_level=None, check_same_thread=False
         )
+        # Damaged text must reach the checksum of its row, and not fail the whole query.
+        connection.text_factory = lambda content: content.decode(errors="replace")
         for pragma in _PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")
         return connection

@@ -1,8 +1,8 @@
 """What the two SQL dialects offer: sessions, transactions, their modes and their errors."""
 
 import enum
-from collections.abc import Callable, Iterable, Sequence
-from typing import Any, Protocol, TypeVar
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 Row = tuple[Any, ...]
 _Result = TypeVar("_Result")
@@ -22,6 +22,17 @@ class RolledBackError(StoreUnavailableError):
 
 class DamagedDataError(StoreError):
     """Stored data is absent although a row refers to it, or does not match its checksum."""
+
+
+class CorruptDatabaseError(StoreError):
+    """SQLite cannot read the structure of its file."""
+
+
+class DialectStatement(NamedTuple):
+    """A DDL statement for which the dialects have no common form."""
+
+    sqlite: str
+    postgres: str
 
 
 class Mode(enum.Enum):
@@ -53,6 +64,9 @@ class Transaction(Protocol):
     def insert_rows(self, sql: str, rows: Sequence[Row]) -> int:
         """Run `INSERT ... {rows} ...` with few statements, and return the number of new rows."""
 
+    def iter_row_batches(self, sql: str, row_count: int) -> Iterator[list[Row]]:
+        """Run one query, and yield at most `row_count` of its rows at a time."""
+
     def list_columns(self, table: str) -> list[str]: ...
 
     def get_time(self) -> float:
@@ -61,7 +75,7 @@ class Transaction(Protocol):
     def lock_schema(self) -> None:
         """Exclude other migrations until this transaction ends."""
 
-    def define_schema(self, sql: str) -> None:
+    def define_schema(self, sql: str | DialectStatement) -> None:
         """Run one DDL statement that uses the types BLOB, BIGINT, TEXT and DOUBLE PRECISION."""
 
 
