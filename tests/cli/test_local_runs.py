@@ -133,3 +133,22 @@ def test_small_edit_does_not_rewrite_the_snapshot(model_path):
     model_path.write_text("\n" + TEXT)
     check_path(model_path.parent)
     assert path.read_bytes() != snapshot
+
+
+def test_damaged_result_database_is_created_again(tmp_path):
+    (path := tmp_path / "small.yaml").write_text(TEXT.partition("# padding")[0])
+    report = check_path(path)
+    database_path = Path(os.environ["RETRYCHECK_CACHE_DIR"], "results.db")
+    content = database_path.read_bytes()
+    variants = [content[:size] for size in (10, 5000, len(content) // 2)]
+    variants += [
+        content[:i] + bytes(4096) + content[i + 4096 :] for i in range(0, len(content), 4096)
+    ]
+    schema_index = content.index(b"CREATE TABLE cached_results")
+    for index, mask in itertools.product(
+        [*range(16, 64), *range(schema_index, schema_index + 80)], (1, 128)
+    ):
+        variants.append(content[:index] + bytes([content[index] ^ mask]) + content[index + 1 :])
+    for variant in variants:
+        database_path.write_bytes(variant)
+        assert check_path(path) == report

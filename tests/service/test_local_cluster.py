@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import stat
 import tempfile
@@ -10,6 +11,8 @@ from pathlib import Path
 import psutil
 import pytest
 
+from retrycheck.service.errors import ConfigurationError
+from retrycheck.service.local_cluster.directory import DataDirectory
 from tests.support.cluster import LocalCluster, is_running, run_command, wait_until
 from tests.support.nodes import create_unique_files
 
@@ -97,3 +100,28 @@ def test_cluster_that_cannot_become_ready_says_why_and_exits(tmp_path):
     assert result.returncode == 2
     assert b"not ready after 30 s (--start-timeout): 0 of 2 workers have connected" in result.stderr
     assert b"this worker is stuck" in result.stderr
+
+
+def test_admin_on_a_copied_directory_leaves_the_original_alone(tmp_path):
+    with LocalCluster(tmp_path / "original") as cluster:
+        cluster.create_token("billing")
+        cluster.kill()
+        shutil.copytree(tmp_path / "original", tmp_path / "copy")
+        options = [f"--data-dir={tmp_path / name}" for name in ("copy", "original")]
+        assert run_command("admin", "revoke-token", "billing", options[0]).returncode == 0
+        listings = [run_command("admin", "list-tokens", option).stdout for option in options]
+        assert [b"revoked" in listing for listing in listings] == [True, False]
+        (tmp_path / "copy/settings.json").write_text('{"store": "postgres"}')
+        assert b"is not running" in run_command("admin", "list-tokens", options[0]).stderr
+        cluster.start()
+
+
+def test_postgres_cluster_refuses_a_directory_with_a_restored_sqlite_store(tmp_path):
+    for arguments in (
+        ("create-token", "billing", f"--data-dir={tmp_path}"),
+        ("backup", tmp_path / "backup", f"--data-dir={tmp_path}"),
+        ("restore", tmp_path / "backup", f"--data-dir={tmp_path / 'new'}"),
+    ):
+        assert run_command("admin", *arguments).returncode == 0
+    with pytest.raises(ConfigurationError, match="holds a cluster with --store sqlite"):
+        DataDirectory(tmp_path / "new").load_settings("postgres")

@@ -43,6 +43,16 @@ ModelLoader.load = lambda self, files: (
     leaked.append(b"x" * {MEMORY_LIMIT_BYTES} * ("leak.yaml" in files)) or load(self, files)
 )
 """
+LOG_MAINTENANCE = """
+maintain_planners = pool.PlannerPool.maintain_planners
+
+async def log_planner(self, model):
+    await maintain_planners(self, model)
+    with open({log_path!r}, "a") as log:
+        log.write(f"{{self._slots[0].planner._process.pid}}\\n")
+
+pool.PlannerPool.maintain_planners = log_planner
+"""
 
 
 class LoggedServer:
@@ -158,6 +168,22 @@ def test_planner_that_has_grown_is_replaced_and_no_run_is_interrupted(sqlite_dep
     (successor,) = wait_until(lambda: [p for p in process.children() if p != planner])
     assert successor.memory_info().rss < MEMORY_LIMIT_BYTES
     assert get_metric(node.url, "retrycheck_planner_failures_total") == 0
+
+
+@pytest.mark.parametrize("create_files", [create_unique_files, create_large_files])
+def test_idle_server_stops_replacing_planners_after_a_model_that_exceeds_the_limit(
+    sqlite_deployment, tmp_path, create_files
+):
+    (log_path := tmp_path / "planners").touch()
+    prelude = LEAK_MEMORY + LOG_MAINTENANCE.format(log_path=str(log_path))
+    node = sqlite_deployment.start_server(prelude=prelude)
+    sqlite_deployment.start_workers(node)
+    client = sqlite_deployment.create_client(node)
+    assert_proven(client, client.submit_run(create_files() | {"leak.yaml": b"{}"}).id)
+    # One pass may have started before the run ended, and the next one replaces the planner.
+    start = len(log_path.read_text().split()) + 1
+    pids = wait_until(lambda: len(found := log_path.read_text().split()[start:]) > 3 and found)
+    assert len(set(pids)) == 1
 
 
 def test_forks_outlive_their_source_and_end_with_their_server(deployment, server):

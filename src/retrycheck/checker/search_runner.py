@@ -31,6 +31,8 @@ class BudgetSpentError(Exception):
 
 
 class SearchRunner:
+    """`fault` is that of the first search that had one."""
+
     def __init__(
         self,
         task: CheckTask,
@@ -39,6 +41,7 @@ class SearchRunner:
     ) -> None:
         self.covered_lists = CoveredLists(task.covered_lists)
         self.use_reductions = task.use_reductions
+        self.fault: str | None = None
         self._completed_searches = dict(completed_searches)
         self._engines = EngineFactory()
         self._memory_bytes = budget.memory_bytes
@@ -58,6 +61,7 @@ class SearchRunner:
             known_results = self.covered_lists.list_results(search)
             self._completed_searches[key] = self._run_tasks(key, search, known_results)
         self.covered_lists.add_result(search, self._completed_searches[key])
+        self.fault = self.fault or self._completed_searches[key].find_fault()
         return self._completed_searches[key]
 
     def _run_tasks(

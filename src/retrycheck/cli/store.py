@@ -180,6 +180,7 @@ def _describe_status(status: NodeStatus) -> str:
         role, state = "leader" if status.is_primary else "standby", status.database
     else:
         role, state = "catching-up", status.database
+    role += " (damaged)" if status.is_damaged else ""
     return role if state is None else f"{role} {state.position}"
 
 

@@ -27,8 +27,10 @@ from retrycheck.report.build import RenderedReport
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.values import compute_digest
 from retrycheck.service.storage.results import open_local_cache
+from retrycheck.service.storage.transactions import StoreError
 
 _PROGRESS_INTERVAL_SECONDS = 1.0
+_RESULTS_NAME = "results.db"
 
 
 @dataclass(frozen=True)
@@ -47,6 +49,18 @@ def check_models(
 
     Raises `InvalidModelError` for a model, and `OSError` or `StoreError` if the cache is unusable.
     """
+    try:
+        return _check_with_cache(sources, options, settings)
+    except StoreError:
+        # Damage can also show as an invalid statement or a read-only database.
+        for suffix in ("-wal", "-shm", ""):
+            (create_cache_directory() / f"{_RESULTS_NAME}{suffix}").unlink(missing_ok=True)
+    return _check_with_cache(sources, options, settings)
+
+
+def _check_with_cache(
+    sources: Sequence[ModelSource], options: RunOptions, settings: ExecutionSettings
+) -> list[bytes]:
     cache_directory = create_cache_directory() if options.use_cache else None
     report_paths, snapshot_path = [], None
     if cache_directory is not None and is_worth_caching(sources[0].files):
@@ -92,7 +106,7 @@ async def _run_models(
     async with contextlib.AsyncExitStack() as resources:
         cache: ResultCache = MemoryCache()
         if cache_directory is not None:
-            local_cache = open_local_cache(cache_directory / "results.db")
+            local_cache = open_local_cache(cache_directory / _RESULTS_NAME)
             cache = await resources.enter_async_context(local_cache)
         executor = await resources.enter_async_context(open_local_executor(settings.job_count))
         reports = []

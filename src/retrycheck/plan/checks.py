@@ -198,6 +198,7 @@ class Check:
             and not result.uses_invariants
             and all(f in facts and not is_replay_path(f.path) for f in result.consumed_facts)
             and not any(iter_timing_premises(self.source, result.consumed_facts))
+            and collect_routing_premises(self.source, result.consumed_facts) <= self.static_premises
             and all(get_fact_feature(fact) in RESTRICTING_FACTS for fact in facts)
             and not any(overrides_assumption(self.source, fact) for fact in facts)
         )

@@ -52,7 +52,8 @@ class DataDirectory:
         self.environment_path = self.path / "env.sh"
         self.settings_path = self.path / "settings.json"
         self.log_directory = self.path / "logs"
-        self.sqlite_url = f"{SQLITE_PREFIX}{self.path / 'store.sqlite3'}"
+        self._sqlite_path = self.path / "store.sqlite3"
+        self.sqlite_url = f"{SQLITE_PREFIX}{self._sqlite_path}"
 
     @contextlib.contextmanager
     def lock(self) -> Iterator[None]:
@@ -71,20 +72,33 @@ class DataDirectory:
 
     def load_settings(self, store: StoreKind | None) -> SavedSettings:
         """Return the saved settings, or new ones. `store` must agree with the saved kind."""
-        settings = _read_json(self.settings_path, SavedSettings) or SavedSettings(store or "sqlite")
+        # `admin restore` and `admin create-token` create the SQLite file, and no settings.
+        kind: StoreKind = "sqlite" if store is None or self._sqlite_path.exists() else store
+        settings = _read_json(self.settings_path, SavedSettings) or SavedSettings(kind)
         if store not in (None, settings.store):
             raise ConfigurationError(
                 f"{self.path} holds a cluster with --store {settings.store}, not {store}; "
-                "`retrycheck admin backup` and `restore` move runs between stores"
+                "to move its runs, run `retrycheck admin backup`, start a cluster in an empty "
+                "directory, and then run `retrycheck admin restore --data-dir` with that directory"
             )
         return settings
 
     def find_store_url(self) -> str:
-        if description := _read_json(self.description_path, ClusterDescription):
-            return description.store_url
-        if self.load_settings(None).store == "postgres":
+        """A crash leaves `cluster.json` behind, and in a copy it names the original's store."""
+        if self.load_settings(None).store == "sqlite":
+            return self.sqlite_url
+        description = _read_json(self.description_path, ClusterDescription)
+        if description is None or not self._is_locked():
             raise ConfigurationError(f"the PostgreSQL store in {self.path} is not running")
-        return self.sqlite_url
+        return description.store_url
+
+    def _is_locked(self) -> bool:
+        with (self.path / "lock").open("a+") as lock_file:
+            try:
+                fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+            except BlockingIOError:
+                return True
+        return False
 
 
 def write_json(path: Path, content: object) -> None:

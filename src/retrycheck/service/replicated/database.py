@@ -18,6 +18,7 @@ from retrycheck.service.replicated.identity import (
     APPLICATION_ROLE,
     SUPERUSER,
 )
+from retrycheck.service.replicated.integrity import verify_data
 from retrycheck.service.replicated.members import Member
 
 # A standby needs at least the limits of its primary, so all nodes share these.
@@ -107,6 +108,10 @@ class DatabaseMonitor:
     async def set_up_application(self, password: str) -> bool | None:
         """Create the servers' role and database if they are absent, and set the password."""
         return await self._run_in_thread(lambda connection: _set_up(connection, password))
+
+    async def verify_data(self) -> bool | None:
+        """Return whether the data is intact. This has its own thread and connections."""
+        return await asyncio.to_thread(verify_data, self._conninfo)
 
     async def disconnect(self) -> None:
         await asyncio.get_running_loop().run_in_executor(self._executor, self._disconnect)

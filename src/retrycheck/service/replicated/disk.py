@@ -8,6 +8,7 @@ import re
 import signal
 import threading
 import time
+from typing import NamedTuple
 
 import psutil
 
@@ -21,12 +22,21 @@ from retrycheck.service.replicated.database import (
 from retrycheck.service.replicated.directory import NodeDirectory, create_marker
 from retrycheck.service.replicated.gate import DatabaseState
 from retrycheck.service.replicated.identity import SUPERUSER
-from retrycheck.service.replicated.processes import kill_processes
+from retrycheck.service.replicated.processes import kill_descendants, kill_processes
 from retrycheck.service.replicated.settings import NodeSettings
 
 _POLL_SECONDS = 0.05
 _PROBE_INTERVAL_SECONDS = 1.0
+_REPLAY_SAMPLE_SECONDS = 1.0
+_STALLED_SAMPLE_COUNT = 45
 _LOGGER = logging.getLogger(__name__)
+
+
+class Inspection(NamedTuple):
+    """`state` is None without usable data, and `is_intact` if the data could not be verified."""
+
+    state: DatabaseState | None = None
+    is_intact: bool | None = None
 
 
 def initialize_store(directory: NodeDirectory) -> None:
@@ -66,8 +76,8 @@ def kill_abandoned_postgres(directory: NodeDirectory) -> None:
     )
 
 
-async def inspect_disk(settings: NodeSettings) -> DatabaseState | None:
-    """Replay all local WAL, and return the state at its end, or None without usable data.
+async def inspect_disk(settings: NodeSettings) -> Inspection:
+    """Replay all local WAL, and verify the data.
 
     PostgreSQL runs as a standby without a primary. Ordinary crash recovery would append to the
     timeline, and an old copy of a primary would then diverge without a new timeline to show it.
@@ -75,17 +85,33 @@ async def inspect_disk(settings: NodeSettings) -> DatabaseState | None:
     directory = settings.directory
     if not directory.has_data():
         directory.discard_data()
-        return None
+        return Inspection()
+    _reset_invalid_configuration(directory)
     directory.pid_path.unlink(missing_ok=True)
     if _needs_wal_of_primary(directory):
-        return None
+        return Inspection()
     directory.programs.run_program("touch", directory.data_path / "standby.signal")
     # A diverged standby may have fetched the history of a timeline that it cannot follow.
     for timeline in ("latest", "current"):
-        if state := await _replay_wal(settings, timeline):
-            return state
+        if (inspection := await _replay_wal(settings, timeline)) != Inspection():
+            return inspection
     _LOGGER.error("PostgreSQL cannot start from %s", directory.data_path)
-    return None
+    return Inspection()
+
+
+def _reset_invalid_configuration(directory: NodeDirectory) -> None:
+    """Empty the files that PostgreSQL rejects. Patroni writes every setting that matters again."""
+    # PostgreSQL reads each of these files together with those before it.
+    for name in ("postgresql.auto.conf", "postgresql.base.conf", "postgresql.conf"):
+        if not (path := directory.data_path / name).exists():
+            continue
+        program = directory.programs.postgres_directory / "postgres"
+        result = directory.programs.run_program(
+            program, "-C", "port", "-D", directory.data_path, f"--config_file={path}"
+        )
+        if "contains errors" in result.stderr:
+            _LOGGER.error("emptying the invalid file %s: %s", path, result.stderr.strip())
+            directory.programs.run_program("cp", "--backup=numbered", os.devnull, path)
 
 
 def _needs_wal_of_primary(directory: NodeDirectory) -> bool:
@@ -96,7 +122,7 @@ def _needs_wal_of_primary(directory: NodeDirectory) -> bool:
     return bool(has_backup_start) or (directory.data_path / "backup_label").exists()
 
 
-async def _replay_wal(settings: NodeSettings, timeline: str) -> DatabaseState | None:
+async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
     directory, local = settings.directory, settings.local_member
     parameters = {
         **SHARED_PARAMETERS,
@@ -113,16 +139,33 @@ async def _replay_wal(settings: NodeSettings, timeline: str) -> DatabaseState | 
         *("-D", directory.data_path),
         *(f"--{name}={value}" for name, value in parameters.items()),
     )
-    result = None
+    result, idle_count, segments = Inspection(), 0, list[str | None]()
     with contextlib.closing(DatabaseMonitor(local, directory, is_local=True)) as monitor:
         while process.poll() is None:
-            if result is None and (state := await monitor.read_state()) and state.is_replay_idle:
-                result = state
+            if not result.state and (state := await monitor.read_state()) and state.is_replay_idle:
+                result = Inspection(state, await monitor.verify_data())
                 await monitor.disconnect()
                 # Unlike a fast shutdown, this waits for the session to end.
                 process.send_signal(signal.SIGTERM)
+            idle_count = 0 if result.state else idle_count + 1
+            if idle_count * _POLL_SECONDS > _REPLAY_SAMPLE_SECONDS:
+                idle_count = 0
+                segments.append(_read_replayed_segment(process.pid))
+                if segments[-1] and segments.count(segments[-1]) >= _STALLED_SAMPLE_COUNT:
+                    _LOGGER.error("PostgreSQL neither replays WAL nor accepts a connection")
+                    kill_descendants()
+                    return Inspection(is_intact=False)
             await asyncio.sleep(_POLL_SECONDS)
     return result
+
+
+def _read_replayed_segment(postmaster_pid: int) -> str | None:
+    """The title of the startup process names the WAL segment that it replays."""
+    with contextlib.suppress(psutil.Error):
+        for child in psutil.Process(postmaster_pid).children():
+            if match := re.search(r"startup .*([0-9A-F]{24})", " ".join(child.cmdline())):
+                return match[1]
+    return None
 
 
 class DiskProbe:

@@ -58,7 +58,8 @@ class NodeStatus(msgspec.Struct):
     """What a node tells the others. Without a `generation`, it waits and its disk does not change.
 
     `disk` is the state at the start, and is None for an empty or unusable disk. `sync_seconds` is
-    how long the disk now takes to flush a write.
+    how long the disk now takes to flush a write. A node that `is_damaged` does not catch up, and
+    bootstraps only as the sole copy.
     """
 
     index: int
@@ -72,6 +73,7 @@ class NodeStatus(msgspec.Struct):
     database: DatabaseState | None = None
     suspected_leader: str | None = None
     sync_seconds: float = 0.0
+    is_damaged: bool = False
 
     @property
     def is_primary(self) -> bool:
@@ -141,7 +143,13 @@ def can_elect_leader(own: NodeStatus, peers: Sequence[NodeStatus]) -> bool:
 
 
 def _select_bootstrap_node(statuses: Sequence[NodeStatus]) -> int:
-    disks = {status.index: status.disk for status in statuses if status.disk is not None}
+    damaged = [status.index for status in statuses if status.is_damaged and not status.is_sole_copy]
+    disks = {s.index: s.disk for s in statuses if s.disk is not None and s.index not in damaged}
+    if damaged and not disks:
+        raise GateClosedError(
+            f"the nodes {damaged} have damaged data, and none has intact data; restore a backup "
+            "into a new store, or stop one node and run `retrycheck store recover` there"
+        )
     if not disks:
         raise GateClosedError(
             "no node has usable data; for a new store, run `retrycheck store init` on one node"

@@ -14,7 +14,7 @@ import msgspec
 from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated import gate
 from retrycheck.service.replicated.database import DatabaseMonitor
-from retrycheck.service.replicated.disk import DiskProbe
+from retrycheck.service.replicated.disk import DiskProbe, Inspection
 from retrycheck.service.replicated.etcd import EtcdClient, EtcdUnavailableError, start_etcd
 from retrycheck.service.replicated.fitness import LeaderAssessment
 from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
@@ -38,6 +38,10 @@ _NO_LEADER_SECONDS = 60.0
 # The bootstrap node replays its WAL since the last checkpoint before it leads.
 _BOOTSTRAP_SECONDS = 600.0
 _REINSPECTION_SECONDS = 30.0
+_START_SECONDS = 30.0
+# The pause after a verification of the data, as a multiple of its duration.
+_VERIFICATION_PAUSE_FACTOR = 20
+_MIN_VERIFICATION_PAUSE_SECONDS = 5.0
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -50,7 +54,11 @@ class ReplicationStalledError(RestartNeededError):
 
 
 class SwitchoverError(RestartNeededError):
-    """An operator has asked this node to give up its leadership."""
+    """This node gives up its leadership."""
+
+
+class StartFailedError(RestartNeededError):
+    """Patroni has not started PostgreSQL from this node's data."""
 
 
 class _ConditionTimer:
@@ -71,7 +79,7 @@ class _ConditionTimer:
 
 
 class Membership:
-    """`disk` is the result of `inspect_disk`. The caller kills the programs afterwards."""
+    """The caller kills the programs afterwards."""
 
     def __init__(
         self,
@@ -79,7 +87,7 @@ class Membership:
         session: aiohttp.ClientSession,
         monitor: DatabaseMonitor,
         probe: DiskProbe,
-        disk: DatabaseState | None,
+        inspection: Inspection,
         stall_timeout_seconds: float,
     ) -> None:
         self.patroni: subprocess.Popen[bytes] | None = None
@@ -96,23 +104,46 @@ class Membership:
             index=settings.member.index,
             members=format_members(settings.members),
             nonce=secrets.token_hex(8),
-            disk=disk,
+            disk=inspection.state,
+            is_damaged=inspection.is_intact is False,
             is_sole_copy=settings.directory.sole_copy_marker.exists(),
         )
+        self._is_verified = inspection.is_intact is True
+        self._has_started = False
         self._catch_up_target: Position | None = None
         self._previous_position: Position | None = None
         self._leaderless_timer = _ConditionTimer()
         self._no_candidate_timer = _ConditionTimer()
         self._suspicion_timer = _ConditionTimer()
         self._stall_timer = _ConditionTimer()
+        self._start_timer = _ConditionTimer()
 
     async def run(self) -> None:
         """Serve until `RestartNeededError`."""
         etcd_process = await self._enter_generation()
+        verification = asyncio.create_task(self._verify_data_forever())
+        try:
+            await self._serve_generation(etcd_process)
+        finally:
+            verification.cancel()
+
+    async def _verify_data_forever(self) -> None:
+        while not self._status.is_damaged:
+            await asyncio.sleep(_POLL_SECONDS)
+            if self._status.is_bootstrapping or (await self.read_status()).database is None:
+                continue
+            start_time = time.monotonic()
+            if (is_intact := await self._monitor.verify_data()) is not None:
+                self._is_verified, self._status.is_damaged = is_intact, not is_intact
+            seconds = _VERIFICATION_PAUSE_FACTOR * (time.monotonic() - start_time)
+            await asyncio.sleep(max(seconds * bool(is_intact), _MIN_VERIFICATION_PAUSE_SECONDS))
+
+    async def _serve_generation(self, etcd_process: subprocess.Popen[bytes]) -> None:
         while True:
             for name, process in (("etcd", etcd_process), ("Patroni", self.patroni)):
                 if process is not None and process.poll() is not None:
-                    raise RestartNeededError(f"{name} exited")
+                    is_start = process is self.patroni and not self._has_started
+                    raise (StartFailedError if is_start else RestartNeededError)(f"{name} exited")
             if self._is_switching_over:
                 raise SwitchoverError("an operator requested a switchover")
             await self._supervise_programs()
@@ -168,7 +199,8 @@ class Membership:
 
     async def _enter_generation(self) -> subprocess.Popen[bytes]:
         status, previous_reason = self._status, ""
-        is_unusable = status.disk is None and self._settings.directory.has_data()
+        has_data = self._settings.directory.has_data()
+        is_unusable = has_data and (status.disk is None or status.is_damaged)
         unusable_timer = _ConditionTimer()
         while unusable_timer.measure_seconds(is_unusable) < _REINSPECTION_SECONDS:
             peers = await self._peers.fetch_statuses(self._settings.peers)
@@ -232,6 +264,8 @@ class Membership:
         if own.is_sole_copy and any(peer.is_caught_up for peer in peers):
             self._settings.directory.sole_copy_marker.unlink(missing_ok=True)
             self._status.is_sole_copy = False
+        self._detect_failed_bootstrap(own)
+        await self._replace_damaged_data(own, leader, peers)
         if leader is not None and leader is not own:
             self._follow_leader(own, leader)
         await self._detect_stall(own, leader, peers)
@@ -255,7 +289,7 @@ class Membership:
             self._check_ancestry(leader)
             self._catch_up_target = leader.database.position
             self.patroni = start_patroni(self._settings, can_lead=False)
-        target = self._catch_up_target
+        target = self._catch_up_target if self._is_verified else None
         if target is not None and own.database is not None and own.database.position >= target:
             allow_leadership(self._settings, self.patroni)
             self._catch_up_target, self._status.is_caught_up = None, True
@@ -277,10 +311,35 @@ class Membership:
             and (not own.is_caught_up or all(_is_ahead(peer, position) for peer in peers))
         )
         if self._stall_timer.measure_seconds(is_stalled) > self._stall_timeout_seconds and leader:
-            member = self._settings.members[leader.index]
-            with contextlib.closing(DatabaseMonitor(member, self._settings.directory)) as monitor:
-                if await monitor.read_state():
-                    raise ReplicationStalledError(f"replication has stalled at {position}")
+            await self._request_clone(leader, f"replication has stalled at {position}")
+
+    async def _request_clone(self, leader: NodeStatus, reason: str) -> None:
+        """Raise `ReplicationStalledError` if this node reaches the PostgreSQL of `leader`."""
+        member = self._settings.members[leader.index]
+        with contextlib.closing(DatabaseMonitor(member, self._settings.directory)) as monitor:
+            if await monitor.read_state():
+                raise ReplicationStalledError(reason)
+
+    async def _replace_damaged_data(
+        self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]
+    ) -> None:
+        """Damaged data is discarded only for that of an intact leader."""
+        if not own.is_damaged:
+            return
+        reason = "the data of this node is damaged"
+        if own.is_caught_up and not own.is_sole_copy:
+            raise (SwitchoverError if own.is_primary else RestartNeededError)(reason)
+        if leader is not None and not leader.is_damaged and self._settings.directory.has_data():
+            self._check_ancestry(leader)
+            await self._request_clone(leader, reason)
+
+    def _detect_failed_bootstrap(self, own: NodeStatus) -> None:
+        """The PID file exists during a replay of WAL, however long that takes."""
+        self._has_started |= own.database is not None
+        is_expected = own.is_bootstrapping and self.patroni is not None
+        is_down = is_expected and not self._settings.directory.pid_path.exists()
+        if self._start_timer.measure_seconds(is_down) > _START_SECONDS:
+            raise StartFailedError(f"PostgreSQL has not started in {_START_SECONDS:.0f} s")
 
     def _assess_leader(
         self, own: NodeStatus, leader: NodeStatus, peers: list[NodeStatus]

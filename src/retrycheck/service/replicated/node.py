@@ -23,6 +23,7 @@ from retrycheck.service.replicated.membership import (
     Membership,
     ReplicationStalledError,
     RestartNeededError,
+    StartFailedError,
     SwitchoverError,
 )
 from retrycheck.service.replicated.peers import STATUS_ROUTE, SWITCHOVER_ROUTE, create_session
@@ -36,6 +37,8 @@ from retrycheck.service.signals import cancel_on_stop_signal
 
 # It doubles with each clone, so the replay of a large clone is not taken for a stall forever.
 _FIRST_STALL_TIMEOUT_SECONDS = 30.0
+# After this many consecutive failures, the data counts as damaged.
+_MAX_FAILED_START_COUNT = 2
 _SHUTDOWN_TIMEOUT_SECONDS = 8.0
 _SHUTDOWN_POLL_SECONDS = 0.05
 _RESTART_DELAY_SECONDS = 0.2
@@ -86,6 +89,7 @@ class _Supervisor:
         self._probe = DiskProbe(settings.directory)
         self._membership: Membership | None = None
         self._stall_timeout_seconds = _FIRST_STALL_TIMEOUT_SECONDS
+        self._failed_start_count = 0
 
     async def run(self) -> None:
         runner = await self._start_server()
@@ -101,15 +105,20 @@ class _Supervisor:
 
     async def _run_membership(self) -> None:
         settings = self._settings
-        disk = await inspect_disk(settings)
+        inspection = await inspect_disk(settings)
+        if self._failed_start_count >= _MAX_FAILED_START_COUNT:
+            inspection = inspection._replace(is_intact=False)
+        disk, timeout_seconds = inspection.state, self._stall_timeout_seconds
         _LOGGER.info("the disk is %s", f"at {disk.position}" if disk else "empty or unusable")
         self._membership = Membership(
-            settings, self._session, self._monitor, self._probe, disk, self._stall_timeout_seconds
+            settings, self._session, self._monitor, self._probe, inspection, timeout_seconds
         )
         try:
             await self._membership.run()
         except RestartNeededError as error:
             _LOGGER.warning("restarting: %s", error)
+            has_failed = isinstance(error, StartFailedError) and settings.directory.has_data()
+            self._failed_start_count = self._failed_start_count + 1 if has_failed else 0
             if isinstance(error, SwitchoverError):
                 await self._shut_down_patroni()
             self._membership = None

@@ -22,7 +22,6 @@ from typing import TypeVar
 
 from retrycheck.batching import iter_batches
 from retrycheck.service.storage.transactions import (
-    CorruptDatabaseError,
     DialectStatement,
     Mode,
     Row,
@@ -114,10 +113,7 @@ class SqliteSession:
                 if self._is_interrupted or not is_busy:
                     raise StoreUnavailableError(f"SQLite file {self._path}: {error}") from error
             except sqlite3.DatabaseError as error:
-                # SQLITE_CORRUPT and SQLITE_NOTADB have no subclass.
-                is_corrupt = type(error) is sqlite3.DatabaseError
-                error_type = CorruptDatabaseError if is_corrupt else StoreError
-                raise error_type(f"SQLite file {self._path}: {error}") from error
+                raise StoreError(f"SQLite file {self._path}: {error}") from error
             # SQLite's own busy handler backs off to 100 ms, which would dominate a run's latency.
             time.sleep(_LOCK_POLL_SECONDS)
 

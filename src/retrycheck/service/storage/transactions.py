@@ -24,10 +24,6 @@ class DamagedDataError(StoreError):
     """Stored data is absent although a row refers to it, or does not match its checksum."""
 
 
-class CorruptDatabaseError(StoreError):
-    """SQLite cannot read the structure of its file."""
-
-
 class DialectStatement(NamedTuple):
     """A DDL statement for which the dialects have no common form."""
 

@@ -1,0 +1,114 @@
+"""Reads all data of a node's running PostgreSQL, to find damage that a replay of WAL does not.
+
+Page checksums pass a page of zeros and a truncated file, so each table is also compared with its
+indexes in both directions. That needs the extensions `amcheck` and `pageinspect`.
+"""
+
+import logging
+import re
+from typing import Any
+
+import psycopg
+from psycopg import sql
+
+_EXTENSIONS = ("amcheck", "pageinspect")
+# Internal errors, which include corruption, an I/O error and a missing file.
+_DAMAGE_STATE_PREFIXES = ("XX", "58030", "58P01")
+# A connection fails without an SQLSTATE.
+_DAMAGED_CATALOG = re.compile(
+    r"FATAL: .*(block|page|index|catalog|cache lookup|relation|checksum|not exist|data directory)"
+)
+_RELATIONS_QUERY = """
+    SELECT oid::regclass::text, indrelid::regclass::text
+    FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
+    WHERE relpersistence = 'p' AND (relkind IN ('r', 't')
+        OR relkind = 'i' AND indisvalid AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree'))
+"""
+_BLOCK_COUNT = "pg_relation_size(%({})s::text) / current_setting('block_size')::int"
+# An entry is written after its row, and removed before its page. The first item of a leaf that has
+# a right sibling is no entry.
+_LOST_PAGE_QUERY = f"""
+    SELECT block FROM (
+        SELECT DISTINCT (tid::text::point)[0]::bigint AS block
+        FROM generate_series(1, {_BLOCK_COUNT.format("index")} - 1) AS number,
+            bt_page_stats(%(index)s::text, number) AS page,
+            bt_page_items(%(index)s::text, number) AS item,
+            unnest(coalesce(item.tids, ARRAY[item.htid])) AS tid
+        WHERE page.type = 'l' AND (item.itemoffset > 1 OR page.btpo_next = 0) OFFSET 0
+    ) AS blocks
+    WHERE CASE WHEN block >= {_BLOCK_COUNT.format("table")} THEN true
+        ELSE (page_header(get_raw_page(%(table)s::text, block))).upper = 0 END
+    LIMIT 1
+"""
+_LOGGER = logging.getLogger(__name__)
+
+_Connection = psycopg.Connection[tuple[Any, ...]]
+
+
+class _DamageError(Exception):
+    pass
+
+
+def verify_data(conninfo: str) -> bool | None:
+    """Return whether the data is intact, or None if PostgreSQL did not let the check finish."""
+    # A concurrent change of the schema can fail one attempt.
+    for _ in range(2):
+        try:
+            _verify_databases(conninfo)
+        except (_DamageError, psycopg.Error) as error:
+            if isinstance(error, psycopg.Error) and not _is_damage(error):
+                _LOGGER.info("cannot verify the data: %s", error)
+                return None
+            reason = str(error)
+        else:
+            return True
+    _LOGGER.error("the data is damaged: %s", reason)
+    return False
+
+
+def _is_damage(error: psycopg.Error) -> bool:
+    if error.sqlstate is None:
+        return _DAMAGED_CATALOG.search(str(error)) is not None
+    return error.sqlstate.startswith(_DAMAGE_STATE_PREFIXES)
+
+
+def _verify_databases(conninfo: str) -> None:
+    def connect(name: str) -> _Connection:
+        options = "-c synchronous_commit=local -c search_path=pg_catalog -c jit=off"
+        return psycopg.connect(
+            conninfo, dbname=name, replication="false", options=options, autocommit=True
+        )
+
+    with connect("postgres") as connection:
+        query = "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate"
+        names = connection.execute(query).fetchall()
+    for (name,) in names:
+        with connect(name) as connection:
+            _verify_relations(connection)
+
+
+def _verify_relations(connection: _Connection) -> None:
+    has_extensions = _create_extensions(connection)
+    for name, table in connection.execute(_RELATIONS_QUERY).fetchall():
+        if table is None:
+            # This verifies the checksum of each page. `name` is quoted already.
+            connection.execute(sql.SQL("SELECT count(ctid) FROM {}").format(sql.SQL(name)))
+        elif has_extensions:
+            connection.execute("SELECT bt_index_check(%s::text::regclass, true)", [name])
+            parameters = {"index": name, "table": table}
+            if row := connection.execute(_LOST_PAGE_QUERY, parameters).fetchone():
+                raise _DamageError(f"block {row[0]} of {table} is empty, but {name} refers to it")
+
+
+def _create_extensions(connection: _Connection) -> bool:
+    """Return whether the extensions exist. A standby gets them from its primary."""
+    rows = connection.execute(
+        "SELECT name, installed_version IS NOT NULL FROM pg_available_extensions "
+        "WHERE name = ANY(%s) AND (installed_version IS NOT NULL OR NOT pg_is_in_recovery())",
+        [list(_EXTENSIONS)],
+    ).fetchall()
+    for name, is_installed in rows:
+        if not is_installed:
+            statement = sql.SQL("CREATE EXTENSION {} SCHEMA pg_catalog")
+            connection.execute(statement.format(sql.Identifier(name)))
+    return len(rows) == len(_EXTENSIONS)

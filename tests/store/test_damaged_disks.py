@@ -1,0 +1,133 @@
+"""One node has damaged files. It must not lead with them, and needs no operator."""
+
+import random
+
+import psycopg
+import pytest
+
+from retrycheck.service.replicated.database import build_tls_parameters
+from retrycheck.service.replicated.directory import NodeDirectory
+from retrycheck.service.replicated.identity import APPLICATION_DATABASE, SUPERUSER
+from tests.support.cluster import wait_until
+from tests.support.replicated_store import INDEXES, ReplicatedStore, run_query_until_available
+
+ROW_COUNT = 2000
+BLOCK_BYTES = 8192
+
+
+def zero_block(content):
+    return content[:BLOCK_BYTES] + bytes(BLOCK_BYTES) + content[2 * BLOCK_BYTES :]
+
+
+def zero_file(content):
+    return bytes(len(content))
+
+
+def flip_bit(content):
+    return content[:8000] + bytes([content[8000] ^ 1]) + content[8001:]
+
+
+def truncate_file(content):
+    return content[:BLOCK_BYTES]
+
+
+def overwrite_header(content):
+    return random.Random(1).randbytes(512) + content[512:]
+
+
+def query_node(store, index, statement):
+    member, directory = store.members[index], NodeDirectory(store.get_path(index))
+    with psycopg.connect(
+        host=member.host,
+        port=member.first_port,
+        user=SUPERUSER,
+        dbname=APPLICATION_DATABASE,
+        autocommit=True,
+        **build_tls_parameters(directory),
+    ) as connection:
+        cursor = connection.execute(statement)
+        return cursor.fetchone()[0] if cursor.description else None
+
+
+@pytest.fixture
+def store():
+    """A store whose rows are in the files of each node, and in no WAL that a start replays."""
+    with ReplicatedStore() as store:
+        for statement in (
+            "CREATE TABLE numbers (number bigint PRIMARY KEY)",
+            f"INSERT INTO numbers SELECT generate_series(1, {ROW_COUNT})",
+        ):
+            run_query_until_available(store.url, statement)
+        leader = store.wait_until_caught_up()
+        wait_until(lambda: query_node(store, leader, "SELECT count(*) FROM pg_extension") == 3)
+        query_node(store, leader, "VACUUM ANALYZE")
+        query_node(store, leader, "CHECKPOINT")
+        position = query_node(store, leader, "SELECT pg_current_wal_lsn()::text")
+        has_replayed = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
+        for index in set(INDEXES) - {leader}:
+            wait_until(lambda index=index: query_node(store, index, has_replayed))
+            query_node(store, index, "CHECKPOINT")
+        yield store
+
+
+def find_file(store, index, name):
+    """`name` is a relation, or a path in the data directory."""
+    relation_path = query_node(
+        store, index, f"SELECT pg_relation_filepath(to_regclass('\"{name}\"'))"
+    )
+    return store.get_path(index) / "state/postgres" / (relation_path or name)
+
+
+def assert_each_node_has_all_rows(store):
+    store.wait_until_caught_up()
+    counts = [query_node(store, index, "SELECT count(ctid) FROM numbers") for index in INDEXES]
+    assert counts == [ROW_COUNT] * len(INDEXES)
+
+
+@pytest.mark.parametrize(
+    ("name", "damage"),
+    [
+        ("numbers", zero_block),
+        ("numbers", flip_bit),
+        ("numbers", truncate_file),
+        ("numbers_pkey", zero_block),
+        ("pg_class", zero_file),
+        ("pg_authid", zero_file),
+        ("global/pg_control", overwrite_header),
+    ],
+)
+def test_standby_with_a_damaged_file_clones_the_leader(store, name, damage):
+    index = (store.wait_until_caught_up() + 1) % len(INDEXES)
+    path = find_file(store, index, name)
+    store.kill(index)
+    path.write_bytes(damaged := damage(path.read_bytes()))
+    store.start(index)
+    assert_each_node_has_all_rows(store)
+    assert path.read_bytes() != damaged
+
+
+@pytest.mark.parametrize(
+    ("name", "damage"),
+    [
+        ("numbers", zero_block),
+        ("postgresql.base.conf", overwrite_header),
+        ("postgresql.auto.conf", overwrite_header),
+    ],
+)
+def test_store_restarts_with_a_damaged_file_on_its_newest_disk(store, name, damage):
+    leader = store.wait_until_caught_up()
+    path = find_file(store, leader, name)
+    store.kill(*set(INDEXES) - {leader})
+    query_node(store, leader, "CHECKPOINT")
+    store.kill(leader)
+    path.write_bytes(damage(path.read_bytes()))
+    store.start(*INDEXES)
+    assert_each_node_has_all_rows(store)
+
+
+def test_leader_that_is_damaged_while_it_runs_resigns(store):
+    leader = store.wait_until_caught_up()
+    path = find_file(store, leader, "numbers")
+    path.write_bytes(truncate_file(path.read_bytes()))
+    store.wait_for_statuses(lambda nodes: any(nodes[i].is_primary for i in nodes.keys() - {leader}))
+    assert_each_node_has_all_rows(store)
