@@ -146,7 +146,7 @@ def test_no_flipped_bit_of_a_cached_result_changes_the_report():
 
 
 def test_an_unusable_cache_is_named(tmp_path, monkeypatch):
-    (tmp_path / "results.db").write_bytes(b"not a database" * 100)
+    (tmp_path / "results.db").mkdir()
     monkeypatch.setenv("RETRYCHECK_CACHE_DIR", str(tmp_path))
     result = run_command("check", PROVEN_PATH)
     assert result.returncode == 4

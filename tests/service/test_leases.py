@@ -170,6 +170,12 @@ def test_runs_with_other_deadlines_or_without_the_cache_share_nothing(store):
     assert len(store.claim_runs()) == 4
 
 
+def test_equal_runs_share_an_execution_only_if_they_have_the_same_base(store):
+    for base in ("first", "second"):
+        admit_copies(store, 2, details=runs.RunDetails(base=base))
+    assert len(store.claim_runs()) == 2
+
+
 def test_cancellation_of_one_run_of_a_job_affects_no_other(store):
     running_id, cancelled_id, *other_ids = admit_copies(store, 4)
     (lease,) = store.claim_runs()

@@ -2,12 +2,14 @@
 
 import concurrent.futures
 import contextlib
+import http.client
 import json
 import uuid
 
 import pytest
 
 from retrycheck.service.coordinator import SERVICE_SUBMITTER
+from tests.service.test_planners import LoggedServer
 from tests.support.api import Api
 from tests.support.cluster import wait_until
 from tests.support.nodes import create_unique_files
@@ -230,6 +232,31 @@ def test_only_a_token_of_the_whole_project_changes_another_component(cluster, co
     assert company.get_head() == head
     assert "error" not in company.publish("other", text)
     assert "error" not in company.publish("dispatch", SUBSCRIBER + "# edited")
+
+
+def test_pending_component_keeps_the_project_scope_of_its_token(project):
+    extension = "services: {dispatch: {operations: {book: {bounds: {retries: 3}}}}}"
+    assert "error" in project.publish("policy", extension)
+    project.publish("dispatch", TOPIC + SUBSCRIBER)
+    assert project.list_pending_components() == []
+
+
+def test_stalled_server_does_not_apply_an_abandoned_publication(sqlite_deployment, tmp_path):
+    token = sqlite_deployment.create_token("alice", "--scope=publish:*/*")
+    stalled = LoggedServer(sqlite_deployment, tmp_path / "stalled").start()
+    project = Project(Api(sqlite_deployment.start_server().url, token), "shop")
+    stalled.gate_path.touch()
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", stalled.node.port)) as client:
+        body = json.dumps({"files": {"model.yaml": TOPIC, "old.yaml": "{}"}})
+        headers = {"Authorization": f"Bearer {token}"}
+        client.request("POST", "/v1/projects/shop/components/topics", body, headers)
+        wait_until(stalled.list_loads)
+    project.publish("topics", TOPIC)
+    api = Api(stalled.node.url, token)
+    stalled.gate_path.unlink()
+    # A server decides the publications of a project in the order of their arrival.
+    Project(api, "shop").publish("dispatch", SUBSCRIBER)
+    assert project.get_head() == {"topics": TOPIC, "dispatch": SUBSCRIBER}
 
 
 def test_token_of_a_component_splits_its_own_declarations(cluster, project):

@@ -12,6 +12,7 @@ from retrycheck.schema.options import RunOptions
 from retrycheck.service.maintenance import clean_store
 from retrycheck.service.storage import migrations, projects, runs, tokens
 from retrycheck.service.storage.backup import restore_backup, write_backup
+from retrycheck.service.storage.postgres import PostgresSession
 from retrycheck.service.storage.results import SqlResultCache, evict_entries
 from retrycheck.service.storage.searches import SqlSearchStore
 from retrycheck.service.storage.transactions import Mode, StoreError
@@ -155,3 +156,16 @@ def test_damaged_backup_restores_nothing(store, tmp_path):
         with pytest.raises(StoreError, match="backup"):
             store.write(restore_backup, io.BytesIO(damaged))
         assert store.count_rows("blobs") == 0
+
+
+def test_backup_that_cannot_be_written_does_not_blame_the_store(store):
+    with open("/dev/full", "wb", buffering=0) as file, pytest.raises(StoreError) as error:
+        asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, file))
+    assert str(error.value).startswith("cannot write the backup")
+
+
+@pytest.mark.parametrize("url", ["postgresql://a:secret@[::1/b", "postgresql://a:secret%zz@h/b"])
+def test_invalid_url_is_reported_without_its_password(url):
+    with pytest.raises(StoreError, match="invalid PostgreSQL URL") as error:
+        PostgresSession(url)
+    assert "secret" not in str(error.value)

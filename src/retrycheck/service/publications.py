@@ -17,7 +17,7 @@ from retrycheck.client.names import get_component_prefix
 from retrycheck.client.protocol import Publication, PublicationStatus
 from retrycheck.model.errors import Diagnostic, InvalidModelError
 from retrycheck.service.coordinator import Coordinator
-from retrycheck.service.errors import NotFoundError, RequestError
+from retrycheck.service.errors import NotFoundError, RequestError, UnavailableError
 from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.messages import ValidateModel
 from retrycheck.service.planner.pool import PlannerPool
@@ -44,11 +44,15 @@ FindErrors = Callable[[Collection[str]], Awaitable[Sequence[Diagnostic]]]
 
 
 class PublicationTarget(NamedTuple):
-    """`has_project_scope` is set if the token may publish every component of `project`."""
+    """`has_project_scope` is set if the token may publish every component of `project`.
+
+    `is_connected` tells whether the client still waits for the reply.
+    """
 
     project: str
     component: str
     has_project_scope: bool
+    is_connected: Callable[[], bool]
 
 
 class PublicationService:
@@ -77,7 +81,7 @@ class PublicationService:
     async def _publish_files(
         self, sender: Sender, target: PublicationTarget, body: Publication, sent: SentFiles
     ) -> PublicationStatus:
-        project, component, has_project_scope = target
+        project, component, has_project_scope, is_connected = target
         files = await self._manifests.verify_files(*sent)
         digest = compute_request_digest(body, files, (project, component))
         files = self._manifests.build_files(
@@ -87,12 +91,12 @@ class PublicationService:
         status = None
         async with self._locks.setdefault(project, asyncio.Lock()):
             while status is None:
-                status = await self._try_publication(request, body)
+                status = await self._try_publication(request, body, is_connected)
         self._coordinator.claim_queued_runs()
         return status
 
     async def _try_publication(
-        self, request: PublicationRequest, body: Publication
+        self, request: PublicationRequest, body: Publication, is_connected: Callable[[], bool]
     ) -> PublicationStatus | None:
         database, project = self._database, request.project
         head = (await database.look_up(Mode.READ, projects.get_heads, [project])).get(
@@ -102,6 +106,9 @@ class PublicationService:
         if status := await database.run(Mode.READ, projects.find_publication, request):
             return status
         change = await self._decide_change(request, body, head)
+        if not is_connected():
+            # `head` may have a newer publication, which the client sent after it gave this one up.
+            raise UnavailableError("the client has disconnected, so nothing was published")
         status = await database.run(Mode.WRITE, projects.save_publication, request, change)
         if status is not None and change.run is not None:
             self._manifests.remember_files(change.run.files)
@@ -128,7 +135,8 @@ class PublicationService:
         @functools.cache
         def validate_model(names: frozenset[str]) -> asyncio.Task[list[Diagnostic]]:
             # A pending component does not gain the scope of a later publication's token.
-            restricted_names = names - {component} if request.has_project_scope else names
+            own_names = {component} if request.has_project_scope else set()
+            restricted_names = names - (head.unrestricted_components - {component}) - own_names
             return asyncio.create_task(self._validate_model(build_model(names), restricted_names))
 
         async def find_errors(names: Collection[str]) -> list[Diagnostic]:

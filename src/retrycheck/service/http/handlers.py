@@ -84,7 +84,12 @@ class Handlers:
         sender = parameters.get_sender(request)
         self._submissions.check_availability(sender.submitter)
         publication, files = await read_body(request, bodies.parse_publication)
-        target = PublicationTarget(project, component, token.can_publish(project, "*"))
+        target = PublicationTarget(
+            project,
+            component,
+            token.can_publish(project, "*"),
+            lambda: request.transport is not None,
+        )
         status = await self._publications.publish_component(sender, target, publication, files)
         return create_json_response(status)
 

@@ -174,11 +174,9 @@ class _Batch:
                 checks = columns["overdue_checks"] = (
                     checks if seconds >= run.deadline_seconds else b""
                 )
-                # Only a run with a base may skip the slow checks that the base has too.
-                has_base = run.details.base is not None
-                columns["job_key"] = compute_digest(
-                    (digest, run.deadline_seconds, checks, has_base)
-                )
+                # A run skips the slow checks that its own base has too.
+                base = run.base_manifest or run.details.base
+                columns["job_key"] = compute_digest((digest, run.deadline_seconds, checks, base))
         self._rows.append(columns)
         return columns
 

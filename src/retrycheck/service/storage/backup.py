@@ -56,6 +56,13 @@ _DECODER = msgspec.msgpack.Decoder(_Header | _Rows | _End)
 
 def write_backup(transaction: Transaction, file: IO[bytes]) -> int:
     """Write the state that a `Mode.SNAPSHOT` transaction sees, and return the number of rows."""
+    try:
+        return _write_records(transaction, file)
+    except OSError as error:
+        raise StoreError(f"cannot write the backup: {error}") from error
+
+
+def _write_records(transaction: Transaction, file: IO[bytes]) -> int:
     schema_version = get_schema_version(transaction)
     _check_version("the store", schema_version)
     # The transaction may be a retry.

@@ -142,6 +142,8 @@ _RESERVATIONS_AND_COPIES = (
             WHERE OLD.reserving_release IS NOT NULL DO INSTEAD NOTHING""",
     ),
     "CREATE TABLE blob_copies (digest BLOB PRIMARY KEY, content BLOB NOT NULL)",
+    # Equals `published_at` if the token had the whole project. Earlier releases change only that.
+    "ALTER TABLE components ADD COLUMN project_scope_at DOUBLE PRECISION",
 )
 
 MIGRATIONS: tuple[tuple[str | DialectStatement, ...], ...] = (

@@ -1,7 +1,7 @@
 """Projects: the head of each, its components, and the publications that changed it."""
 
 import time
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping, Sequence, Set
 from typing import NamedTuple
 
 from retrycheck.client.protocol import ComponentStatus, ProjectStatus, PublicationStatus
@@ -14,12 +14,16 @@ from retrycheck.service.storage.transactions import RolledBackError, Transaction
 
 
 class Head(NamedTuple):
-    """`pending_manifests` has the files of each pending component, or none for a removal."""
+    """`pending_manifests` has the files of each pending component, or none for a removal.
+
+    `unrestricted_components` are the pending ones whose token had the scope of the whole project.
+    """
 
     version: int = 0
     manifest: bytes = b""
     run_id: str | None = None
     pending_manifests: Mapping[str, bytes] = {}
+    unrestricted_components: Set[str] = frozenset()
 
 
 class PublicationRequest(NamedTuple):
@@ -48,19 +52,25 @@ class HeadChange(NamedTuple):
 
 def get_heads(transaction: Transaction, projects: Sequence[str]) -> dict[str, Head]:
     rows = transaction.query_keys(
-        "SELECT projects.name, version, manifest, run_id, components.name, pending_manifest "
+        "SELECT projects.name, version, manifest, run_id, components.name, pending_manifest, "
+        "project_scope_at = published_at "
         "FROM projects LEFT JOIN components ON project = projects.name AND error IS NOT NULL "
         "WHERE projects.name IN {keys}",
         projects,
     )
     pending: dict[str, dict[str, bytes]] = {row[0]: {} for row in rows}
-    for project, *_, component, manifest in rows:
+    unrestricted: dict[str, set[str]] = {row[0]: set() for row in rows}
+    for project, *_, component, manifest, has_project_scope in rows:
         if component is not None:
             pending[project][component] = manifest
+        if has_project_scope:
+            unrestricted[project].add(component)
     # The run of a head has the same manifest, with a checksum.
     manifests = get_intact_manifests(transaction, list({row[3] for row in rows} - {None}))
     return {
-        name: Head(version, manifests.get(run_id) or manifest, run_id, pending[name])
+        name: Head(
+            version, manifests.get(run_id) or manifest, run_id, pending[name], unrestricted[name]
+        )
         for name, version, manifest, run_id, *_ in rows
     }
 
@@ -153,13 +163,15 @@ def _replace_head(transaction: Transaction, project: str, change: HeadChange) ->
 def _update_components(
     transaction: Transaction, request: PublicationRequest, errors: Mapping[str, str | None]
 ) -> None:
-    project = request.project
+    project, now = request.project, time.time()
     transaction.query(
-        "INSERT INTO components (project, name, publisher, published_at, pending_manifest) "
-        "VALUES (?, ?, ?, ?, ?) ON CONFLICT (project, name) DO UPDATE SET "
+        "INSERT INTO components (project, name, publisher, published_at, pending_manifest, "
+        "project_scope_at) VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT (project, name) DO UPDATE SET "
         "publisher = excluded.publisher, published_at = excluded.published_at, "
-        "pending_manifest = excluded.pending_manifest",
-        *(project, request.component, request.submitter, time.time(), request.files.manifest),
+        "pending_manifest = excluded.pending_manifest, "
+        "project_scope_at = excluded.project_scope_at",
+        *(project, request.component, request.submitter, now, request.files.manifest),
+        now if request.has_project_scope else None,
     )
     entered = [(project, name) for name, error in errors.items() if error is None]
     transaction.execute_many(

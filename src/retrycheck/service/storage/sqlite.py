@@ -112,7 +112,8 @@ class SqliteSession:
                 is_busy = error_name.startswith("SQLITE_BUSY")
                 if self._is_interrupted or not is_busy:
                     raise StoreUnavailableError(f"SQLite file {self._path}: {error}") from error
-            except sqlite3.DatabaseError as error:
+            except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
+                # SQLite's message can quote a damaged schema.
                 raise StoreError(f"SQLite file {self._path}: {error}") from error
             # SQLite's own busy handler backs off to 100 ms, which would dominate a run's latency.
             time.sleep(_LOCK_POLL_SECONDS)
