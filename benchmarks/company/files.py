@@ -128,8 +128,10 @@ def _render_requirements(service: Service, handler: Handler) -> dict[str, Any]:
     """Return the requirements that differ from the defaults, with `false` for an opt-out."""
     defaults = {} if service.is_legacy else get_default_requirements(handler)
     requirements: dict[str, Any] = dict.fromkeys(defaults, False) | handler.requirements
-    if "serialization" in requirements and service.inbox_scope == "service":
-        # A shared inbox makes unrelated operations peers, so the default of `with` is too wide.
+    if "serialization" in requirements and (
+        service.inbox_scope == "service" or not service.is_legacy
+    ):
+        # A shared inbox or target joins unrelated operations, so the default of `with` is too wide.
         requirements["serialization"] = {
             **requirements["serialization"],
             "with": [

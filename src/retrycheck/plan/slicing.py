@@ -7,6 +7,7 @@ from typing import cast
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Model, Operation, Table
+from retrycheck.model.steps import Call, Publish
 from retrycheck.plan.contexts import ServiceContext, build_service_context
 from retrycheck.plan.facts import add_facts, remove_facts
 from retrycheck.plan.footprints import Channel, Footprint
@@ -29,9 +30,10 @@ def create_requirement_goal(
     requirement = operation.requirements[name]
     joined = requirement.joined
     if joined is None and name == "serialization":
+        senders = _list_other_senders(profile, operation)
         joined = tuple(
             peer.name
-            for peer in profile.list_peers(operation, context.externals)
+            for peer in profile.list_peers(operation, context.externals, senders)
             if peer.input.fields.keys() >= set(requirement.key)
         )
     return Goal(
@@ -43,6 +45,19 @@ def create_requirement_goal(
         order=cast(InputOrder, sys.intern(requirement.order)),
         level=requirement.level,
     )
+
+
+def _list_other_senders(profile: ServiceProfile, operation: Operation) -> tuple[str, ...]:
+    """Return the operations that send to a target of `operation`, even under another lock."""
+    targets = {
+        name: {
+            step.topic if isinstance(step, Publish) else step.target
+            for step in footprint.steps
+            if isinstance(step, Publish | Call) and not step.bookkeeping
+        }
+        for name, footprint in profile.footprints.items()
+    }
+    return tuple(name for name in targets if targets[name] & targets[operation.name])
 
 
 def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) -> Slice:

@@ -37,7 +37,9 @@ from retrycheck.rules.terms import (
 from retrycheck.rules.validation import ReadValidator
 from retrycheck.rules.views import ClassView
 from retrycheck.semantics.execution.providers import list_working_steps
-from retrycheck.semantics.races.analysis import get_binding_name
+from retrycheck.semantics.properties.checks import build_checks
+from retrycheck.semantics.properties.findings import Executable, get_step_target
+from retrycheck.semantics.races.analysis import RaceAnalysis, get_binding_name
 
 _CACHE_SIZE = 128
 
@@ -54,6 +56,9 @@ def prove_current_reads(context: GoalContext) -> Argument | Gap:
 
     A blind overwrite needs a change by another input between two commits that assign one cell. No
     such input exists, a mutex spans both commits, or the second reads the row again.
+
+    A late claim needs work before a write, and an input with work on the same target that outdates
+    a read of that work. Each such read holds until the write, whether or not that succeeds.
     """
     checker = _RaceChecker(context)
     paths, input_class = context.own_paths, context.analysis.get_class(None)
@@ -70,6 +75,9 @@ def prove_current_reads(context: GoalContext) -> Argument | Gap:
         write = checker.find_conflicting_write(view)
         if write is not None and checker.can_be_stale(view, point in returns):
             return create_gap("conflicts with an input that outdated a read", write)
+    for claim in (statement for statement in paths.statements if statement.is_write):
+        if checker.can_claim_late(claim):
+            return create_gap("follows work that another input can do on the same read", claim)
     reason = "No attempt acts on an outdated read and then writes a cell of another input."
     return Argument("current-reads", reason)
 
@@ -209,6 +217,50 @@ class _RaceChecker:
                             return write
         return None
 
+    def can_claim_late(self, write: Statement) -> bool:
+        """Return whether earlier work can be stale at `write`, beside that of another input."""
+        trail = write.before.trail
+        done = {
+            each.index for each in trail if isinstance(each, Statement | Send) and does_work(each)
+        }
+        unclaimed = self._race_analysis.unclaimed_work.get(write.index, ()) if done else ()
+        if not (works := [step for step in unclaimed if step.index in done]):
+            return False
+        view = self._analysis.get_class(None).get_view(write.operation, write.before)
+        return view is not None and any(
+            not self._validator.holds_until_commit(view, access, write)
+            for access in self._list_shared_reads(view)
+            if any(
+                self._can_repeat_work(paths, work, write)
+                for work in works
+                if access.statement.index in self._steps.work_dependencies[work.index]
+                for paths in self._list_changers(access.statement)
+            )
+        )
+
+    @cached_property
+    def _race_analysis(self) -> RaceAnalysis:
+        return build_checks(self._slice).races[self._slice.operation.name]
+
+    def _can_repeat_work(self, paths: Paths, work: Executable, write: Statement) -> bool:
+        targets = map(get_step_target, list_working_steps(self._slice, paths.operation))
+        rival = build_checks(self._slice).races[paths.operation.name]
+        sources = (rival.steps[use.step_index] for r in rival.reliance.values() for use, _ in r)
+        return (
+            get_step_target(work) in targets
+            and any(getattr(source, "table", None) == write.table for source in sources)
+            and self._can_touch(paths, write)
+        )
+
+    def _list_changers(self, read: Statement) -> list[Paths]:
+        """Return the paths of each operation that can change what `read` saw."""
+        names = {
+            each.operation
+            for column in self._list_shared_columns(read)
+            for each in self._analysis.list_shared_writes(read.operation, column)
+        }
+        return [self._analysis.paths[name] for name in sorted(names)]
+
     def _is_harmless(self, view: ClassView, access: RowAccess) -> bool:
         """Return whether the write is an append that commutes, or a miss that no work ignores."""
         write = access.statement
@@ -238,18 +290,13 @@ class _RaceChecker:
     def _can_conflict(self, read: Statement, access: RowAccess) -> bool:
         """Return whether an input that changes what `read` saw can touch a cell of `access`."""
         write = access.statement
-        changers = {
-            each.operation
-            for column in self._list_shared_columns(read)
-            for each in self._analysis.list_shared_writes(read.operation, column)
-        }
         is_written = access.is_locked and access.is_matched
         is_same_unit = read.unit == write.unit and not read.is_lagging
         is_serializable = is_written and is_same_unit and write.isolation == "serializable"
         return any(
             self._can_touch(paths, write)
             and not (is_serializable and _is_one_serializable(paths, write.table))
-            for paths in map(self._analysis.paths.__getitem__, changers)
+            for paths in self._list_changers(read)
         )
 
     def _can_touch(self, paths: Paths, write: Statement) -> bool:

@@ -1,4 +1,4 @@
-"""The writes that run only after another write has missed, which is a decision without a `read`."""
+"""The writes that need the miss or the match of another, which is a decision without a `read`."""
 
 from collections.abc import Iterator
 
@@ -10,11 +10,13 @@ from retrycheck.model.expressions import (
     RowColumn,
     Unary,
     iter_conjuncts,
+    iter_nodes,
 )
 from retrycheck.model.steps import (
     Delete,
     Fail,
     If,
+    Insert,
     PrefixRead,
     Read,
     Return,
@@ -26,7 +28,7 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.plan.data_flows import EXISTENCE
-from retrycheck.plan.hazards.cell_accesses import CellWrite
+from retrycheck.plan.hazards.cell_accesses import CellWrite, get_assignments
 from retrycheck.plan.profiles import ServiceProfile
 
 
@@ -37,10 +39,8 @@ def iter_miss_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Update 
     """
     steps, block = profile.footprints[name].steps, profile.service.operations[name].steps
     for miss in (step for step in steps if isinstance(step, Update | Delete) and step.binding):
-        missed, matched = set[int](), set[int]()
-        for indexes, value in ((missed, False), (matched, True)):
-            _add_reached_steps(block, Binding(miss.binding or ""), value, indexes)
-        for work in (steps[index] for index in sorted(missed - matched)):
+        indexes = find_conditional_steps(block, miss, is_matched=False)
+        for work in (steps[index] for index in sorted(indexes)):
             if (
                 isinstance(work, Write)
                 and not work.bookkeeping
@@ -49,6 +49,47 @@ def iter_miss_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Update 
                 and not any(_is_serializable(step, miss, work) for step in steps)
             ):
                 yield miss, work
+
+
+def iter_match_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Write, Write]]:
+    """Yield each write that tests a column without assigning it, with the writes behind its match.
+
+    Its row lock covers those of its own transaction.
+    """
+    steps, block = profile.footprints[name].steps, profile.service.operations[name].steps
+    for test in (step for step in steps if isinstance(step, Update | Insert) and step.binding):
+        columns = {
+            n.name for n in iter_nodes(iter_conjuncts(test.where)) if isinstance(n, RowColumn)
+        }
+        if columns <= get_assignments(test).keys():
+            continue
+        flow = profile.get_data_flow(name)
+        for work in (steps[i] for i in sorted(find_conditional_steps(block, test, True))):
+            is_work = isinstance(work, Write) and not work.bookkeeping
+            if is_work and not flow.share_transaction(test, work):
+                assert isinstance(work, Write)
+                yield test, work
+
+
+def find_conditional_steps(block: tuple[Step, ...], write: Write, is_matched: bool) -> set[int]:
+    """Return the indexes of the steps that run only if the `as` of `write` is `is_matched`."""
+    reached = {True: set[int](), False: set[int]()}
+    for value, indexes in reached.items() if write.binding else ():
+        _add_reached_steps(block, Binding(write.binding or ""), value, indexes)
+    return reached[is_matched] - reached[not is_matched]
+
+
+def can_end_match(test: Write, change: CellWrite) -> bool:
+    """Tell whether `change` can follow the match of `test`, and make its `where` false.
+
+    A change that tests a column which `test` assigns takes that write into account.
+    """
+    assigned = {change.cell._replace(column=name) for name in get_assignments(test)}
+    is_kept = isinstance(change.value, Constant) and any(
+        each == Binary("==", RowColumn(change.cell.column), change.value)
+        for each in iter_conjuncts(test.where)
+    )
+    return assigned.isdisjoint(change.tested) and not is_kept
 
 
 def can_end_miss(miss: Update | Delete, change: CellWrite) -> bool:
@@ -111,4 +152,7 @@ def _decide(condition: Expression, binding: Binding, value: bool) -> bool | None
         sides = [_decide(each, binding, value) for each in (condition.left, condition.right)]
         deciding_value = condition.operator == "or"
         return deciding_value if deciding_value in sides else None if None in sides else sides[0]
+    match condition:
+        case Binary("==" | "!=" as operator, left, Constant(bool(literal))) if left == binding:
+            return (value == literal) == (operator == "==")
     return value if condition == binding else None

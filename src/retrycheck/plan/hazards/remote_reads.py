@@ -34,7 +34,13 @@ from retrycheck.plan.hazards.cell_accesses import (
     locate_lock,
 )
 from retrycheck.plan.hazards.deferred_writes import feeds_own_writer, iter_deferred_writes
-from retrycheck.plan.hazards.missed_writes import can_end_miss, iter_miss_work
+from retrycheck.plan.hazards.missed_writes import (
+    can_end_match,
+    can_end_miss,
+    iter_match_work,
+    iter_miss_work,
+)
+from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
@@ -45,7 +51,8 @@ class _DependentWrite(NamedTuple):
     """`work` makes `write`, and depends on `cell` as `reader` returned or stored it.
 
     With `is_sent`, the cell's value is among those of `work`, and not only in a condition. If
-    `reader` is a write and the value is not sent, `work` depends on its miss.
+    `reader` is a write and the value is not sent, `work` depends on its miss, or with
+    `needs_match` on its match.
     """
 
     reader: Step
@@ -54,12 +61,16 @@ class _DependentWrite(NamedTuple):
     work: Write | Call
     write: CellWrite
     fails_on_miss: bool
+    needs_match: bool = False
 
     @property
     def miss(self) -> Update | Delete | None:
-        return (
-            self.reader if isinstance(self.reader, Update | Delete) and not self.is_sent else None
-        )
+        needs_miss = not (self.is_sent or self.needs_match)
+        return self.reader if isinstance(self.reader, Update | Delete) and needs_miss else None
+
+    @property
+    def match(self) -> Write | None:
+        return self.reader if isinstance(self.reader, Write) and self.needs_match else None
 
 
 class RemoteReads:
@@ -77,17 +88,22 @@ class RemoteReads:
         )
         can_defer = has_remote_read or feeds_own_writer(profile, operation)
         can_copy = _can_store_copy(profile.footprints[operation])
-        if not (misses or can_defer or can_copy):
+        matches = list(iter_match_work(profile, operation))
+        can_store = can_store_read(profile.footprints[operation])
+        if not (misses or matches or can_defer or can_copy or can_store):
             return
         for name in callees:
             self._get_accesses(name)
         analysis = self._create_analysis(operation)
         if can_defer:
             yield from iter_deferred_writes(self._relations.profiles, analysis)
+        if can_store:
+            yield from iter_stored_values(self._relations.profiles, analysis)
         for dependent in (
             *(_iter_dependent_writes(analysis, self._can_fail) if has_remote_read else ()),
             *(_iter_copies(analysis) if can_copy else ()),
             *_iter_misses(analysis, misses),
+            *_iter_matches(analysis, matches),
         ):
             for rival in self._list_rivals(dependent.cell):
                 yield from self._check_rival(analysis, dependent, rival)
@@ -152,6 +168,7 @@ class RemoteReads:
             if other.cell.column == cell.column
             and can_share_row(other.cell, cell)
             and (dependent.miss is None or can_end_miss(dependent.miss, other))
+            and (dependent.match is None or can_end_match(dependent.match, other))
             and not _is_change_noticed(analysis.flow, dependent, other)
         ]
         has_conflict = any(
@@ -184,6 +201,9 @@ class RemoteReads:
             "A write that misses locks nothing: read the row with `for_update` first, in one "
             "transaction with both writes."
             if dependent.miss
+            else "Its row lock ends at the commit: put both writes in one transaction, or test it "
+            "again in the `where` of the second."
+            if dependent.match
             else "Write both in one transaction, or let that write ignore an older version."
             if isinstance(dependent.reader, Write) and isinstance(dependent.work, Write)
             else "Test it again in the `where` of that write, as a compare-and-set if the value is "
@@ -314,6 +334,17 @@ def _iter_misses(
         for write in sorted(analysis.iter_writes(work, miss.index + 1), key=_order_write):
             for cell in sorted(analysis.collect_tests(miss)[0], key=repr):
                 yield _DependentWrite(miss, cell, False, work, write, False)
+
+
+def _iter_matches(
+    analysis: AccessAnalysis, matches: list[tuple[Write, Write]]
+) -> Iterator[_DependentWrite]:
+    for test, work in matches:
+        ignored_columns = {EXISTENCE, *get_assignments(test)}
+        for write in sorted(analysis.iter_writes(work, test.index + 1), key=_order_write):
+            for cell in sorted(analysis.collect_tests(test)[0], key=repr):
+                if cell.column not in ignored_columns:
+                    yield _DependentWrite(test, cell, False, work, write, False, needs_match=True)
 
 
 def _order_write(write: CellWrite) -> str:

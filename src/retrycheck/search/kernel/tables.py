@@ -116,6 +116,7 @@ class RaceStep(Record):
     | `copied_cells` | pairs of a write and a position that a read reads back, or a call copies |
     | `source_steps` | the steps of which a call sends a copy |
     | `earlier_calls` | pairs of a call that copies this later write, and a position |
+    | `unclaimed_work` | the earlier steps whose work is judged again at this write |
     | `dependencies` | the steps on which its work depends |
 
     `committing_step` is the transaction around the step, or else the step itself.
@@ -134,6 +135,7 @@ class RaceStep(Record):
     copied_cells: int
     source_steps: int
     earlier_calls: int
+    unclaimed_work: int
     dependencies: int
     committing_step: int
     skip_scope: int
@@ -144,6 +146,7 @@ class RaceStep(Record):
     skips_if_false: bool
     is_replayed: bool
     is_noticed: bool
+    can_miss: bool
     is_working: bool
     is_source: bool
     is_lagging: bool

@@ -11,6 +11,7 @@ from retrycheck.search.lowering.expressions import ExpressionLowering
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.properties.findings import Executable, get_step_target
 from retrycheck.semantics.races import analysis
+from retrycheck.semantics.races.claims import get_claim_violation
 
 _TOUCHES = {
     analysis.RELIES: Touch.RELIES,
@@ -131,6 +132,9 @@ class RaceLowering:
             )
             for name, is_new_row in (("inserted_cells", True), ("updated_cells", False))
         }
+        unclaimed = races.unclaimed_work.get(step.index, ())
+        members["unclaimed_work"] = add_list(self._get_row(work.index) for work in unclaimed)
+        members["can_miss"] = get_claim_violation(self._context.slice, step) == "unnoticed-miss"
         members["own_positions"] = add_list(sorted(races.list_own_positions(step)))
         members["value_nodes"] = self._lower_nodes(step, (*step.key, *get_updates(step).values()))
         if isinstance(step, syntax.Insert):

@@ -125,6 +125,14 @@ class FailureNote(NamedTuple):
     is_caught: bool = False
 
 
+class LateClaimNote(NamedTuple):
+    """The attempt reached `step` after it and another input had done work on `target`."""
+
+    step: TableStatement
+    row_id: RowId
+    target: str
+
+
 Note = (
     BranchNote
     | SnapshotNote
@@ -138,6 +146,7 @@ Note = (
     | LockNote
     | ReturnNote
     | FailureNote
+    | LateClaimNote
 )
 
 

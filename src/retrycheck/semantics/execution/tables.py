@@ -34,6 +34,8 @@ def run_statement(transition: Transition, monitor: Monitor, point: Statement) ->
     if not transition.context.can_name_row(row_id):
         raise StepDisabledError
     access = _RowAccess(transition, point, evaluator, row_id)
+    if isinstance(step, Write) and None not in row_id.key:
+        monitor.record_claim(transition, step, row_id)
     match step:
         case Read():
             access.read_row(step)

@@ -71,7 +71,7 @@ class Checks(Value, frozen=True):
     tells whether the peers outside `Goal.joined` take part. For race freedom, `races` has the
     analysis of each operation, and `copies` is that of the checked one. `raced_cells` holds each
     table and position that it can assign, and `raced_targets` the targets of its work, if it can
-    ignore a miss.
+    ignore a miss or claim late.
 
     With `has_recovery`, faults can stop. `consumers` holds the operations whose inputs can arise.
     With any, `required_labels` holds the labels of the `required` steps. `compensations` and
@@ -242,7 +242,7 @@ def _add_race_checks(slice_: Slice, checks: Checks) -> Checks:
         raced_targets=frozenset(
             get_step_target(s)
             for s in list_working_steps(slice_, slice_.operation)
-            if can_ignore_miss
+            if can_ignore_miss or own.unclaimed_work
         ),
     )
 

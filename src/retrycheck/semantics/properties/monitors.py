@@ -4,12 +4,12 @@ The interpreter reports to a monitor what the attempts of monitored inputs do. B
 report no work, execution, access or effect. Other modules have the other monitors.
 """
 
-from retrycheck.model.steps import Call, Fail, Lock, Publish, Return, Step
+from retrycheck.model.steps import Call, Fail, Lock, Publish, Return, Step, Write
 from retrycheck.plan.violations import ViolationCode
 from retrycheck.semantics.execution.notes import MonitorViolation, PrefixNote, StatementNote
 from retrycheck.semantics.execution.program import Aggregate, Statement
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
-from retrycheck.semantics.execution.state import CallOwner, OpenTransaction, Result, State
+from retrycheck.semantics.execution.state import CallOwner, OpenTransaction, Result, RowId, State
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.execution.values import Data, NamedData
 from retrycheck.semantics.properties.findings import Executable, FindingMasks, get_step_target
@@ -59,6 +59,9 @@ class Monitor:
 
         `condition` is the value of an `if`. A `let` reports once for each of its bindings.
         """
+
+    def record_claim(self, transition: Transition, step: Write, row_id: RowId) -> None:
+        """A write is about to run on `row_id`, and may then match, miss or fail."""
 
     def record_statement(
         self, transition: Transition, point: Statement, note: StatementNote

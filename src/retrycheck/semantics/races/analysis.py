@@ -44,6 +44,7 @@ from retrycheck.plan.slices import Slice
 from retrycheck.plan.step_dependencies import StepDependencies
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import list_working_steps
+from retrycheck.semantics.races.claims import map_unclaimed_work
 
 EXISTENCE = 0
 # A poller's selection is a read with this binding and index, and an `if` around all of its steps.
@@ -74,6 +75,7 @@ class RaceAnalysis:
     | `reliance` | the cells on which a step relies, each with `RELIES` or `CHECKS_VERSION` |
     | `used_positions` | for each read of a table that the slice writes, the cells that are used |
     | `tested_cells` | the cells that a step tests, by its condition or as a write |
+    | `unclaimed_work` | for a write, the earlier work that is judged again when it is reached |
     | `replayed_steps` | the steps that staleness evaluates again, or that can test a cell again |
     | `retained_variables` | what those steps read, which an attempt keeps until it ends |
     | `noticed_steps` | the steps whose miss is not ignored |
@@ -112,10 +114,15 @@ class RaceAnalysis:
             ):
                 self.used_positions[use.step_index].add(use.position)
         self.used_positions = dict(self.used_positions)
+        self.unclaimed_work = map_unclaimed_work(
+            slice_, operation, self.dependencies, lambda index: self.is_volatile(self.steps[index])
+        )
+        unclaimed = {step.index for steps in self.unclaimed_work.values() for step in steps}
         self.replayed_steps = frozenset(
             step.index
             for step in self.steps
             if isinstance(step, Write)
+            or step.index in unclaimed
             or (isinstance(step, Read | PrefixRead) and step.table in written_tables)
             or any(use.step_index in self.used_positions for use in self._uses[step.index])
             if not isinstance(step, Return | Lock)

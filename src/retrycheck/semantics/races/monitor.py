@@ -20,8 +20,9 @@ from retrycheck.model.steps import (
     Write,
 )
 from retrycheck.plan.violations import ViolationCode
+from retrycheck.semantics.execution.notes import LateClaimNote
 from retrycheck.semantics.execution.program import Aggregate, Statement
-from retrycheck.semantics.execution.rows import covers_row
+from retrycheck.semantics.execution.rows import RowId, covers_row
 from retrycheck.semantics.execution.state import OpenTransaction, Version
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.execution.values import NamedData
@@ -36,6 +37,7 @@ from retrycheck.semantics.races.analysis import (
     RELIES,
     RaceAnalysis,
 )
+from retrycheck.semantics.races.claims import get_claim_violation
 from retrycheck.semantics.races.copy_monitor import CopyMonitor
 from retrycheck.semantics.races.staleness import Staleness
 from retrycheck.semantics.races.state import Cell, RaceState, Touch, Visit
@@ -86,6 +88,25 @@ class RaceMonitor(CopyMonitor):
             update_race_state(transition, overwritten_cells=frozenset(unread))
             self.judge_read_back(transition, step.index, row_id, missed)
         update_race_state(transition, visits=(*attempt.race_state.visits, visit))
+
+    def record_claim(self, transition: Transition, step: Write, row_id: RowId) -> None:
+        analysis, worked = self.get_analysis(transition), transition.state.history.worked_targets
+        if step.index not in analysis.unclaimed_work or self._is_claimed(transition, step, row_id):
+            return
+        rivals = self._collect_relying_rivals(transition, step, row_id)
+        staleness = Staleness(transition, analysis)
+        for work in analysis.unclaimed_work[step.index] if rivals else ():
+            visit, target = staleness.visits.get(work.index), get_step_target(work)
+            if (
+                visit is not None
+                and (visit.is_true or not isinstance(work, Write))
+                and (transition.attempt.input_index, target) in worked
+                and any((rival, target) in worked for rival in rivals)
+                and (staleness.has_stale_values(work) or staleness.has_stale_conditions(work))
+            ):
+                transition.notes.append(LateClaimNote(step, row_id, target))
+                self.report_step(transition, get_claim_violation(self.context.slice, step), step)
+                return
 
     def record_commit(self, transition: Transition, transaction: OpenTransaction) -> None:
         analysis, race_state = self.get_analysis(transition), transition.attempt.race_state
@@ -185,12 +206,7 @@ class RaceMonitor(CopyMonitor):
     def _judge_miss(self, transition: Transition, step: Write, visit: Visit) -> None:
         analysis, race_state = self.get_analysis(transition), transition.attempt.race_state
         assert visit.row_id is not None
-        rivals = {
-            touch.input_index
-            for position in analysis.list_assignments(step, is_new_row=True)
-            for touch in self._list_rival_touches(transition, Cell(visit.row_id, position))
-            if touch.touch_kind in (RELIES, CHECKS_VERSION)
-        }
+        rivals = self._collect_relying_rivals(transition, step, visit.row_id)
         if rivals and not self.masks.is_step_closed("unnoticed-miss", step):
             update_race_state(transition, missed_steps=race_state.missed_steps | {step.index})
             if step.index not in analysis.noticed_steps and any(
@@ -198,6 +214,29 @@ class RaceMonitor(CopyMonitor):
                 for rival, target in transition.state.history.worked_targets
             ):
                 self.report_step(transition, "unnoticed-miss", step)
+
+    def _is_claimed(self, transition: Transition, step: Write, row_id: RowId) -> bool:
+        """Return whether the acting input has committed the assignments of `step` already."""
+        return any(
+            all(
+                Touch(transition.attempt.input_index, Cell(row_id, position), touch_kind)
+                in transition.state.history.touches
+                for position, touch_kind in assignments.items()
+            )
+            for is_new_row in (True, False)
+            if (assignments := self.get_analysis(transition).list_assignments(step, is_new_row))
+        )
+
+    def _collect_relying_rivals(
+        self, transition: Transition, step: Write, row_id: RowId
+    ) -> set[int]:
+        """Return the inputs that have outdated a read, and rely on a cell that `step` assigns."""
+        return {
+            touch.input_index
+            for position in self.get_analysis(transition).list_assignments(step, is_new_row=True)
+            for touch in self._list_rival_touches(transition, Cell(row_id, position))
+            if touch.touch_kind in (RELIES, CHECKS_VERSION)
+        }
 
     def _judge_skips(self, transition: Transition, scope: int | None) -> None:
         """Judge the `if`s whose scope is the step `scope`, or with `None` all that are left."""

@@ -14,6 +14,7 @@ from retrycheck.semantics.execution.notes import (
     FailureCause,
     FailureNote,
     InterruptionNote,
+    LateClaimNote,
     LockNote,
     Note,
     PrefixNote,
@@ -152,7 +153,7 @@ class EventWriter:
         notes = [
             note
             for note in transition.notes
-            if not isinstance(note, AlternativeNote | InterruptionNote)
+            if not isinstance(note, AlternativeNote | InterruptionNote | LateClaimNote)
         ]
         if failure := next((note for note in notes if isinstance(note, FailureNote)), None):
             target = point.step.reason if isinstance(point.step, Fail) else get_target(point.step)

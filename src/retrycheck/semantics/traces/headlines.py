@@ -12,6 +12,7 @@ from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.notes import (
     CallNote,
     InterruptionNote,
+    LateClaimNote,
     MonitorViolation,
     StatementNote,
 )
@@ -180,6 +181,13 @@ class HeadlineWriter:
     def _describe_race(self, step: Write) -> str:
         """Name the row of `step`, and the reads that the other input has outdated."""
         last, phrases = self._transitions[-1], self._phrases
+        for note in last.notes:
+            if isinstance(note, LateClaimNote) and note.step == step:
+                return (
+                    f"two inputs did work on {note.target}, although the change by one outdates "
+                    f"what the other had read: the write to {phrases.format_row_id(note.row_id)} "
+                    "comes after that work, too late to stop it"
+                )
         visits = {visit.step_index: visit for visit in last.attempt.race_state.visits}
         row_id = visits[step.index].row_id
         assert row_id is not None

@@ -128,6 +128,16 @@ class Touches:
             ]
         )
 
+    def has_assigned(self, cell: Cell, way: str, event: Event) -> Term:
+        """Return whether the input has committed an assignment of `cell` before `event`."""
+        terms = self._terms
+        commits = [
+            (terms.conjoin(touch.condition, terms.equate_keys(cell.key, touch.key)), touch.event)
+            for touch in self._touches[cell.table, cell.position]
+            if touch.way == way and touch.event is not event
+        ]
+        return self._executions.order.has_preceded(commits, event)
+
     def list_written_keys(self, table: str) -> list[Key]:
         return [w.key for each in self.activities for w in each.writes if w.step.table == table]
 

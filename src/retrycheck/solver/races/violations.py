@@ -3,8 +3,9 @@
 from functools import cache, cached_property
 
 from retrycheck.model.steps import Read, Write
-from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.semantics.properties.findings import Executable, get_step_target
 from retrycheck.semantics.races.analysis import APPENDS, ASSIGNS, CHECKS_VERSION, RELIES
+from retrycheck.semantics.races.claims import get_claim_violation
 from retrycheck.semantics.races.monitor import is_conflict as is_conflict
 from retrycheck.solver.activities import Activity, Effect
 from retrycheck.solver.executions import Executions
@@ -55,6 +56,7 @@ class _Races:
         return [
             self.has_stale_read(),
             self.has_unnoticed_miss(),
+            self.has_late_claim(),
             self.has_blind_overwrite(),
             self._copies.has_interleaved_read_back(),
             self._copies.has_outdated_copy(),
@@ -121,18 +123,68 @@ class _Races:
             )
             is_closed = self._problem.masks.is_step_closed("unnoticed-miss", step)
             for rival in () if is_closed or is_missed == FALSE else self._staleness.rivals:
-                is_relied_on = terms.disjoin(
-                    *[
-                        rival.has_touched(
-                            Cell(step.table, write.nullable_key, position), _RELIANCE, commit
-                        )
-                        for position in self._analysis.list_assignments(step, is_new_row=True)
-                    ]
-                )
+                is_relied_on = self._is_relied_on(step, write, rival, commit)
                 is_outdated = self._staleness.is_outdated_by(rival, commit)
                 if (is_lost := terms.conjoin(is_missed, is_relied_on, is_outdated)) != FALSE:
                     cases.append(terms.conjoin(is_lost, self._is_unnoticed(step, commit, rival)))
         return terms.disjoin(*cases)
+
+    def _is_relied_on(self, step: Write, write: Statement, rival: Touches, event: Event) -> Term:
+        return self._terms.disjoin(
+            *[
+                rival.has_touched(Cell(step.table, write.nullable_key, position), _RELIANCE, event)
+                for position in self._analysis.list_assignments(step, is_new_row=True)
+            ]
+        )
+
+    def has_late_claim(self) -> Term:
+        terms, problem, cases = self._terms, self._problem, []
+        for step, write in self._writes:
+            is_closed = problem.masks.is_step_closed(get_claim_violation(problem.slice, step), step)
+            if is_closed or step.index not in self._analysis.unclaimed_work:
+                continue
+            for rival in self._staleness.rivals:
+                is_contested = terms.conjoin(
+                    write.event.condition,
+                    write.has_key,
+                    -self._is_claimed(step, write),
+                    self._staleness.is_outdated_by(rival, write.event),
+                    self._is_relied_on(step, write, rival, write.event),
+                )
+                cases += [
+                    terms.conjoin(
+                        is_contested, self._is_stale_shared_work(work, rival, write.event)
+                    )
+                    for work in self._analysis.unclaimed_work[step.index]
+                    if is_contested != FALSE
+                ]
+        return terms.disjoin(*cases)
+
+    def _is_claimed(self, step: Write, write: Statement) -> Term:
+        """Return whether the input has committed the assignments of `write` before it."""
+        terms, cases = self._terms, []
+        for is_new_row in (True, False):
+            assignments = self._analysis.list_assignments(step, is_new_row)
+            conditions = [
+                self._own.has_assigned(Cell(step.table, write.key, position), way, write.event)
+                for position, way in assignments.items()
+            ]
+            cases.append(terms.conjoin(*conditions) if conditions else FALSE)
+        return terms.disjoin(*cases)
+
+    def _is_stale_shared_work(self, work: Executable, rival: Touches, event: Event) -> Term:
+        """Return whether `work` is stale at `event`, and both inputs have worked on its target."""
+        terms, staleness, target = self._terms, self._staleness, get_step_target(work)
+        if (visit := self._activity.run.visits.get(work.index)) is None:
+            return FALSE
+        return terms.conjoin(
+            visit.is_reached,
+            *[write.is_match for step, write in self._writes if step.index == work.index],
+            *[self._has_worked(each, target, event) for each in (self._own, rival)],
+            terms.disjoin(
+                staleness.has_stale_values(work, event), staleness.has_stale_conditions(work, event)
+            ),
+        )
 
     def _is_unnoticed(self, step: Write, commit: Event, rival: Touches) -> Term:
         terms, dependencies = self._terms, self._analysis.dependencies.work_dependencies

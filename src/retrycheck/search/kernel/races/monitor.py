@@ -51,6 +51,7 @@ from retrycheck.search.kernel.terms import (
     has_member,
     intersect_sets,
     make_number,
+    make_pair,
     make_triple,
     remove_member,
     replace_element,
@@ -297,6 +298,94 @@ def _judge_write(machine: Machine, visit: int) -> None:
 
 
 @compiled
+def _relies_on_write(machine: Machine, input_index: int, step_index: int, row_name: int) -> bool:
+    """Return whether the input relies on a cell that the write would assign."""
+    assignments = get_list(machine.model, machine.model.race_steps[step_index].inserted_cells)
+    is_relied_on = False
+    for item in range(0, len(assignments), 2):
+        cell = make_cell(machine.terms, row_name, assignments[item])
+        is_relied_on |= relies_on_cover(machine, input_index, cell)
+    return is_relied_on
+
+
+@compiled
+def _read_worked_targets(machine: Machine, input_index: int) -> int:
+    return read_cell(machine, find_input_cell(machine, CellKind.WORKED_TARGETS, input_index))
+
+
+@compiled
+def _has_stale_shared_work(machine: Machine, step_index: int, other_input: int) -> bool:
+    """Return whether work before the write is stale, on a target at which both inputs worked."""
+    store, own_targets = machine.terms, _read_worked_targets(machine, machine.actor.input_index)
+    targets = intersect_sets(store, own_targets, _read_worked_targets(machine, other_input))
+    work = get_list(machine.model, machine.model.race_steps[step_index].unclaimed_work)
+    for item in range(len(work)):
+        index, visit = work[item], find_visit(machine, work[item])
+        if (
+            visit != NULL
+            and (
+                get_element(store, visit, Visit.IS_TRUE) == TRUE
+                or not machine.model.steps[index].is_write
+            )
+            and has_member(store, targets, make_number(machine.model.race_steps[index].target))
+            and (has_stale_values(machine, index) or has_stale_conditions(machine, index))
+        ):
+            return True
+    return False
+
+
+@compiled
+def _is_claimed(machine: Machine, cells: int) -> bool:
+    """Return whether the acting input has made the assignments `cells` to `Transition.row_name`."""
+    store, assignments = machine.terms, get_list(machine.model, cells)
+    touches = read_touches(machine, machine.actor.input_index)
+    for item in range(0, len(assignments), 2):
+        cell = make_cell(store, machine.transition.row_name, assignments[item])
+        touch = make_pair(store, cell, make_number(assignments[item + 1]))
+        if not has_member(store, touches, touch):
+            return False
+    return len(assignments) > 0
+
+
+@compiled
+def is_claim_judged(machine: Machine, point: Point) -> bool:
+    return (
+        machine.transition.monitor == Monitor.RACE_FREEDOM
+        and is_running(machine)
+        and not machine.transition.has_null_key
+        and _is_judged(machine)
+        and machine.model.race_steps[point.step].unclaimed_work != 0
+    )
+
+
+@compiled
+def is_late_claim(machine: Machine, step_index: int) -> bool:
+    """The actor is about to write `Transition.row_name`."""
+    step, changers = machine.model.race_steps[step_index], _list_changers(machine)
+    for changer in range(len(changers)):
+        other_input = get_payload(changers[changer])
+        is_conflict = _relies_on_write(
+            machine, other_input, step_index, machine.transition.row_name
+        )
+        if (
+            is_conflict
+            and not _is_claimed(machine, step.inserted_cells)
+            and not _is_claimed(machine, step.updated_cells)
+            and _has_stale_shared_work(machine, step_index, other_input)
+        ):
+            return True
+    return False
+
+
+@compiled
+def report_late_claim(machine: Machine, step_index: int) -> None:
+    if machine.model.race_steps[step_index].can_miss:
+        _report_step(machine, Violation.UNNOTICED_MISS, step_index)
+    else:
+        _report_step(machine, Violation.STALE_READ, step_index)
+
+
+@compiled
 def _judge_miss(machine: Machine, visit: int) -> None:
     store, attempt, step_index = (
         machine.terms,
@@ -306,18 +395,14 @@ def _judge_miss(machine: Machine, visit: int) -> None:
     if has_bit(machine.model.steps[step_index].closed_violations, Violation.UNNOTICED_MISS):
         return
     step, changers = machine.model.race_steps[step_index], _list_changers(machine)
-    assignments = get_list(machine.model, step.inserted_cells)
+    row_name = get_element(store, visit, Visit.ROW_NAME)
     for changer in range(len(changers)):
-        other_input, is_conflict = get_payload(changers[changer]), False
-        for item in range(0, len(assignments), 2):
-            cell = make_cell(store, get_element(store, visit, Visit.ROW_NAME), assignments[item])
-            is_conflict |= relies_on_cover(machine, other_input, cell)
+        other_input = get_payload(changers[changer])
+        is_conflict = _relies_on_write(machine, other_input, step_index, row_name)
         if is_conflict:
             attempt.missed_steps = add_member(store, attempt.missed_steps, make_number(step_index))
         if is_conflict and not step.is_noticed:
-            targets = read_cell(
-                machine, find_input_cell(machine, CellKind.WORKED_TARGETS, other_input)
-            )
+            targets = _read_worked_targets(machine, other_input)
             if intersect_sets(store, targets, attempt.stale_targets) != NULL:
                 _report_step(machine, Violation.UNNOTICED_MISS, step_index)
 

@@ -13,7 +13,12 @@ from retrycheck.search.kernel.enums import ActionKind, Claim, EventKind, Precisi
 from retrycheck.search.kernel.initial_rows import create_initial_row
 from retrycheck.search.kernel.machine import Machine, OverwriteFlag, StepMark
 from retrycheck.search.kernel.points import Conflict, Output, Point, PointKind
-from retrycheck.search.kernel.races.monitor import record_race_statement
+from retrycheck.search.kernel.races.monitor import (
+    is_claim_judged,
+    is_late_claim,
+    record_race_statement,
+    report_late_claim,
+)
 from retrycheck.search.kernel.tables import NONE, Monitor, get_list
 from retrycheck.search.kernel.terms import (
     FALSE,
@@ -345,7 +350,12 @@ def run_statement(machine: Machine, point: Point) -> None:
     has_history = is_running(machine) and not _is_inert(machine, point)
     history = find_key_history(machine, point) if has_history else NULL
     transition.is_hidden |= choose_other_row(machine, point, history)
+    is_judged = is_claim_judged(machine, point)
+    is_late = is_judged and is_late_claim(machine, point.step)
     is_match = is_running(machine) and _access_row(machine, point)
+    transition.is_visible |= is_judged
+    if is_late and transition.status != Status.DISABLED:
+        report_late_claim(machine, point.step)
     if not is_running(machine):
         return
     if history != NULL:
@@ -353,7 +363,7 @@ def run_statement(machine: Machine, point: Point) -> None:
     is_unique = machine.model.tables[point.target].is_unique
     if is_unique and _holds_lock(machine):
         # The lock protects all that the statement touched, but for `expired()` and results.
-        transition.is_visible = point.expired_count > 0 or point.result_parts != 0
+        transition.is_visible = is_judged or point.expired_count > 0 or point.result_parts != 0
     _bind_outputs(machine, point, is_match)
     if point.can_add_version:
         _choose_new_version(machine)

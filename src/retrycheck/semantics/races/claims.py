@@ -1,0 +1,102 @@
+"""The work that has taken effect when an attempt reaches a write: see docs/races.md."""
+
+from collections.abc import Callable, Sequence
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import RowColumn, iter_nodes
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Insert,
+    Publish,
+    Step,
+    Transaction,
+    Write,
+    iter_steps,
+)
+from retrycheck.plan.hazards.missed_writes import find_conditional_steps
+from retrycheck.plan.slices import Slice
+from retrycheck.plan.step_dependencies import StepDependencies
+from retrycheck.plan.violations import ViolationCode
+from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.semantics.execution.providers import get_provider, list_working_steps
+from retrycheck.semantics.properties.findings import Executable, get_step_target
+
+
+def map_unclaimed_work(
+    slice_: Slice,
+    operation: Operation,
+    dependencies: StepDependencies,
+    is_volatile: Callable[[int], bool],
+) -> dict[int, tuple[Executable, ...]]:
+    """Map the index of a write to the earlier work that rests on a read, and that stays done.
+
+    `is_volatile` tells whether the step with an index uses a read that another input can outdate.
+    """
+    all_work = list_working_steps(slice_, operation)
+    candidates = [
+        step
+        for step in all_work
+        if any(map(is_volatile, dependencies.work_dependencies[step.index] | {step.index}))
+        if not isinstance(step, Call) or get_provider(slice_, step).idempotency != "overwrite"
+    ]
+    unclaimed = {}
+    for write in (step for step in iter_steps(operation.steps) if isinstance(step, Write)):
+        transaction = dependencies.transactions.get(write.index)
+        earlier = [
+            step
+            for step in candidates
+            if step.index < write.index
+            if not _commits_with(step, transaction, dependencies)
+            if not _is_replaceable(step, write, is_volatile(step.index))
+        ]
+        reactions = _find_reactions(operation, write, transaction) if earlier else set()
+        undoing = [step for step in all_work if step.index in reactions]
+        if remaining := tuple(step for step in earlier if not _is_undone(step, undoing)):
+            unclaimed[write.index] = remaining
+    return unclaimed
+
+
+def get_claim_violation(slice_: Slice, write: Write) -> ViolationCode:
+    """Return the kind of a late claim by `write`, which that race has without a lock too."""
+    is_guarded_insert = isinstance(write, Insert) and write.on_conflict != "update"
+    can_miss = is_guarded_insert or isinstance(write, Delete) or write.where is not None
+    is_append = isinstance(write, Insert) and not slice_.tables[write.table].unique
+    return "unnoticed-miss" if can_miss and not is_append else "stale-read"
+
+
+def _commits_with(
+    step: Executable, transaction: Transaction | None, dependencies: StepDependencies
+) -> bool:
+    is_deferred = isinstance(step, Write) or (isinstance(step, Publish) and step.outbox is not None)
+    return is_deferred and dependencies.transactions.get(step.index, step) is transaction
+
+
+def _is_replaceable(step: Executable, write: Write, is_copy: bool) -> bool:
+    """Tell whether `step` only sets cells: as a copy of a read, or in the table of `write`."""
+    if not isinstance(step, Write) or (isinstance(step, Insert) and step.on_conflict != "update"):
+        return False
+    uses_row = any(isinstance(node, RowColumn) for node in iter_nodes(get_updates(step).values()))
+    return not uses_row and (is_copy or step.table == write.table)
+
+
+def _find_reactions(
+    operation: Operation, write: Write, transaction: Transaction | None
+) -> set[int]:
+    """Return the steps that run only if another input has made `write` miss, conflict or abort."""
+    indexes = set[int]()
+    if write.where is not None or isinstance(write, Insert | Delete):
+        indexes = find_conditional_steps(operation.steps, write, is_matched=False)
+    handlers: list[tuple[Step, ...] | None] = [write.on_error]
+    can_fail = isinstance(write, Insert) and write.on_conflict == "fail"
+    if transaction is not None:
+        handlers.append(transaction.on_error)
+        can_fail |= bool(indexes) or transaction.isolation in ("snapshot", "serializable")
+    return indexes | {s.index for each in handlers if each and can_fail for s in iter_steps(each)}
+
+
+def _is_undone(work: Executable, undoing: Sequence[Executable]) -> bool:
+    return any(
+        work.index in step.compensates or get_step_target(step) == get_step_target(work)
+        for step in undoing
+    )
