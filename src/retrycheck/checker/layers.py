@@ -21,6 +21,10 @@ from retrycheck.solver.features import SOLVER_FEATURES
 _MAX_SMALL_ATTEMPT_COUNT = 8
 # At small bounds, the solver decides a slice in which a list has more states than this.
 _SMALL_TRIAL_LIMITS = replace(TRIAL_LIMITS, state_count=1_000_000)
+# Unless a model asks for larger bounds, no search may keep every run of its project waiting.
+_DEFAULT_LIMITS = replace(FULL_LIMITS, state_count=30_000_000, ends_search=True)
+# A violation of these without a retry is one under every bound on retries too.
+_INTERLEAVING_PROPERTIES = ("race_freedom", "serialization")
 # The search for further findings must not keep a known counterexample from its report.
 _DISPROVEN_LIMITS = SearchLimits(100_000, 20_000_000, 30_000_000, ends_search=True)
 # A violation from later rows stands if the search with setup inputs reaches these.
@@ -55,7 +59,17 @@ class LayeredSearch:
             if result.find_violation() is not None or result.find_limit() is None:
                 break
             self.is_wide |= not has_setup_inputs
+        if limits == _DEFAULT_LIMITS and result.find_limit() and not result.find_violation():
+            return self._search_without_retries(slice_, semantics) or result
         return result
+
+    def _search_without_retries(self, slice_: Slice, semantics: Semantics) -> SearchResult | None:
+        """Return a result with a violation that the full search has not reached, or `None`."""
+        if slice_.goal.property not in _INTERLEAVING_PROPERTIES:
+            return None
+        smaller = replace(slice_, bounds=replace(slice_.bounds, retries=0, redeliveries=0))
+        result = self._runner.run_search(smaller, semantics, "kernel", _SMALL_TRIAL_LIMITS)
+        return result if result.find_violation() else None
 
     def _list_layers(
         self, slice_: Slice, has_setup_inputs: bool
@@ -64,18 +78,21 @@ class LayeredSearch:
         full = _DISPROVEN_LIMITS if self.is_disproven else FULL_LIMITS
         if has_setup_inputs and self._runner.use_reductions:
             trial = full = _SETUP_LIMITS
+        is_capped = full == FULL_LIMITS and self._runner.use_reductions
+        is_capped &= _has_small_bounds(slice_) and not slice_.operation.bounds
+        last = _DEFAULT_LIMITS if is_capped else full
         features = collect_features(slice_)
         unknown_to_kernel = features - (KERNEL_FEATURES & INTERPRETER_FEATURES)
         if not (self._use_solver and features <= SOLVER_FEATURES & INTERPRETER_FEATURES):
             if unknown_to_kernel:
                 raise UnsupportedFeaturesError(unknown_to_kernel)
             is_limited = has_setup_inputs or _has_small_bounds(slice_)
-            return [("kernel", full if is_limited else FULL_LIMITS)]
+            return [("kernel", last if is_limited else FULL_LIMITS)]
         layers: list[tuple[EngineName, SearchLimits]] = [("solver", full)]
         if not unknown_to_kernel and not self.is_wide:
             layers.insert(0, ("kernel", trial))
         if not unknown_to_kernel and full == FULL_LIMITS:
-            layers.append(("kernel", full))
+            layers.append(("kernel", last))
         return layers
 
 

@@ -1,8 +1,10 @@
 """Desugar the `list_of` fields of a message to scalar fields: see `ListField`."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from retrycheck.model.declarations import FieldType, ListField, Message
+from retrycheck.model.expressions import Constant, Expression
 
 # The member of an element that is a single value.
 WHOLE_ELEMENT = ""
@@ -22,6 +24,11 @@ def remove_position(field: str) -> str:
 
 def format_element_field(list_name: str, position: int, member: str = WHOLE_ELEMENT) -> str:
     return f"{list_name}[{position}]" + (member and f".{member}")
+
+
+def is_padding(field: str, values: Mapping[str, Expression]) -> bool:
+    """Tell whether `field` is an element beyond the `bounds.items` of the sender of `values`."""
+    return "[" in field and values.get(field) == Constant(None)
 
 
 def build_message(

@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Model, Service
+from retrycheck.model.lists import is_padding
 from retrycheck.plan.checks import Check, Layers, SharedSlice
 from retrycheck.plan.contexts import (
     ServiceContext,
@@ -106,7 +107,15 @@ class ServicePlan:
     def _list_member_operations(self, premise: Premise) -> Sequence[str]:
         channel = premise.channel
         if premise.concerns_senders:
-            return self.profile.senders.get(channel, ())
+            field = premise.subject if premise.kind == "keeps_unique" else premise.field
+            return [
+                name
+                for name in self.profile.senders.get(channel, ())
+                if not all(
+                    is_padding(field, send.values)
+                    for send in self.profile.footprints[name].sends[channel]
+                )
+            ]
         if premise.concerns_subject:
             return [premise.subject] if premise.subject in self.profile.footprints else ()
         if channel.is_topic:

@@ -62,7 +62,7 @@ def reduce_and_digest(slice_: Slice, footprints: Mapping[str, Footprint]) -> tup
             else replace(each, requirements={}, opt_outs=()),
             input=inputs[footprint.input_channel],
             steps=reduced_steps,
-            bounds={},
+            bounds=each.bounds if each is slice_.operation else {},
         )
         for (each, footprint), (reduced_steps, _) in zip(members, steps, strict=True)
     )

@@ -38,7 +38,10 @@ class SearchLimits(Value, frozen=True):
     def describe_state_limit(self) -> str:
         return (
             f"one list of inputs has more than {self.state_count:,} states, which multiply with "
-            "each input, attempt and retry. Lower `bounds` toward the defaults"
+            "each input, attempt and retry, and with each poller and subscriber that the operation "
+            "feeds. Publish after its last write, or through an outbox in that transaction, or "
+            "split the operation. With `bounds` of its own, such as `{inputs: 2}`, the search for "
+            "its verdict has no limit on states"
         )
 
 

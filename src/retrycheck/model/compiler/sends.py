@@ -32,7 +32,7 @@ def compile_publish(blocks: BlockCompiler, index: int, entries: Entries) -> Step
     start = blocks.start_statement(entries)
     name = reader.read_name(entries["publish"])
     topic = context.imports.find_export(reader, "topic", name, entries["publish"]).topic
-    message = resize_lists(topic, context.item_count) if topic and "values" in entries else None
+    message = topic if "values" in entries else None
     outbox = None
     if outbox_name := reader.read_name(entries.get("outbox")):
         reader.check_name(outbox_name, entries["outbox"], "an outbox")

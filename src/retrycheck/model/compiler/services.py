@@ -151,16 +151,28 @@ def _compile_table_types(reader: NodeReader, name: str, node: Node) -> TableType
 
 def _compile_bodies(context: ServiceContext, nodes: dict[str, Node]) -> dict[str, _Body]:
     """Pollers come last, as the types of their key columns follow from the other operations."""
-    bodies = {}
+    bodies, topic_item_counts = {}, _map_topic_item_counts(context, nodes)
     for name in sorted(nodes, key=lambda name: "poll" in get_entries(nodes[name])):
         node = nodes[name]
         context.reader.check_name(name, node, "an operation", forbidden="/")
         poll, message = _compile_input(context, node)
         bounds, item_count = compile_bounds(context.reader, get_entries(node).get("bounds"))
         if message is not None:
+            topic = get_text(get_entries(node).get("subscribe"))
+            item_count = topic_item_counts.get(topic, item_count)
             message = resize_lists(message, item_count or context.item_count)
         bodies[name] = _Body(message, poll, bounds, *compile_steps(context, node, message))
     return bodies
+
+
+def _map_topic_item_counts(context: ServiceContext, nodes: dict[str, Node]) -> dict[str, int]:
+    """One message reaches each subscriber of a slice, so they share the largest `bounds.items`."""
+    counts: dict[str, int] = {}
+    for entries in map(get_entries, nodes.values()):
+        if topic := get_text(entries.get("subscribe")):
+            count = compile_bounds(NodeReader(), entries.get("bounds"))[1] or context.item_count
+            counts[topic] = max(counts.get(topic, 0), count)
+    return counts
 
 
 def _compile_input(context: ServiceContext, node: Node) -> tuple[Poll | None, Message | None]:

@@ -5,7 +5,7 @@ only the imports that `references` lists, so their digests are a complete cache 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal
 
 from retrycheck.model import grammar
@@ -65,6 +65,14 @@ class ServiceInterface(Value, frozen=True, tag="interface", array_like=True):
     references: tuple[str, ...]
     sources: dict[str, tuple[str, ...]]
     compensation_callees: tuple[str, ...]
+
+
+def iter_item_counts(interfaces: Iterable[ServiceInterface | None]) -> Iterator[tuple[str, int]]:
+    """Yield the topic and the `bounds.items` of each subscriber that declares that bound."""
+    for interface in filter(None, interfaces):
+        for signature in filter(None, (export.signature for export in interface.exports.values())):
+            if signature.topic and signature.item_count:
+                yield signature.topic, signature.item_count
 
 
 def get_export_key(namespace: Namespace, name: str) -> str:

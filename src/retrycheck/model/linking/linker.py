@@ -42,6 +42,7 @@ from retrycheck.model.linking.interfaces import (
     compile_export,
     get_export_key,
     get_service_key,
+    iter_item_counts,
 )
 from retrycheck.model.linking.memo import LoaderCaches
 from retrycheck.model.linking.parallel_jobs import ParallelMap, map_jobs
@@ -188,21 +189,28 @@ class Linker:
         self._new.bounds = Bounds(**bounds)
         self._new.item_count = item_count or DEFAULT_ITEM_COUNT
 
-    def _resize_topic(self, export: Export | None) -> tuple[Message, bytes] | None:
-        """Return the topic under `bounds.items`, and its digest."""
-        if export is None or export.topic is None:
-            return None
-        topic = resize_lists(export.topic, self._new.item_count)
-        return topic, export.digest if topic is export.topic else compute_frozen_digest(topic)
+    def _link_topic(self, name: str) -> Export | None:
+        """Return the topic under the largest `bounds.items` of the model and its subscribers."""
+        export, new = self._link_export("topics", name), self._new
+        if export is None or export.topic is None or not export.topic.lists:
+            return export
+        importers = map(new.interfaces.get, new.importers.get(get_export_key("topic", name), ()))
+        counts = [count for topic, count in iter_item_counts(importers) if topic == name]
+        topic = resize_lists(export.topic, max([new.item_count, *counts]))
+        return Export(compute_frozen_digest(topic), topic=topic)
 
     def _update_exports(self, names: dict[str, list[str]]) -> list[str]:
         """Return the keys of the exports that were added, removed or changed."""
         old, new = self._old, self._new
-        topics = {name: self._link_export("topics", name) for name in names["topics"]}
         externals = {name: self._link_export("externals", name) for name in names["externals"]}
         interfaces = {name: self._link_interface(name) for name in names["services"]}
+        new.interfaces = update_sorted(old.interfaces, interfaces)
+        new.importers = _update_importers(old, interfaces)
+        edited = [*map(old.interfaces.get, interfaces), *interfaces.values()]
+        resized = {topic for topic, _ in iter_item_counts(edited)}
+        topics = {name: self._link_topic(name) for name in sorted(resized.union(names["topics"]))}
         new.topics = old.topics.apply_changes(
-            {name: self._resize_topic(export) for name, export in topics.items()}
+            {n: (e.topic, e.digest) if e and e.topic else None for n, e in topics.items()}
         )
         new.externals = old.externals.apply_changes(
             {n: (e.external, e.digest) if e and e.external else None for n, e in externals.items()}
@@ -213,8 +221,6 @@ class Linker:
             for name in names[section]
         }
         new.declaration_locations = update_entries(old.declaration_locations, locations)
-        new.interfaces = update_sorted(old.interfaces, interfaces)
-        new.importers = _update_importers(old, interfaces)
         exports = {get_export_key("topic", name): export for name, export in topics.items()}
         exports |= {get_export_key("external", name): export for name, export in externals.items()}
         for name in interfaces.keys() & old.interfaces.keys():

@@ -1,0 +1,51 @@
+"""The limit on the states of a search at the default bounds."""
+
+import pytest
+from msgspec.structs import replace
+
+from retrycheck.checker import layers
+from retrycheck.pipeline.memory_cache import MemoryCache
+from tests.support.bug_cases import BUG_DIRECTORY
+from tests.support.cases import list_mismatches
+from tests.support.models import load_path
+from tests.support.runs import InlineExecutor, get_obligations, run_model
+
+POLLER_MODEL = BUG_DIRECTORY / "no_answer/small_models_without_answer/revision_and_poller.yaml"
+JOB_MODEL = BUG_DIRECTORY / "no_answer/small_models_without_answer/two_child_jobs.yaml"
+COMPANY_MODEL = BUG_DIRECTORY / "no_answer/continuation_blocks_every_run/submit_credit.yaml"
+
+
+@pytest.fixture
+def low_limit(monkeypatch):
+    monkeypatch.setattr(
+        layers, "_DEFAULT_LIMITS", replace(layers._DEFAULT_LIMITS, state_count=2000)
+    )
+
+
+def test_search_with_continuation_ends_at_a_cached_limit():
+    name, cache = "insurance_scheduler.submit_credit/idempotency", MemoryCache()
+    for is_cached in (False, True):
+        executor = InlineExecutor()
+        report = run_model(load_path(COMPANY_MODEL), select=(name,), cache=cache, executor=executor)
+        obligation = get_obligations(report)[name]
+        assert (obligation.verdict, obligation.cause) == ("unknown", "limit")
+        assert "30,000,000 states" in obligation.reason
+        assert (executor.tasks == []) == is_cached
+
+
+def test_own_bounds_lift_the_limit(low_limit, tmp_path):
+    name, path = "batches.fan_out/idempotency", tmp_path / "model.yaml"
+    assert get_obligations(run_model(load_path(JOB_MODEL)))[name].cause == "limit"
+    bounds = "      fan_out:\n        bounds: {inputs: 2}\n"
+    path.write_text(JOB_MODEL.read_text().replace("      fan_out:\n", bounds))
+    assert get_obligations(run_model(load_path(path)))[name].verdict == "proven"
+
+
+def test_race_without_retries_is_found_after_the_limit(low_limit, monkeypatch, tmp_path):
+    monkeypatch.setattr(
+        layers, "_DISPROVEN_LIMITS", replace(layers._DISPROVEN_LIMITS, state_count=2000)
+    )
+    path = tmp_path / "model.yaml"
+    expectation = "# expect calendar.take_server_copy/race_freedom: disproven\n"
+    path.write_text(expectation + POLLER_MODEL.read_text())
+    assert list_mismatches(path) == []
