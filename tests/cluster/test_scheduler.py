@@ -490,6 +490,18 @@ def start_partitioned_search(harness):
     return key, lease
 
 
+def test_only_a_check_with_the_same_key_finds_the_stored_result_of_a_partitioned_search():
+    def get_search_key(check_key):
+        harness = Harness(2)
+        _, task = create_task("hot", list_count=1, lists={"*": {"seconds": 10**6}})
+        harness.scheduler.add_checks(harness.default_flow, [(check_key, messages.encode_raw(task))])
+        while not harness.searches:
+            harness.answer_assignment()
+        return next(iter(harness.searches.values())).search_key
+
+    assert get_search_key(b"cached") == get_search_key(b"cached") != get_search_key(b"salted")
+
+
 def test_a_lease_grows_onto_new_workers_and_frees_them_when_it_is_cancelled():
     harness = Harness(8)
     key, lease = start_partitioned_search(harness)

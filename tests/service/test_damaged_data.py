@@ -187,3 +187,32 @@ def test_head_of_an_earlier_release_gets_copies_and_a_publication_repairs_it(sql
     assert project.publish("labels", TEXTS[2])["code"] == "damaged_data"
     assert "run" in project.publish("billing", TEXTS[1])
     assert "run" in project.publish("labels", TEXTS[2])
+
+
+@pytest.mark.parametrize(
+    "part",
+    [
+        "row",
+        pytest.param(
+            "page header",
+            marks=pytest.mark.xfail(
+                strict=True, reason="SQLite cannot read a table with a damaged page structure"
+            ),
+        ),
+    ],
+)
+def test_flipped_bit_in_the_file_of_sqlite_does_not_stop_the_queue(tmp_path, part):
+    path = tmp_path / "store"
+    with contextlib.closing(Store(f"sqlite:{path}")) as store:
+        store.write(migrate_schema)
+        store.admit_run(create_run())
+        ((offset,),) = store.query(
+            "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size "
+            "WHERE name = 'runs'"
+        )
+    content = bytearray(path.read_bytes())
+    content[content.index(b"alice", offset) if part == "row" else offset] ^= 1
+    path.write_bytes(content)
+    with contextlib.closing(Store(f"sqlite:{path}")) as store:
+        run_id = store.admit_run(create_run()).run.status.id
+        assert run_id in [lease.fence.run_id for lease in store.claim_runs()]

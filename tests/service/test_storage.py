@@ -152,7 +152,13 @@ def test_damaged_backup_restores_nothing(store, tmp_path):
         content = create_backup(source)
     flipped = bytearray(content)
     flipped[len(content) // 2] ^= 1
-    for damaged in (b"", b"not a backup", content[: len(content) // 2], bytes(flipped)):
+    for damaged in (
+        b"",
+        b"not a backup",
+        content[: len(content) // 2],
+        content[:-1],
+        bytes(flipped),
+    ):
         with pytest.raises(StoreError, match="backup"):
             store.write(restore_backup, io.BytesIO(damaged))
         assert store.count_rows("blobs") == 0
@@ -169,3 +175,11 @@ def test_invalid_url_is_reported_without_its_password(url):
     with pytest.raises(StoreError, match="invalid PostgreSQL URL") as error:
         PostgresSession(url)
     assert "secret" not in str(error.value)
+
+
+def test_restore_keeps_a_token_revoked(store):
+    store.write(tokens.insert_token, "token", "alice")
+    content = create_backup(store)
+    store.write(tokens.revoke_tokens, "alice")
+    store.write(restore_backup, io.BytesIO(content))
+    assert [bool(token.revoked_at) for token in store.read(tokens.list_tokens).values()] == [True]

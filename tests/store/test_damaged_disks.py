@@ -1,6 +1,8 @@
 """One node has damaged files. It must not lead with them, and needs no operator."""
 
+import os
 import random
+import signal
 
 import psycopg
 import pytest
@@ -60,7 +62,7 @@ def store():
             run_query_until_available(store.url, statement)
         leader = store.wait_until_caught_up()
         wait_until(lambda: query_node(store, leader, "SELECT count(*) FROM pg_extension") == 3)
-        query_node(store, leader, "VACUUM ANALYZE")
+        query_node(store, leader, "ANALYZE")
         query_node(store, leader, "CHECKPOINT")
         position = query_node(store, leader, "SELECT pg_current_wal_lsn()::text")
         has_replayed = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
@@ -93,6 +95,7 @@ def assert_each_node_has_all_rows(store):
         ("numbers_pkey", zero_block),
         ("pg_class", zero_file),
         ("pg_authid", zero_file),
+        ("pg_xact/0000", zero_file),
         ("global/pg_control", overwrite_header),
     ],
 )
@@ -129,5 +132,13 @@ def test_leader_that_is_damaged_while_it_runs_resigns(store):
     leader = store.wait_until_caught_up()
     path = find_file(store, leader, "numbers")
     path.write_bytes(truncate_file(path.read_bytes()))
+    store.wait_for_statuses(lambda nodes: any(nodes[i].is_primary for i in nodes.keys() - {leader}))
+    assert_each_node_has_all_rows(store)
+
+
+def test_leader_with_a_hung_postmaster_is_replaced(store):
+    leader = store.wait_until_caught_up()
+    pid = int(find_file(store, leader, "postmaster.pid").read_text().split()[0])
+    os.kill(pid, signal.SIGSTOP)
     store.wait_for_statuses(lambda nodes: any(nodes[i].is_primary for i in nodes.keys() - {leader}))
     assert_each_node_has_all_rows(store)

@@ -32,7 +32,7 @@ class WorkerInfo(Value, frozen=True):
 
 
 class PartitionedTask(Value, frozen=True):
-    """One task of a search. `search_key` hashes the checker version and `scenario_search`."""
+    """One task of a search. `search_key` hashes `scenario_search` and the key of its check."""
 
     search_key: bytes
     scenario_search: ScenarioSearch

@@ -33,6 +33,7 @@ from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.scheduling.slots import SlotTable, Worker
 from retrycheck.plan.engines import TaskResult, create_task_result
 from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch
+from retrycheck.schema.values import compute_digest
 
 # Partitioning restarts a leaf and slows each worker, so it needs this many slots to gain time.
 _SLOTS_FOR_PROMOTION = 4
@@ -314,7 +315,9 @@ class SearchTable:
         self._lease_queue.usage.add_slots(flow, 1)
         self.partitioned_searches_total += 1
         search = msgspec.msgpack.decode(job.encoded_search, type=ScenarioSearch)
-        task = PartitionedTask(job.key, search, search_task)
+        # The store keeps the result. A run without the cache has check keys of its own.
+        search_key = compute_digest((job.key, min(check.key for check in job.checks)))
+        task = PartitionedTask(search_key, search, search_task)
         self._instructions.append(StartPartitionedSearch(lease.lease_id, task))
         self.update_job(job)
 

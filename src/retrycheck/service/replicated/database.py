@@ -29,6 +29,7 @@ SHARED_PARAMETERS = {
     "wal_level": "replica",
     "hot_standby": "on",
     "wal_log_hints": "on",
+    "track_commit_timestamp": "on",
     "wal_keep_size": "512MB",
     "max_slot_wal_keep_size": "8GB",
 }

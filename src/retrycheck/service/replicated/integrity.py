@@ -4,6 +4,7 @@ Page checksums pass a page of zeros and a truncated file, so each table is also 
 indexes in both directions. That needs the extensions `amcheck` and `pageinspect`.
 """
 
+import contextlib
 import logging
 import re
 from typing import Any
@@ -38,6 +39,21 @@ _LOST_PAGE_QUERY = f"""
     ) AS blocks
     WHERE CASE WHEN block >= {_BLOCK_COUNT.format("table")} THEN true
         ELSE (page_header(get_raw_page(%(table)s::text, block))).upper = 0 END
+    LIMIT 1
+"""
+# The commit log has no checksums, but each commit also has a timestamp. A row has the low 32 bits
+# of a transaction's identifier. In `t_infomask`, 4096 marks a multixact, and 768 a frozen row.
+_LOST_COMMIT_QUERY = f"""
+    SELECT id::text FROM (
+        SELECT DISTINCT id
+        FROM generate_series(0, {_BLOCK_COUNT.format("table")} - 1) AS number,
+            heap_page_items(get_raw_page(%(table)s::text, number)) AS item,
+            unnest(ARRAY[t_xmin, CASE WHEN t_infomask & 4096 = 0 THEN t_xmax END]) AS id
+        WHERE id::text::bigint >= 3 AND t_infomask & 768 <> 768 OFFSET 0
+    ) AS ids, CAST(pg_snapshot_xmax(pg_current_snapshot())::text AS bigint) AS next_id,
+        LATERAL (SELECT (next_id - id::text::bigint) & 4294967295 AS age) AS ages
+    WHERE CASE WHEN age < 2147483648 AND pg_xact_commit_timestamp(id) IS NOT NULL
+        THEN pg_xact_status((next_id - age)::text::xid8) = 'aborted' END
     LIMIT 1
 """
 _LOGGER = logging.getLogger(__name__)
@@ -89,15 +105,25 @@ def _verify_databases(conninfo: str) -> None:
 
 def _verify_relations(connection: _Connection) -> None:
     has_extensions = _create_extensions(connection)
+    has_timestamps = connection.execute("SHOW track_commit_timestamp").fetchone() == ("on",)
     for name, table in connection.execute(_RELATIONS_QUERY).fetchall():
         if table is None:
             # This verifies the checksum of each page. `name` is quoted already.
             connection.execute(sql.SQL("SELECT count(ctid) FROM {}").format(sql.SQL(name)))
+            if has_extensions and has_timestamps:
+                _verify_commits(connection, name)
         elif has_extensions:
             connection.execute("SELECT bt_index_check(%s::text::regclass, true)", [name])
             parameters = {"index": name, "table": table}
             if row := connection.execute(_LOST_PAGE_QUERY, parameters).fetchone():
                 raise _DamageError(f"block {row[0]} of {table} is empty, but {name} refers to it")
+
+
+def _verify_commits(connection: _Connection, table: str) -> None:
+    # A store of an earlier release has no timestamps until all its nodes restart together.
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        if row := connection.execute(_LOST_COMMIT_QUERY, {"table": table}).fetchone():
+            raise _DamageError(f"the commit log lacks transaction {row[0]}, which changed {table}")
 
 
 def _create_extensions(connection: _Connection) -> bool:

@@ -42,6 +42,7 @@ _START_SECONDS = 30.0
 # The pause after a verification of the data, as a multiple of its duration.
 _VERIFICATION_PAUSE_FACTOR = 20
 _MIN_VERIFICATION_PAUSE_SECONDS = 5.0
+_MAX_FAILED_CONNECTION_COUNT = 3
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -110,6 +111,7 @@ class Membership:
         )
         self._is_verified = inspection.is_intact is True
         self._has_started = False
+        self._failed_connection_count = 0
         self._catch_up_target: Position | None = None
         self._previous_position: Position | None = None
         self._leaderless_timer = _ConditionTimer()
@@ -135,6 +137,9 @@ class Membership:
             start_time = time.monotonic()
             if (is_intact := await self._monitor.verify_data()) is not None:
                 self._is_verified, self._status.is_damaged = is_intact, not is_intact
+            # A hung postmaster accepts no connection, while the existing ones go on.
+            is_open = is_intact is not None or await self._can_connect(self._settings.local_member)
+            self._failed_connection_count = 0 if is_open else self._failed_connection_count + 1
             seconds = _VERIFICATION_PAUSE_FACTOR * (time.monotonic() - start_time)
             await asyncio.sleep(max(seconds * bool(is_intact), _MIN_VERIFICATION_PAUSE_SECONDS))
 
@@ -144,6 +149,8 @@ class Membership:
                 if process is not None and process.poll() is not None:
                     is_start = process is self.patroni and not self._has_started
                     raise (StartFailedError if is_start else RestartNeededError)(f"{name} exited")
+            if self._failed_connection_count >= _MAX_FAILED_CONNECTION_COUNT:
+                raise RestartNeededError("PostgreSQL accepts no connection")
             if self._is_switching_over:
                 raise SwitchoverError("an operator requested a switchover")
             await self._supervise_programs()
@@ -315,10 +322,12 @@ class Membership:
 
     async def _request_clone(self, leader: NodeStatus, reason: str) -> None:
         """Raise `ReplicationStalledError` if this node reaches the PostgreSQL of `leader`."""
-        member = self._settings.members[leader.index]
+        if await self._can_connect(self._settings.members[leader.index]):
+            raise ReplicationStalledError(reason)
+
+    async def _can_connect(self, member: Member) -> bool:
         with contextlib.closing(DatabaseMonitor(member, self._settings.directory)) as monitor:
-            if await monitor.read_state():
-                raise ReplicationStalledError(reason)
+            return await monitor.read_state() is not None
 
     async def _replace_damaged_data(
         self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]

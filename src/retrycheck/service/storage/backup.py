@@ -17,6 +17,7 @@ from retrycheck.service.storage.transactions import Row, StoreError, Transaction
 
 _BATCH_ROW_COUNT = 200
 _LENGTH_BYTES = 4
+_INCOMPLETE_MESSAGE = "the backup is incomplete; nothing was restored"
 # Each table with its primary key. Servers and checkpoints belong to a running cluster.
 _INITIAL_TABLE_KEYS = {
     "tokens": ("secret_digest",),
@@ -89,6 +90,7 @@ def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
     migrate_schema(transaction)
     if transaction.query("SELECT 1 FROM runs LIMIT 1"):
         raise StoreError("the store already has runs; restore into an empty store")
+    _verify_frame(file)
     file.seek(0)
     row_count = 0
     last_record = None
@@ -100,7 +102,7 @@ def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
                 _insert_rows(transaction, last_record)
                 row_count += len(rows)
     if last_record != _End(row_count):
-        raise StoreError("the backup is incomplete; nothing was restored")
+        raise StoreError(_INCOMPLETE_MESSAGE)
     if get_schema_version(transaction) not in _EARLIER_TABLE_KEYS:
         rows = transaction.query("SELECT checker_version FROM runs WHERE finished_at IS NULL")
         reserve_versions(transaction, (version for (version,) in rows))
@@ -123,6 +125,19 @@ def _iter_batches(transaction: Transaction, table: str) -> Iterator[_Rows]:
         yield _Rows(table, columns, rows)
 
 
+def _verify_frame(file: IO[bytes]) -> None:
+    """A stream reader accepts a frame that ends before its checksum."""
+    file.seek(0)
+    decompressor = zstandard.ZstdDecompressor().decompressobj()
+    try:
+        while not decompressor.eof and (content := file.read(io.DEFAULT_BUFFER_SIZE)):
+            decompressor.decompress(content)
+    except zstandard.ZstdError as error:
+        raise StoreError(f"the file is not an intact backup: {error}") from error
+    if not decompressor.eof:
+        raise StoreError(_INCOMPLETE_MESSAGE)
+
+
 def _iter_records(file: IO[bytes]) -> Iterator[_Header | _Rows | _End]:
     stream = io.BufferedReader(zstandard.ZstdDecompressor().stream_reader(file, closefd=False))
     try:
@@ -138,6 +153,8 @@ def _insert_rows(transaction: Transaction, batch: _Rows) -> None:
         raise StoreError(f"the backup has unknown columns {columns} of table {table!r}")
     # The backup's row wins over an upload or a cached result that the store already has.
     assignments = ", ".join(f"{column} = excluded.{column}" for column in columns)
+    # A token that the store has revoked stays revoked.
+    assignments += " WHERE tokens.revoked_at IS NULL" * (table == "tokens")
     transaction.execute_many(
         f"INSERT INTO {table} ({', '.join(columns)}) VALUES ({', '.join('?' * len(columns))}) "
         f"ON CONFLICT ({', '.join(_TABLE_KEYS[table])}) DO UPDATE SET {assignments}",

@@ -13,6 +13,7 @@ does when it closes, with the whole file locked.
 import contextlib
 import fcntl
 import itertools
+import logging
 import os
 import sqlite3
 import time
@@ -39,6 +40,7 @@ _PRAGMAS = (
     "fullfsync = ON",
     f"journal_size_limit = {64 * 2**20}",
 )
+_LOGGER = logging.getLogger(__name__)
 
 _Result = TypeVar("_Result")
 
@@ -130,6 +132,21 @@ class SqliteSession:
         self, mode: Mode, function: Callable[[Transaction], _Result]
     ) -> _Result:
         connection = self._connection = self._connection or self._connect()
+        try:
+            return self._run_statements(connection, mode, function)
+        except sqlite3.DatabaseError as error:
+            if getattr(error, "sqlite_errorname", "") != "SQLITE_CORRUPT_INDEX":
+                raise
+        # One row that differs from its index entry would fail every transaction that changes it.
+        _LOGGER.error("an index of %s does not match its table, and is built again", self._path)
+        self._run_statements(
+            connection, Mode.WRITE, lambda transaction: transaction.query("REINDEX")
+        )
+        return self._run_statements(connection, mode, function)
+
+    def _run_statements(
+        self, connection: sqlite3.Connection, mode: Mode, function: Callable[[Transaction], _Result]
+    ) -> _Result:
         with lock_writers(self._path) if mode is Mode.WRITE else contextlib.nullcontext():
             connection.execute("BEGIN IMMEDIATE" if mode is Mode.WRITE else "BEGIN")
             with connection:
