@@ -13,7 +13,13 @@ import pytest
 
 from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.local_cluster.directory import DataDirectory
-from tests.support.cluster import LocalCluster, is_running, run_command, wait_until
+from tests.support.cluster import (
+    LocalCluster,
+    is_running,
+    kill_process_tree,
+    run_command,
+    wait_until,
+)
 from tests.support.nodes import create_unique_files
 
 
@@ -125,3 +131,37 @@ def test_postgres_cluster_refuses_a_directory_with_a_restored_sqlite_store(tmp_p
         assert run_command("admin", *arguments).returncode == 0
     with pytest.raises(ConfigurationError, match="holds a cluster with --store sqlite"):
         DataDirectory(tmp_path / "new").load_settings("postgres")
+
+
+def write_prelude(directory, code):
+    """Return an environment in which each process runs `code` first."""
+    (directory / "sitecustomize.py").write_text(code)
+    return {"PYTHONPATH": str(directory)}
+
+
+def test_cluster_is_not_ready_if_another_server_got_its_port(tmp_path):
+    code = """
+from retrycheck.service.local_cluster import ports
+reserve_port = ports.reserve_port
+ports.reserve_port = lambda stack, port, is_required: port or reserve_port(stack, 0, False)
+"""
+    with LocalCluster(tmp_path / "first", workers=0) as first:
+        port, environment = first.url.rpartition(":")[2], write_prelude(tmp_path, code)
+        second = LocalCluster(tmp_path / "second", environment, workers=0, port=port)
+        with pytest.raises(AssertionError, match="`cluster up` exited"), second:
+            pass
+
+
+def test_workers_follow_their_server_after_an_upgrade_in_place(tmp_path):
+    (version_path := tmp_path / "version").write_text("old")
+    code = f"""
+import functools, pathlib
+from retrycheck.checker import version
+version.get_checker_version = functools.cache(pathlib.Path({str(version_path)!r}).read_text)
+"""
+    cluster = LocalCluster(tmp_path / "cluster", write_prelude(tmp_path, code))
+    with cluster, cluster.create_client() as client:
+        version_path.write_text("new")
+        kill_process_tree(*cluster.get_pids("server"))
+        report = json.loads(client.wait_for_report(client.submit_run(create_unique_files()).id))
+        assert (report["checker_version"], report["summary"]["proven"]) == ("new", 2)

@@ -1,12 +1,15 @@
 """A node process that is restarted when it exits."""
 
+import contextlib
 import os
 import sys
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
+import psutil
 
 from retrycheck.cluster.processes import SupervisedProcess
 from retrycheck.service.local_cluster.directory import NodeDescription, Role
@@ -44,6 +47,14 @@ class Node(SupervisedProcess):
             return []
         pids = msgspec.json.decode(pid_file.read_bytes(), type=list[int])
         return [NodeDescription(role, pid) for pid in pids]
+
+    def is_listening(self) -> bool:
+        """Return whether this process listens on the port of `command.url`."""
+        port = urlsplit(self.command.url or "").port
+        with contextlib.suppress(psutil.NoSuchProcess):
+            connections = psutil.Process(self.pid).net_connections("tcp4") if self.pid else []
+            return any(c.status == psutil.CONN_LISTEN and c.laddr.port == port for c in connections)
+        return False
 
     def describe_log(self) -> str:
         lines = self.log_path.read_text(errors="replace").splitlines()

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import signal
 import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
@@ -11,6 +12,7 @@ from http import HTTPStatus
 
 import aiohttp
 
+from retrycheck.checker.version import get_checker_version
 from retrycheck.cluster.credentials import SECRET_VARIABLE
 from retrycheck.cluster.processes import stop_processes
 from retrycheck.service.errors import ConfigurationError
@@ -91,6 +93,7 @@ class _Supervisor:
         # What the start waits for, and the role of the nodes whose logs say why.
         self._pending_step: tuple[str, Role] = ("the store does not answer", "store")
         self._description: ClusterDescription | None = None
+        self._server_exit_count, self._checker_version = 0, get_checker_version()
         self._saved: SavedSettings = self._directory.load_settings(settings.store)
         self._saved.api_ports = [self._reserve_api_port(i) for i in range(settings.server_count)]
         self._urls = [f"http://{HOST}:{port}" for port in self._saved.api_ports]
@@ -136,6 +139,18 @@ class _Supervisor:
                 raise ConfigurationError(f"{node.name} does not start. {node.describe_log()}")
         if is_starting:
             self._report_pending_step()
+        self._restart_outdated_workers()
+
+    def _restart_outdated_workers(self) -> None:
+        """A server that restarts after an upgrade in place refuses the running workers."""
+        exit_count = sum(node.exit_count for node in self._nodes if node.command.role == "server")
+        if exit_count == self._server_exit_count:
+            return
+        self._server_exit_count, version = exit_count, get_checker_version.__wrapped__()
+        for node in self._nodes:
+            if node.command.role == "worker" and node.pid and version != self._checker_version:
+                os.kill(node.pid, signal.SIGTERM)
+        self._checker_version = version
 
     def describe_cluster(self) -> ClusterDescription:
         processes = [process for node in self._nodes for process in node.describe_processes()]
@@ -202,6 +217,9 @@ class _Supervisor:
         self, session: aiohttp.ClientSession, url: str
     ) -> tuple[str, Role] | None:
         expected_count = self._settings.worker_count
+        # Two clusters that start together can reserve one port, and only one server gets it.
+        if not any(node.command.url == url and node.is_listening() for node in self._nodes):
+            return f"{url} does not answer", "server"
         try:
             async with session.get(f"{url}/healthz") as reply:
                 if reply.status != HTTPStatus.OK:
