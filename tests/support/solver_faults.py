@@ -206,7 +206,13 @@ FAULTS = {
         "solver.races.violations",
         "self.has_unnoticed_miss(),",
         "",
-        "cases/races/probe_charge_then_ignored_guard_bug.yaml",
+        "cases/races/probe_guard_ignored_then_charge_bug.yaml",
+    ),
+    "no_late_claim": Fault(
+        "solver.races.violations",
+        "self.has_late_claim(),",
+        "",
+        "bugs/races/lock_ends_before_mark/lock_ends_before_mark_bug.yaml",
     ),
     "no_stale_skip": Fault(
         "solver.races.violations",
