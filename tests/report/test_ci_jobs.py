@@ -206,3 +206,15 @@ def test_job_without_a_service(repository):
     repository.commit_model(create_model("disproven", "disproven"))
     result = repository.run_script(LOCAL_SCRIPT)
     assert (result.returncode, result.stdout.count("::error file=models/a.yaml")) == (1, 1)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [*(job[0] for job in REPOSITORY_JOBS.values()), LOCAL_SCRIPT],
+    ids=["github", "gitlab", "local"],
+)
+def test_base_without_a_model_file_is_no_base(repository, script):
+    repository.run_script("touch models/README.md && git add . && git commit --no-gpg-sign -m Base")
+    repository.commit_model(create_model("proven"))
+    result = repository.run_script(script)
+    assert result.returncode == 0, result.stderr

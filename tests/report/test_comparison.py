@@ -163,7 +163,6 @@ def test_weakening_is_a_regression(path, base_value, value, cause):
     ("path", "base_value", "value"),
     [
         (f"{CHARGE}/requires/recoverability", "atomic", "guaranteed"),
-        (f"{CHARGE}/requires/idempotency", True, {"key": "order_id"}),
         (f"{CHARGE}/bounds", {"retries": 1}, {"retries": 2}),
         (f"{CHARGE}/steps/0/reconciles", True, False),
         (f"{APPLY}/requires/ordering/key", ["order_id", "version"], "order_id"),

@@ -52,3 +52,11 @@ def test_allow_weakened_excuses_only_weakenings(cluster, name, expected_code):
         result = run_in_case(*arguments, "--allow-weakened")
         assert result.returncode == expected_code
         assert expected_code == 3 or re.search("^(weakened|removed): ", result.stdout, re.MULTILINE)
+
+
+def test_output_never_replaces_the_base(tmp_path):
+    directory, path = CASE_DIRECTORIES[0].with_name("second_unkeyed_call"), tmp_path / "base.json"
+    run_command("check", "base.yaml", "--jobs=1", "--output", path, cwd=directory)
+    content = path.read_bytes()
+    result = run_command("check", "edit.yaml", "--base", path, "--output", path, cwd=directory)
+    assert (result.returncode, path.read_bytes()) == (2, content)

@@ -128,6 +128,15 @@ def test_pull_writes_the_model_of_the_head_or_of_a_run(project):
     assert not (project.directory / "other").exists()
 
 
+def test_check_of_a_pulled_head_reads_a_file_with_any_name(project):
+    (project.directory / ".mail.model").write_text(COMPONENTS["mail"])
+    names = ("--project", project.name, "--component=mail")
+    result = project.run("publish", ".mail.model", *names, "--output=absent/report.md")
+    assert (result.returncode, "cannot write" in result.stderr) == (0, True)
+    assert project.run("pull", "head", "--project", project.name).returncode == 0
+    assert project.run("check", "head", "--jobs=1").returncode == 1
+
+
 def test_runs_lists_the_newest_first_and_filters_by_every_label(project):
     project.send("publish", "orders", None, "--no-wait")
     run_ids = [

@@ -220,6 +220,11 @@ def test_pending_removal_takes_effect_when_nothing_needs_the_component(company):
         "externals: {carrier: {idempotency: by_key}}\n---\nexternals: {carrier: {retention: 9d}}",
         "bounds: {retries: 0}",
         "bounds: {items: 1}",
+        "bounds: {retries: 2}",
+        "services: {dispatch: {tables: {extra: {key: id}}}}",
+        "runtime: {operations: {dispatch.book: {retry_window: 1h}}}",
+        "runtime: {services: {dispatch: {lock_wait: bounded}}}",
+        "runtime: {topics: {shipments: {ordering: total}}}",
     ],
 )
 def test_only_a_token_of_the_whole_project_changes_another_component(cluster, company, text):

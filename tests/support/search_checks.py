@@ -17,6 +17,7 @@ from retrycheck.plan.slicing import (
 from retrycheck.schema.goals import FindingKey, Goal, StepReference
 from retrycheck.search.engine import Reduction
 from retrycheck.search.features import KERNEL_FEATURES
+from retrycheck.semantics.properties.findings import REFUSALS
 from retrycheck.semantics.traces.replay import replay_trace
 from tests.support.kernel_searches import BUDGET, lower_samples, search_list
 from tests.support.sample_scenarios import iter_samples
@@ -51,7 +52,10 @@ def close_finding(slice_, violation):
     """Return the slice without that finding, or `None` if its goal can have no other."""
     if violation.code in ("result-differs", "identity-reused"):
         return None
-    keys = (*slice_.goal.closed_findings, FindingKey(violation.code, violation.target))
+    key = FindingKey(violation.code, violation.target)
+    if key in slice_.goal.closed_findings:
+        key = replace(key, part=REFUSALS)
+    keys = (*slice_.goal.closed_findings, key)
     return replace(slice_, goal=replace(slice_.goal, closed_findings=tuple(sorted(keys))))
 
 

@@ -3,14 +3,15 @@
 import argparse
 import contextlib
 import os
+import sys
 from pathlib import Path
 from typing import NamedTuple
 
-from retrycheck.cli.destinations import get_format, protect_sources
+from retrycheck.cli.destinations import protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
-from retrycheck.cli.options import read_source
 from retrycheck.client.names import is_run_id
-from retrycheck.paths import ModelSource
+from retrycheck.files import ModelFilesError
+from retrycheck.paths import ModelSource, read_model_source
 
 _START_OF_REPORT = b'{"format":1,"model_hash":'
 _MISSING_BASE_HINT = (
@@ -41,12 +42,17 @@ def read_base(arguments: argparse.Namespace, *, accepts_run: bool) -> Base:
         # A report may exceed the limits of a model file, and a pipe can be read only once.
         source = ModelSource(paths[0].parent, {paths[0].name: _read_file(paths[0])})
         if _is_report(content := source.files[paths[0].name]):
-            # A JSON report may replace its base, which keeps one file up to date.
-            protect_sources(arguments, [] if get_format(arguments) == "json" else [source])
+            protect_sources(arguments, [source])
             return Base(report_json=content)
         if not paths[0].is_file():
             return Base(source=source)
-    source = read_source(paths, "the base is unreadable: ")
+    try:
+        source = read_model_source(paths)
+    except ModelFilesError as error:
+        if isinstance(error.__cause__, OSError):
+            raise CommandError(f"the base is unreadable: {error}", ExitCode.INVALID) from error
+        print(f"The base is invalid, so every finding counts: {error}", file=sys.stderr)
+        return Base()
     protect_sources(arguments, [source])
     return Base(source=source)
 

@@ -59,6 +59,6 @@ def run_command(arguments: argparse.Namespace) -> int:
                 writer.note_pending_components(run)
                 try:
                     writer.write_run_report(client, run.id, run.base)
-                except ServiceError as error:
+                except (ServiceError, CommandError) as error:
                     print(f"the publication is saved, but has no report: {error}", file=sys.stderr)
     return 0

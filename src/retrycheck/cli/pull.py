@@ -10,6 +10,7 @@ from pathlib import Path
 from retrycheck.cli.connection import add_connection_arguments, open_client
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.projects import create_name_parser
+from retrycheck.files import MODEL_FILE_SUFFIXES
 from retrycheck.report.header import format_count
 
 
@@ -34,7 +35,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         with open_client(arguments) as client:
             run_id = arguments.run or client.get_project(arguments.project).run
             files = {} if run_id is None else client.get_files(run_id)
-        _write_files(directory, files)
+        _write_files(directory, _rename_unscanned_files(files))
     except OSError as error:
         message = f"cannot write {error.filename or directory}: {error.strerror}"
         raise CommandError(message, ExitCode.INVALID) from error
@@ -43,12 +44,26 @@ def run_command(arguments: argparse.Namespace) -> int:
     return 0
 
 
-def _write_files(directory: Path, files: Mapping[str, bytes]) -> None:
-    """Leave no part of the model after an error, as a part could pass for the whole."""
-    for name in files:
+def _rename_unscanned_files(files: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Give each of `files` a name that `read_model_files` finds in a directory."""
+    renamed = {}
+    for name, content in files.items():
         if {"", ".", ".."} & set(name.split("/")) or "\0" in name:
             message = f"the service sent the invalid file name {name!r}"
             raise CommandError(message, ExitCode.SERVICE_FAILED)
+        new_name = f"/{name}".replace("/.", "/_.")[1:]
+        while not new_name.lower().endswith(MODEL_FILE_SUFFIXES) or (
+            new_name != name and (new_name in files or new_name in renamed)
+        ):
+            new_name += ".yaml"
+        if new_name != name:
+            print(f"{name!r} is written as {new_name!r}, which `check` reads", file=sys.stderr)
+        renamed[new_name] = content
+    return renamed
+
+
+def _write_files(directory: Path, files: Mapping[str, bytes]) -> None:
+    """Leave no part of the model after an error, as a part could pass for the whole."""
     directory.mkdir(parents=True, exist_ok=True)
     written = set[Path]()
     try:

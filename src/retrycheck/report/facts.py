@@ -53,7 +53,8 @@ def iter_declaration_lines(paths: Collection[FactPath]) -> Iterator[str]:
 
 def list_accept_lines(requirement: str, key: FindingKey) -> list[str]:
     """Return the lines of an `accept` of one finding."""
-    entry = f"requirement: {requirement}, target: {_quote_name(key.target)}, kind: {key.kind}"
+    target = _quote_name(key.qualified_target)
+    entry = f"requirement: {requirement}, target: {target}, kind: {key.kind}"
     return ["accept:", f"  - {{{entry}, reason: WHY}}"]
 
 

@@ -8,6 +8,8 @@ second bug: in one of these steps, or in a write or a runtime fact that their pr
 import functools
 from collections.abc import Iterator, Mapping
 
+from msgspec.structs import replace
+
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.facts import DELIVERIES, get_definition
@@ -48,15 +50,18 @@ class FindingStepLister:
         self._slice, self._locations = slice_, locations
         self._finders: dict[str, ProtectionFinder] = {}
 
-    def list_steps(self, finding: FindingReport) -> tuple[FindingStep, ...]:
+    def list_steps(
+        self, finding: FindingReport, findings: tuple[FindingReport, ...]
+    ) -> tuple[FindingStep, ...]:
         """The iterations of a `for_each` have one position, and count as one step."""
-        operation, cited = self._slice.operation, finding.segments[0].violation.step
-        cited_location = cited and self._locations[cited.operation].steps[cited.index]
+        operation, key = self._slice.operation, replace(finding.key, part="")
+        cited = (f.segments[0].violation.step for f in findings if replace(f.key, part="") == key)
+        cited_locations = {self._locations[s.operation].steps[s.index] for s in cited if s}
         steps: dict[Location, FindingStep] = {}
         guard_tables = set[str]()
         for step in iter_steps(operation.steps):
             location = self._locations[operation.name].steps[step.index]
-            is_cited = location == cited_location
+            is_cited = location in cited_locations
             if location not in steps and self._can_violate(step, finding, is_cited):
                 protections = self._get_finder(operation).collect_protections(step)
                 tables = set[str]().union(*(protection.tables for protection in protections))
@@ -113,7 +118,9 @@ class FindingStepLister:
     def _can_violate(self, step: Step, finding: FindingReport, is_cited: bool) -> bool:
         if step_type := _OPERATION_STEP_TYPES.get(finding.kind):
             return isinstance(step, step_type)
-        if not isinstance(step, Write | Publish | Call) or get_step_target(step) != finding.target:
+        # Once the observations are closed, they no longer tell which work an input owes.
+        targets = (get_step_target(step), self._slice.operation.name)
+        if not isinstance(step, Write | Publish | Call) or finding.target not in targets:
             return False
         is_deduplicated = finding.kind == "duplicate-work" and self._is_deduplicated(step)
         return is_cited or not (step.bookkeeping or is_deduplicated)

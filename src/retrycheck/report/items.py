@@ -54,7 +54,11 @@ class Item(msgspec.Struct, frozen=True):
     def key(self) -> str:
         """Unique in a report, and the same in every report that has the item."""
         if self.finding is not None:
-            return f"{self.id} ({self.finding.kind}: {self.finding.target})"
+            key = replace(self.finding.key, part="")
+            findings = self.obligation.findings if self.obligation else ()
+            keys = [each.key for each in findings if replace(each.key, part="") == key]
+            suffix = f", {keys.index(self.finding.key) + 1}" if self.finding.key in keys[1:] else ""
+            return f"{self.id} ({key.kind}: {key.qualified_target}{suffix})"
         if self.label == "unmatched":
             return f"{self.id} (unmatched: {self.location.line}:{self.location.column})"
         return self.id if self.obligation is not None else f"{self.id} ({self.label})"

@@ -21,6 +21,7 @@ from retrycheck.model.steps import (
 from retrycheck.plan.footprints import Column, Footprint
 from retrycheck.report.digests import compute_short_digest, erase_name
 from retrycheck.report.marks import describe_subject, get_step_target, list_step_marks
+from retrycheck.report.step_signatures import digest_field_uses, list_step_signatures
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import OperationSummary
 
@@ -71,6 +72,8 @@ def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> Operation
         ),
         statuses=tuple(step.status for step in returns if not step.rejected),
         rejections=tuple(step.status for step in returns if step.rejected),
+        field_uses=digest_field_uses(steps, _get_input_key(service, operation), named),
+        step_signatures=list_step_signatures(steps),
     )
 
 

@@ -8,6 +8,7 @@ from msgspec.structs import asdict, replace
 
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.loader import LoadedModel
+from retrycheck.model.steps import Call, iter_steps
 from retrycheck.plan.facts import sort_facts
 from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.planner import ServicePlan
@@ -94,7 +95,17 @@ def _summarize_operation(
         ),
         null_tested_columns=tuple(sorted(columns & profile.null_tested_columns)),
         non_null_columns=tuple(sorted(columns - profile.null_tested_columns)),
+        merging_key=_get_merging_key(operation, steps.summary),
     )
+
+
+def _get_merging_key(operation: Operation, summary: OperationSummary) -> tuple[str, ...] | None:
+    requirement = operation.requirements.get("idempotency")
+    if requirement is None or set(requirement.key) >= set(operation.input.identity):
+        return None
+    has_keyed_call = any(isinstance(s, Call) and s.key for s in iter_steps(operation.steps))
+    can_lose_work = has_keyed_call or summary.required_steps
+    return requirement.key if can_lose_work and "recoverability" in operation.requirements else None
 
 
 def _excludes_null(field_type: FieldType | None) -> bool:

@@ -64,7 +64,7 @@ def replay_finding(
         _replay_segment(slice_, segment, finding.semantics, obligation)
     slice_ = build_goal_slice(index, goal, bounds)
     keys.append(_replay_segment(slice_, last, finding.semantics, obligation))
-    if obligation.findings and keys[0] != finding.key:
+    if obligation.findings and (keys[0].kind, keys[0].target) != (finding.kind, finding.target):
         raise ReplayError(f"its execution ends in {keys[0].kind} on {keys[0].target}")
 
 
@@ -79,16 +79,26 @@ def _replay_segment(
     )
     slice_ = replace(slice_, goal=goal)
     replayed = replay_trace(slice_, semantics, extend_trace(slice_, segment.trace))
+    replayed = _adopt_qualifiers(replayed, segment)
     # A release without findings worded its executions differently, and so do the facts under
     # which an execution of the may semantics was described.
     is_comparable = bool(obligation.findings) and semantics == "must"
     if is_comparable and replayed != segment:
         # A check describes only what its reduced slice holds.
-        reduced = replay_trace(reduce_slice(slice_), semantics, segment.trace)
+        reduced = _adopt_qualifiers(
+            replay_trace(reduce_slice(slice_), semantics, segment.trace), segment
+        )
         replayed = reduced if reduced.violation.step == replayed.violation.step else replayed
     if replayed != segment if is_comparable else replayed.violation.step != segment.violation.step:
         raise ReplayError(f"the description of {slice_.goal.operation} differs from its trace")
     return replayed.violation.finding_key
+
+
+def _adopt_qualifiers(replayed: Segment, stored: Segment) -> Segment:
+    """The findings of an earlier release have neither a namespace nor a part."""
+    if stored.violation.namespace or stored.violation.part:
+        return replayed
+    return replace(replayed, violation=replace(replayed.violation, namespace="", part=""))
 
 
 def _create_receiver_goal(model: Model, sender: Slice, receiver_name: str) -> tuple[Goal, str]:

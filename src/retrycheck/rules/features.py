@@ -12,7 +12,8 @@ _PROPERTIES = frozenset(name for name in CORE_FEATURES if name.startswith("Goal.
 # - A loop is unrolled, and only the rules on paths assume that elements differ.
 _COMMON = (CORE_FEATURES - _PROPERTIES - {"Goal.repeat_step"}) | parse_features(
     """
-    Goal.closed_findings FindingKey Operation.opt_outs Binary.orders_strings
+    Goal.closed_findings FindingKey.namespace FindingKey.part
+    FindingKey Operation.opt_outs Binary.orders_strings
     FieldType.minimum FieldType.maximum FieldType.optional
     External.failed_outcomes External.on_mismatch=fail External.on_mismatch=replay
     Table.invariant Table.transitions Transition Table.final_state

@@ -29,13 +29,19 @@ class AcceptEntry(Record, frozen=True):
     kind: str | None
     reason: str
     location: Location
+    namespace: str = ""
+
+    @property
+    def finding_key(self) -> FindingKey:
+        return FindingKey(self.kind or "", self.target, self.namespace)
 
     @property
     def obligation_id(self) -> str:
         return f"{self.operation}/{self.requirement}"
 
     def covers(self, requirement: str, key: FindingKey) -> bool:
-        is_of_kind = self.kind in (None, key.kind)
+        """An entry without `namespace` covers no finding whose target is ambiguous."""
+        is_of_kind = self.kind in (None, key.kind) and key.namespace in ("", self.namespace)
         return is_of_kind and (self.requirement, self.target) == (requirement, key.target)
 
 
@@ -69,7 +75,10 @@ class FindingReport(Record, frozen=True):
 
     @property
     def key(self) -> FindingKey:
-        return FindingKey(self.kind, self.target)
+        if len(self.segments) != 1:
+            return FindingKey(self.kind, self.target)
+        violation = self.segments[0].violation
+        return FindingKey(self.kind, self.target, violation.namespace, violation.part)
 
     @property
     def effective_verdict(self) -> EffectiveVerdict:

@@ -13,15 +13,23 @@ class StepReference(Record, frozen=True, order=True):
     index: int
 
 
-class FindingKey(Record, frozen=True, order=True):
+class FindingKey(Record, frozen=True, order=True, omit_defaults=True):
     """One kind of violation on one target.
 
     `kind` is a violation code. `target` is an external, a callee, a table or a topic, or else the
-    checked operation.
+    checked operation. `namespace` is `table`, `topic` or `external` if the check works on several
+    of those with the name `target`. `part` tells apart the findings of one kind on one target.
     """
 
     kind: str
     target: str
+    namespace: str = ""
+    part: str = ""
+
+    @property
+    def qualified_target(self) -> str:
+        """The `target` of an entry of `accept` for this finding."""
+        return f"{self.namespace} {self.target}" if self.namespace else self.target
 
 
 class Goal(Record, frozen=True, omit_defaults=True):

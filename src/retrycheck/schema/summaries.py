@@ -38,6 +38,21 @@ class Mark(Record, frozen=True, omit_defaults=True):
     is_inbox: bool = False
 
 
+class StepSignature(Record, frozen=True, omit_defaults=True):
+    """Tells a step from others with its `subject`, which is as in `Mark`.
+
+    `digest` covers its expressions and `context` the conditions around it, both without
+    identifiers. `fields` holds the input's fields that it reads. `flags` holds its marks, and
+    `required`, `lagging` or `rejected`.
+    """
+
+    subject: str
+    digest: str
+    context: str
+    fields: tuple[str, ...] = ()
+    flags: tuple[str, ...] = ()
+
+
 class OperationSummary(Record, frozen=True, omit_defaults=True):
     """What the checks of an operation read.
 
@@ -50,6 +65,11 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     be `null` only because a step tests them, and `non_null_fields` are read and cannot be `null`.
     The members for columns are alike, and hold pairs of a table and a column. A test in any
     operation of the service counts for them.
+
+    `field_uses` pairs each declaration key with its fields or columns, and a digest of their uses.
+    `step_signatures` covers each `return`, and the steps whose subject has a step with a flag.
+    `merging_key` is the key of `idempotency`, if inputs of different identities can share it, and
+    so a `required` step or a keyed call.
     """
 
     uses: tuple[str, ...]
@@ -71,6 +91,9 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     non_null_fields: tuple[str, ...] = ()
     null_tested_columns: tuple[tuple[str, str], ...] = ()
     non_null_columns: tuple[tuple[str, str], ...] = ()
+    field_uses: tuple[tuple[str, tuple[tuple[str, str], ...]], ...] = ()
+    step_signatures: tuple[StepSignature, ...] = ()
+    merging_key: tuple[str, ...] | None = None
 
 
 class ServiceSummary(Record, frozen=True):

@@ -113,6 +113,7 @@ class Violation(Record, frozen=True):
 
     `target` is that of the finding's key, and is empty in a report without findings. `hints` holds
     sentences about this execution: a mark that may apply, or a behavior of only some systems.
+    `namespace` and `part` are as in `FindingKey`.
     """
 
     code: str
@@ -120,10 +121,12 @@ class Violation(Record, frozen=True):
     step: StepReference | None = None
     target: str = ""
     hints: tuple[str, ...] = ()
+    namespace: str = ""
+    part: str = ""
 
     @property
     def finding_key(self) -> FindingKey:
-        return FindingKey(self.code, self.target)
+        return FindingKey(self.code, self.target, self.namespace, self.part)
 
 
 class Segment(Record, frozen=True):

@@ -12,7 +12,8 @@ from retrycheck.search.kernel.tables import Reduction
 # The arguments of all reductions cover these, but for the properties that are excepted below.
 _REDUCED_FEATURES = CORE_FEATURES | parse_features(
     """
-    Goal.closed_findings FindingKey FieldType.minimum FieldType.maximum FieldType.optional
+    Goal.closed_findings FindingKey.namespace FindingKey.part
+    FindingKey FieldType.minimum FieldType.maximum FieldType.optional
     publish_order=absent publish_order=preserved publish_order=none
     redelivery=absent redelivery=possible redelivery=excluded
     drop=absent drop=possible drop=excluded

@@ -4,7 +4,8 @@ from retrycheck.plan.features import CORE_FEATURES, parse_features
 
 INTERPRETER_FEATURES = CORE_FEATURES | parse_features(
     """
-    Goal.property=race_freedom Goal.closed_findings FindingKey
+    Goal.property=race_freedom Goal.closed_findings FindingKey.namespace FindingKey.part
+    FindingKey
     FieldType.minimum FieldType.maximum FieldType.optional
     publish_order=absent publish_order=preserved publish_order=none
     redelivery=absent redelivery=possible redelivery=excluded

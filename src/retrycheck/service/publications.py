@@ -137,7 +137,9 @@ class PublicationService:
             # A pending component does not gain the scope of a later publication's token.
             own_names = {component} if request.has_project_scope else set()
             restricted_names = names - (head.unrestricted_components - {component}) - own_names
-            return asyncio.create_task(self._validate_model(build_model(names), restricted_names))
+            return asyncio.create_task(
+                self._validate_model(build_model(names), restricted_names, head.manifest)
+            )
 
         async def find_errors(names: Collection[str]) -> list[Diagnostic]:
             errors = await validate_model(frozenset(names))
@@ -165,13 +167,13 @@ class PublicationService:
         )
 
     async def _validate_model(
-        self, files: VerifiedFiles, restricted_components: Collection[str]
+        self, files: VerifiedFiles, restricted_components: Collection[str], head_manifest: bytes
     ) -> list[Diagnostic]:
         if not files.manifest:
             return []
         frames = {blob.digest: blob.frame for blob in files.new_blobs}
         prefixes = sorted(map(get_component_prefix, restricted_components))
-        request = ValidateModel(files.manifest, frames, prefixes)
+        request = ValidateModel(files.manifest, frames, prefixes, head_manifest)
         for is_isolated in (False, True):
             try:
                 async with self._planners.use_planner(files.manifest, is_isolated) as assignment:

@@ -5,7 +5,8 @@ from retrycheck.plan.features import CORE_FEATURES, parse_features
 # Visibility, minimality and projection, which delete attempts, and symmetry cover these.
 _REDUCED_FEATURES = CORE_FEATURES | parse_features(
     """
-    Goal.closed_findings FindingKey FieldType.minimum FieldType.maximum FieldType.optional
+    Goal.closed_findings FindingKey.namespace FindingKey.part
+    FindingKey FieldType.minimum FieldType.maximum FieldType.optional
     publish_order=absent publish_order=preserved publish_order=none
     redelivery=absent redelivery=possible redelivery=excluded
     drop=absent drop=possible drop=excluded

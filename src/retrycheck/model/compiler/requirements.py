@@ -76,7 +76,16 @@ def compile_acceptance(context: ServiceContext, operation: str, node: Node) -> A
     target = reader.read_name(entries.get("target"))
     local_name = target.removeprefix(f"{context.name}.")
     keys = (get_export_key("external", target), get_export_key("topic", target))
-    if local_name in context.tables and local_name != operation:
+    namespace, _, name = target.partition(" ")
+    is_declared = target in context.tables or not context.imports.exports.keys().isdisjoint(keys)
+    if is_declared or not name or namespace not in ("table", "topic", "external"):
+        namespace = ""
+    if namespace:
+        target = name
+    elif local_name in context.tables and local_name != operation:
+        namesakes = (get_export_key("external", local_name), get_export_key("topic", local_name))
+        if local_name != target and not context.imports.exports.keys().isdisjoint(namesakes):
+            namespace = "table"
         target = local_name
     elif (
         target == operation
@@ -89,6 +98,7 @@ def compile_acceptance(context: ServiceContext, operation: str, node: Node) -> A
         target,
         reader.read_name(entries.get("reason")).strip(),
         reader.read_name(entries.get("kind")) or None,
+        namespace,
     )
 
 

@@ -96,6 +96,17 @@ class _Comparer:
             yield Change(MODEL_ID, "incomplete", False, None, None, (cause,), _NO_LOCATION)
             return
         changes = [*self._iter_verdict_changes(), *self._iter_operation_changes()]
+        is_same_model = base.header.model_hash == report.header.model_hash
+        if is_same_model and base.header.checker_version != report.header.checker_version:
+            # An earlier release has one finding where this one tells several apart.
+            changes = [
+                replace(c, is_regression=False, is_disproof=False)
+                if c.base_verdict == c.verdict
+                and c.findings
+                and all(k.part or k.namespace for k in c.findings)
+                else c
+                for c in changes
+            ]
         if not (base.header.has_findings and report.header.has_findings):
             if base.header.model_hash != report.header.model_hash:
                 yield _create_weakening(MODEL_ID, [_OLD_BASE_CAUSE], _NO_LOCATION)
@@ -131,8 +142,8 @@ class _Comparer:
         is_better = _VERDICT_RANKS[new.verdict] > _VERDICT_RANKS[old.verdict]
         if self._base.header.has_findings:
             base_issues = list_base_issues(old, self._renames)
-            issues = compare_issues(base_issues, new)
-            is_better |= bool(list_resolved_issues(base_issues, new))
+            issues = compare_issues(base_issues, new, self._renames)
+            is_better |= bool(list_resolved_issues(base_issues, new, self._renames))
         else:
             issues = compare_with_verdict(old, new)
         is_worse = _VERDICT_RANKS[new.verdict] < _VERDICT_RANKS[old.verdict]
@@ -177,22 +188,24 @@ class _Comparer:
         for service in report.list_services(self._renames.service_names):
             keys += service.declarations
         for key in keys:
-            old_key = self._renames.predecessors.get(key, key)
-            texts = self._renames.list_weakenings(old_key, key)
+            texts = []
+            for old_key in sorted(self._renames.replaced_keys.get(key) or [key]):
+                if weakenings := self._renames.list_weakenings(old_key, key):
+                    texts += [f"it replaces {old_key}"] * (old_key != key) + weakenings
             declaration = report.get_declaration(key) if texts else None
             if declaration and self._is_read_by_selection(key):
-                replacement = [] if old_key == key else [f"it replaces {old_key}"]
-                yield _create_weakening(key, replacement + texts, declaration.location)
+                yield _create_weakening(key, texts, declaration.location)
 
     def _is_read_by_selection(self, key: str) -> bool:
         return not self._report.header.options.select or key in self._selected_keys
 
     @cached_property
     def _selected_keys(self) -> set[str]:
-        """The declarations that a selected operation uses, or one that blocked it in the base."""
+        """The declarations that a selected operation uses, or one that blocks or blocked it."""
         names = set(map(get_operation_name, self._report.obligation_ids))
         cited = (name for old in self._old.values() for name in iter_cited_operations(old))
         names.update(map(self._renames.rename_operation, cited))
+        names.update(name for new in self._new.values() for name in iter_cited_operations(new))
         summaries = filter(None, map(self._report.get_whole_report().get_operation, names))
         return {key for summary in summaries for key in summary.uses}
 

@@ -8,14 +8,14 @@ from typing import Any
 
 import msgspec
 
-from retrycheck.report.comparison.fields import Members, is_widening, pair_fields
+from retrycheck.report.comparison.fields import Members, is_widening, list_predecessors
 
 # Takes the members in the base and now, and the name of the one that changed.
 _Rule = Callable[[Members, Members, str], Iterator[str]]
 
 
 def list_declaration_weakenings(key: str, old: Members, new: Members) -> list[str]:
-    """`key` is the declaration key of `new`."""
+    """`key` is the declaration key of `new`. `old` has the new names of its renamed fields."""
     rules = _RULES.get(key.partition(" ")[0], {})
     changed = [name for name in {**old, **new} if _encode(old.get(name)) != _encode(new.get(name))]
     return [text for n in changed for text in rules.get(n, _report_change)(old, new, n)]
@@ -85,7 +85,8 @@ def _compare_outcome_subset(old: Members, new: Members, name: str) -> Iterator[s
 
 def _compare_fields(old: Members, new: Members, name: str) -> Iterator[str]:
     old_types, new_types = old.get(name, {}), new.get(name, {})
-    for field, old_field in pair_fields(old_types, new_types).items():
+    pairs = ((n, o) for n in new_types for o in list_predecessors(old_types, new_types, n))
+    for field, old_field in pairs:
         if not is_widening(old_types[old_field], new_types[field]):
             before, after = _format_type(old_types[old_field]), _format_type(new_types[field])
             subject = field if field == old_field else f"{field}, which replaces {old_field},"
@@ -102,26 +103,22 @@ def _format_type(field_type: Members) -> str:
 
 
 def _compare_identity(old: Members, new: Members, name: str) -> Iterator[str]:
-    if not is_renamed_key(old, new, old[name], new[name]):
+    if set(old[name]) != set(new[name]):
         yield from _report_change(old, new, name)
-
-
-def is_renamed_key(old: Members, new: Members, old_key: list[str], new_key: list[str]) -> bool:
-    """Return whether two keys of the messages `old` and `new` differ only by renames of fields."""
-
-    def list_parts(key: list[str], own: Members, other: Members) -> list[str]:
-        return sorted(n if n in other or n not in own else _encode(own[n]) for n in key)
-
-    before, after = old.get("fields", {}), new.get("fields", {})
-    return list_parts(old_key, before, after) == list_parts(new_key, after, before)
 
 
 def _compare_lists(old: Members, new: Members, name: str) -> Iterator[str]:
     """The fields of a message hold the length and the types of each list."""
-    for field, value in new.get(name, {}).items():
-        old_value = old.get(name, {}).get(field, value)
-        if value.get("key") and value["key"] != old_value.get("key"):
+    old_lists, lists = old.get(name, {}), new.get(name, {})
+    for field, value in lists.items():
+        old_fields = [field] if field in old_lists else old_lists.keys() - lists.keys()
+        key = _collect_list_key(value)
+        if key and any(key != _collect_list_key(old_lists[other]) for other in old_fields):
             yield f"the elements of {field} are now declared to differ in other members"
+
+
+def _collect_list_key(list_field: Members) -> set[str]:
+    return {list_field["elements"][0][position] for position in list_field.get("key", ())}
 
 
 def _compare_table_key(old: Members, new: Members, name: str) -> Iterator[str]:
@@ -130,34 +127,22 @@ def _compare_table_key(old: Members, new: Members, name: str) -> Iterator[str]:
 
 
 def _compare_initial_values(old: Members, new: Members, name: str) -> Iterator[str]:
-    old_columns = pair_fields(old.get("columns", {}), new.get("columns", {}))
     for column, values in new.get(name, {}).items():
-        old_values = old.get(name, {}).get(old_columns.get(column))
-        is_kept = old_values is not None and {*map(_encode, old_values)} <= {*map(_encode, values)}
-        if column in old_columns and not is_kept:
-            yield f"the initial values of {column} are now only {_format_value(values)}"
+        for old_column in list_predecessors(old.get("columns", {}), new["columns"], column):
+            old_values = old.get(name, {}).get(old_column)
+            if old_values is None or not {*map(_encode, old_values)} <= {*map(_encode, values)}:
+                yield f"the initial values of {column} are now only {_format_value(values)}"
+                break
 
 
 def _compare_conditions(old: Members, new: Members, name: str) -> Iterator[str]:
     """A new condition is a new requirement."""
-    old_columns = pair_fields(old.get("columns", {}), new.get("columns", {}))
-    old_columns |= zip(new["key"], old["key"], strict=False)
-    kept = {_encode(_rename_columns(condition, old_columns)) for condition in new.get(name, ())}
-    if not kept.issuperset(map(_encode, old.get(name, ()))):
+    if not {*map(_encode, new.get(name, ()))}.issuperset(map(_encode, old.get(name, ()))):
         yield f"a condition of `{name}` was removed or edited"
 
 
-def _rename_columns(expression: Any, names: dict[str, str]) -> Any:
-    if not isinstance(expression, dict):
-        return expression
-    if expression.get("type") == "row":
-        return expression | {"name": names.get(expression["name"], expression["name"])}
-    return {member: _rename_columns(value, names) for member, value in expression.items()}
-
-
 def _compare_transitions(old: Members, new: Members, name: str) -> Iterator[str]:
-    old_columns = pair_fields(old.get("columns", {}), new.get("columns", {}))
-    current = {old_columns.get(column): items for column, items in new.get(name, {}).items()}
+    current = new.get(name, {})
     for column, transitions in old.get(name, {}).items():
         if column not in current:
             yield f"the `transitions` of {column} were removed"

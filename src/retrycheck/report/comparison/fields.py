@@ -1,24 +1,26 @@
 """Compares the types of fields and columns, as a report stores them."""
 
 import math
+import re
 from typing import Any
 
 Members = dict[str, Any]
 
 _KNOWN_MEMBERS = {"kind", "literals", "minimum", "maximum", "optional"}
+_LIST_PART = re.compile(r"\[\d+\]|\.length$")
 
 
-def pair_fields(old: dict[str, Members], new: dict[str, Members]) -> dict[str, str]:
-    """Map each field of `new` to itself in `old`, or to a removed field that it may replace."""
-    pairs = {name: name for name in new if name in old}
-    removed = [name for name in old if name not in new]
-    for is_candidate in (dict.__eq__, is_widening, _has_equal_values):
-        for name in [name for name in new if name not in pairs]:
-            candidates = [other for other in removed if is_candidate(old[other], new[name])]
-            if candidates:
-                pairs[name] = candidates[0]
-                removed.remove(candidates[0])
-    return pairs
+def list_predecessors(old: dict[str, Members], new: dict[str, Members], name: str) -> list[str]:
+    """Return the field `name` of `new` if `old` has it, or the removed ones that it may replace."""
+    if name in old:
+        return [name]
+    return [
+        other
+        for other in old
+        if other not in new
+        and _has_equal_values(old[other], new[name])
+        and _LIST_PART.findall(other) == _LIST_PART.findall(name)
+    ]
 
 
 def is_widening(old: Members, new: Members) -> bool:

@@ -1,20 +1,21 @@
 """Finds the steps that an edit adds or exposes behind a finding that the base already has."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 
+from retrycheck.report.comparison.renames import Renames
 from retrycheck.schema.findings import FindingStep
-from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.report import ObligationReport
 
 
 def iter_hidden_steps(
-    base: ObligationReport, current: ObligationReport, rename_target: Callable[[str], str]
+    base: ObligationReport, current: ObligationReport, renames: Renames
 ) -> Iterator[str]:
     """Yield a phrase for each step in which a second bug would not be a new finding."""
-    old_findings = {FindingKey(f.kind, rename_target(f.target)): f for f in base.findings}
-    for finding in current.findings:
-        old = old_findings.get(finding.key)
-        if old is not None and finding.acceptance is None and len(finding.steps) > 1:
+    old_findings = {renames.rename_finding(base.id, f.key): f for f in base.findings}
+    findings = {renames.qualify_finding(current.id, f.key): f for f in current.findings}
+    for key, finding in findings.items():
+        old = old_findings.get(key)
+        if old is not None and len(finding.steps) > 1 and base.check_digest != current.check_digest:
             for step in _list_uncovered_steps(old.steps, finding.steps):
                 yield (
                     f"the step at {step.location.file}:{step.location.line} is new or less "

@@ -4,8 +4,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from retrycheck.report.comparison.renames import Renames
-from retrycheck.report.reading import get_operation_name, list_findings
+from retrycheck.report.reading import list_findings
 from retrycheck.schema.findings import CHAIN_KIND
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.report import ObligationReport
@@ -13,11 +15,14 @@ from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 # A check that ended for one of these may have findings that its report lacks. Running it again
 # helps only with the transient ones.
-_INCOMPLETE_CAUSES = TRANSIENT_CAUSES | {"limit", "unsupported_feature"}
+_INCOMPLETE_CAUSES = TRANSIENT_CAUSES | {"limit", "unsupported_feature", "low_bounds", "no_return"}
 
 
 class Issue(NamedTuple):
-    """A finding of the check of `goal`, or without `key` the `cause` for which it is unknown."""
+    """A finding of the check of `goal`, or without `key` the `cause` for which it is unknown.
+
+    An obligation has `finding_count` findings with this kind and target, each on another step.
+    """
 
     goal: str
     check_digest: str
@@ -25,6 +30,8 @@ class Issue(NamedTuple):
     cause: str | None = None
     is_disproof: bool = False
     is_accepted: bool = False
+    finding_count: int = 1
+    disproof_count: int = 0
 
 
 @dataclass
@@ -38,7 +45,10 @@ class IssueChanges:
 def iter_issues(obligation: ObligationReport) -> Iterator[Issue]:
     goal, digest = obligation.id, obligation.check_digest
     for item in list_findings(obligation):
-        yield Issue(goal, digest, item.key, None, item.semantics == "must", bool(item.acceptance))
+        key, is_disproof = replace(item.key, part=""), item.semantics == "must"
+        group = [f.semantics for f in list_findings(obligation) if replace(f.key, part="") == key]
+        counts = len(group), group.count("must")
+        yield Issue(goal, digest, item.key, None, is_disproof, bool(item.acceptance), *counts)
     if obligation.check_cause is not None:
         yield Issue(goal, digest, None, obligation.check_cause)
     elif obligation.verdict == "unknown" and not (obligation.blockers or list_findings(obligation)):
@@ -56,20 +66,19 @@ def list_base_issues(obligation: ObligationReport, renames: Renames) -> list[Iss
     """Return the issues of an obligation of the base, under their new names."""
     issues = []
     for issue in iter_issues(obligation):
-        key = issue.key
-        if key is not None:
-            key = FindingKey(
-                key.kind, renames.rename_target(get_operation_name(issue.goal), key.target)
-            )
+        key = issue.key and renames.rename_finding(issue.goal, issue.key)
         issues.append(issue._replace(goal=renames.rename_goal(issue.goal), key=key))
     return issues
 
 
-def compare_issues(base_issues: list[Issue], current: ObligationReport) -> IssueChanges:
+def compare_issues(
+    base_issues: list[Issue], current: ObligationReport, renames: Renames | None = None
+) -> IssueChanges:
     changes = IssueChanges()
     faulty_goals = {issue.goal for issue in base_issues if issue.cause in TRANSIENT_CAUSES}
     for issue in iter_issues(current):
-        if issue.is_accepted or any(_includes(old, issue) for old in base_issues):
+        qualified = _qualify_issue(issue, renames) if renames else issue
+        if issue.is_accepted or any(_includes(old, qualified) for old in base_issues):
             continue
         # A dependency that ended early hides only what lies behind it.
         is_local = issue.goal == current.id and not _is_chain(issue)
@@ -91,11 +100,17 @@ def compare_with_verdict(old: ObligationReport, current: ObligationReport) -> Is
     return changes
 
 
-def list_resolved_issues(base_issues: list[Issue], current: ObligationReport) -> list[Issue]:
-    issues = list(iter_issues(current))
+def list_resolved_issues(
+    base_issues: list[Issue], current: ObligationReport, renames: Renames
+) -> list[Issue]:
+    issues = [_qualify_issue(issue, renames) for issue in iter_issues(current)]
     if any(issue.cause in _INCOMPLETE_CAUSES for issue in issues):
         return []
     return [old for old in base_issues if not any(_includes(issue, old) for issue in issues)]
+
+
+def _qualify_issue(issue: Issue, renames: Renames) -> Issue:
+    return issue._replace(key=issue.key and renames.qualify_finding(issue.goal, issue.key))
 
 
 def _includes(known: Issue, issue: Issue) -> bool:
@@ -106,6 +121,16 @@ def _includes(known: Issue, issue: Issue) -> bool:
         # Whatever the same check finds now, it would have found then.
         is_same_check = bool(known.check_digest) and known.check_digest == issue.check_digest
         return is_same_check and not _is_chain(issue)
+    if known.key == issue.key and known.key and known.check_digest == issue.check_digest != "":
+        # An earlier release has one finding for all steps of the same check.
+        return known.is_disproof or not issue.is_disproof
+    if known.cause not in (None, "dependency") and known.check_digest != issue.check_digest:
+        # An unknown without a finding does not show what the edit did to its check.
+        return False
+    if known.finding_count < issue.finding_count or (
+        issue.is_disproof and known.disproof_count < issue.disproof_count
+    ):
+        return False
     return (known.key, known.cause) == (issue.key, issue.cause) and (
         known.is_disproof or not issue.is_disproof
     )

@@ -6,9 +6,12 @@ hides no finding and no weakening. One that is not recognized counts as removed 
 
 from collections import defaultdict
 from collections.abc import Iterator
+from contextlib import contextmanager
 
 from retrycheck.report.comparison.declarations import list_declaration_weakenings
+from retrycheck.report.comparison.field_renames import FieldUses, map_fields, rename_fields
 from retrycheck.report.reading import InvalidReportError, LazyReport, get_operation_name
+from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import OperationSummary
 
@@ -20,7 +23,8 @@ class Renames:
 
     `operations` maps each name in the report to that in the base, and `new_keys` maps the
     declaration keys that were renamed to their new ones. `predecessors` maps each new declaration
-    to one that it replaces in some operation, whether or not that is a rename.
+    to one that it replaces in some operation, whether or not that is a rename, and
+    `replaced_keys` to all of those.
     """
 
     def __init__(self, base: LazyReport, report: LazyReport) -> None:
@@ -34,6 +38,8 @@ class Renames:
         self.operations = {name: name for name in self.new if name in self.old}
         self.new_keys: dict[str, str] = {}
         self.predecessors: dict[str, str] = {}
+        self.replaced_keys = defaultdict[str, set[str]](set)
+        self._field_names: dict[tuple[str, str], dict[str, str]] = {}
         for name, old_name in self._iter_renamed_operations():
             self.operations[name] = old_name
             self.new_keys |= {f"{k} {old_name}": f"{k} {name}" for k in ("operation", "request")}
@@ -43,6 +49,21 @@ class Renames:
             self._pair_renamed_targets(old, new)
         for old, new in pairs:
             self._pair_replaced_targets(old, new)
+        for key, old_key in self.predecessors.items():
+            self.replaced_keys[key].add(old_key)
+
+    def map_fields(self, old_key: str, key: str) -> dict[str, str]:
+        """Return the names in the declaration `key` of the fields of `old_key` in the base."""
+        if (old_key, key) not in self._field_names:
+            old, new = self._base.get_declaration(old_key), self._report.get_declaration(key)
+            names = {}
+            if old and new and old.members != new.members:
+                old_uses = _collect_field_uses(self._base, self.old, old_key)
+                uses = _collect_field_uses(self._report, self.new, key)
+                with _reject_malformed_declaration(key):
+                    names = map_fields(old.members, new.members, old_uses, uses)
+            self._field_names[old_key, key] = names
+        return self._field_names[old_key, key]
 
     def rename_operation(self, old_name: str) -> str:
         return self.new_keys.get(f"operation {old_name}", f" {old_name}").partition(" ")[2]
@@ -52,15 +73,20 @@ class Renames:
         old_name = get_operation_name(old_id)
         return self.rename_operation(old_name) + old_id.removeprefix(old_name)
 
-    def rename_target(self, old_operation: str, target: str) -> str:
+    def rename_target(self, old_operation: str, target: str, namespace: str = "") -> str:
         """Return the new name of a table, topic, external or callee of an operation of the base."""
+        if not self.new_keys:
+            return target
         # The finding of a dependency can have a channel and a field as its target.
         channel, _, field = target.rpartition(" ")
         if channel and (renamed := self.rename_target(old_operation, channel)) != channel:
             return f"{renamed} {field}"
-        if key := self.new_keys.get(f"table {get_service_name(old_operation)}.{target}"):
+        namespace = namespace or find_namespace(self._base, old_operation, target)
+        table_key = f"table {get_service_name(old_operation)}.{target}"
+        if namespace in ("", "table") and (key := self.new_keys.get(table_key)):
             return key.partition(".")[2]
-        keys = (self.new_keys.get(f"{kind} {target}") for kind in ("external", "topic"))
+        kinds = (kind for kind in ("external", "topic") if namespace in ("", kind))
+        keys = (self.new_keys.get(f"{kind} {target}") for kind in kinds)
         return next((k.partition(" ")[2] for k in keys if k), self.rename_operation(target))
 
     def _collect_operations(self, report: LazyReport) -> _Operations:
@@ -123,20 +149,27 @@ class Renames:
             for old_key, key in zip(old.targets, new.targets, strict=False):
                 if old_key != key and self._can_replace(old_key, key):
                     self.predecessors.setdefault(key, old_key)
+                    self.replaced_keys[key].add(old_key)
                     if self.predecessors[key] == old_key and not self._report.declares(old_key):
                         self.new_keys.setdefault(old_key, key)
 
     def _pair_replaced_targets(self, old: OperationSummary, new: OperationSummary) -> None:
         """Pair what an edited operation drops with what it adds, the harmless pairs first."""
-        kept = {*new.targets, *map(self.predecessors.get, new.targets)}
+        added = [key for key in new.targets if self.replaced_keys[key].isdisjoint(old.targets)]
+        kept = set(new.targets).union(*(self.replaced_keys[key] for key in new.targets))
         dropped = [key for key in old.targets if key not in kept]
         for must_be_harmless in (True, False):
-            for key in [key for key in new.targets if key not in self.predecessors]:
+            for key in list(added):
                 for old_key in [other for other in dropped if self._can_replace(other, key)]:
                     if not (must_be_harmless and self.list_weakenings(old_key, key)):
-                        self.predecessors[key] = old_key
+                        self.predecessors.setdefault(key, old_key)
+                        self.replaced_keys[key].add(old_key)
                         dropped.remove(old_key)
+                        added.remove(key)
                         break
+        # What is left over may have been merged into any new declaration.
+        for key in new.targets[1:]:
+            self.replaced_keys[key].update(k for k in dropped if self._can_replace(k, key))
 
     def _can_replace(self, old_key: str, key: str) -> bool:
         kinds = {name.partition(" ")[0].replace("request", "topic") for name in (old_key, key)}
@@ -145,11 +178,54 @@ class Renames:
 
     def list_weakenings(self, old_key: str, key: str) -> list[str]:
         old, new = self._base.get_declaration(old_key), self._report.get_declaration(key)
-        try:
-            return list_declaration_weakenings(key, old.members, new.members) if old and new else []
-        except (LookupError, TypeError, AttributeError) as error:
-            # The members are plain JSON, which no type has checked.
-            raise InvalidReportError(f"the declaration of {key} is malformed: {error}") from error
+        if old is None or new is None:
+            return []
+        names = self.map_fields(old_key, key)
+        with _reject_malformed_declaration(key):
+            texts = list_declaration_weakenings(key, rename_fields(old.members, names), new.members)
+        return texts and texts + [f"{name} replaces {n}" for n, name in names.items() if n != name]
+
+    def rename_finding(self, old_goal: str, key: FindingKey) -> FindingKey:
+        """Return the result of `qualify_finding` for a finding of the base."""
+        operation = get_operation_name(old_goal)
+        namespace = key.namespace or find_namespace(self._base, operation, key.target)
+        return FindingKey(key.kind, self.rename_target(operation, key.target, namespace), namespace)
+
+    def qualify_finding(self, goal: str, key: FindingKey) -> FindingKey:
+        """Return `key` with its namespace, and without its `part`, which moved lines change."""
+        operation = get_operation_name(goal)
+        namespace = key.namespace or find_namespace(self._report, operation, key.target)
+        return FindingKey(key.kind, key.target, namespace)
+
+
+def find_namespace(report: LazyReport, operation: str, target: str) -> str:
+    """Return whether `target` is a table, topic or external of `operation`, if only one fits."""
+    summary = report.get_operation(operation)
+    keys = f"table {get_service_name(operation)}.{target}", f"topic {target}", f"external {target}"
+    # The first target is the input.
+    used = [key for key in keys if summary and key in summary.targets[1:]]
+    return used[0].partition(" ")[0] if len(used) == 1 else ""
+
+
+@contextmanager
+def _reject_malformed_declaration(key: str) -> Iterator[None]:
+    try:
+        yield
+    except (LookupError, TypeError, AttributeError) as error:
+        # The members are plain JSON, which no type has checked.
+        raise InvalidReportError(f"the declaration of {key} is malformed: {error}") from error
+
+
+def _collect_field_uses(report: LazyReport, operations: _Operations, key: str) -> FieldUses:
+    uses = defaultdict[str, list[str]](list)
+    for name, operation in operations.items():
+        for field, digest in dict(operation.field_uses).get(key, ()):
+            uses[field].append(digest)
+        if operation.targets[:1] == (key,):
+            for obligation in report.find_obligations(name).values():
+                for field in obligation.requirement.key:
+                    uses[field].append(obligation.id.removeprefix(name))
+    return {field: sorted(digests) for field, digests in uses.items()}
 
 
 def _list_outcomes(report: LazyReport, name: str) -> list[tuple[str, str]]:

@@ -9,20 +9,21 @@ from functools import partial
 
 from msgspec.structs import asdict, replace
 
-from retrycheck.report.comparison.declarations import is_renamed_key
-from retrycheck.report.comparison.fields import Members, pair_fields
+from retrycheck.report.comparison.field_renames import get_field_types
+from retrycheck.report.comparison.fields import Members, list_predecessors
 from retrycheck.report.comparison.hidden_steps import iter_hidden_steps
 from retrycheck.report.comparison.renames import Renames
+from retrycheck.report.comparison.step_flags import DEMANDING_FLAGS, collect_weakened_flags
 from retrycheck.report.facts import format_names
 from retrycheck.report.reading import LazyReport, get_operation_name
-from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.requirements import Bounds, Requirement, get_service_name
 from retrycheck.schema.summaries import Mark, OperationSummary
 
 _NO_OPERATION = OperationSummary(uses=(), marks=(), identity=(), peers=(), required_steps=())
-_Rename = Callable[[str], str]
+_Rename = Callable[..., str]
+_STEP_NAMESPACES = {"publish": "topic", "call": "external", "lookup": "external"}
 
 
 class WeakeningFinder:
@@ -36,15 +37,14 @@ class WeakeningFinder:
         yield from _iter_lowered_bounds(base.bounds, current.bounds)
         old_name, name = get_operation_name(base.id), get_operation_name(current.id)
         rename = partial(self._renames.rename_target, old_name)
-        yield from iter_hidden_steps(base, current, rename)
+        if self._base.header.model_hash != self._report.header.model_hash:
+            yield from iter_hidden_steps(base, current, self._renames)
         if name not in self._renames.new and base.requirement == current.requirement:
             return
         old_operation = self._base.get_operation(old_name) or _NO_OPERATION
         operation = self._report.get_operation(name) or _NO_OPERATION
         old, new = base.requirement, current.requirement
-        inputs = _get_input(self._base, old_operation), _get_input(self._report, operation)
-        if is_renamed_key(*inputs, [*old.key], [*new.key]):
-            old = replace(old, key=new.key)
+        old = replace(old, key=self._rename_input_fields(old_operation, operation, old.key))
         # `guaranteed` implies both other levels, and neither of those implies the other.
         if new.level not in (old.level, "guaranteed"):
             yield f"the level changed from {old.level} to {new.level}"
@@ -69,13 +69,17 @@ class WeakeningFinder:
         old, new = self._renames.old.get(old_name or "", _NO_OPERATION), self._renames.new[name]
         rename = partial(self._renames.rename_target, old_name or name)
         old_marks = [_rename_mark(mark, rename) for mark in old.marks]
-        for mark in _iter_new_marks(old_marks, new.marks):
+        new_marks = list(_iter_new_marks(old_marks, new.marks, bool(old.step_signatures)))
+        for mark in new_marks:
             if not (mark.is_inbox and self._is_new_or_marked_table(name, mark.target)):
                 line = mark.location.line
                 yield f"new `{mark.kind}` mark on {mark.subject} (line {line})", mark.location
-        old_entries = [replace(entry, target=rename(entry.target)) for entry in old.acceptances]
+        old_entries = []
+        for entry in old.acceptances:
+            key = self._renames.rename_finding(entry.obligation_id, entry.finding_key)
+            old_entries.append(replace(entry, target=key.target, namespace=key.namespace))
         for entry in new.acceptances:
-            key = FindingKey(entry.kind or "", entry.target)
+            key = self._renames.qualify_finding(entry.obligation_id, entry.finding_key)
             if not any(old_entry.covers(entry.requirement, key) for old_entry in old_entries):
                 text = f"new `accept` of {entry.requirement} on {entry.target}: {entry.reason}"
                 yield text.rstrip("."), entry.location
@@ -84,6 +88,16 @@ class WeakeningFinder:
         obligations = self._base.find_obligations(old_name) if old_name and opt_outs else {}
         texts = [f"it opts out of {r}" for r in opt_outs if f"{old_name}/{r}" not in obligations]
         texts += _iter_step_weakenings(name, old, new, rename)
+        texts += self._iter_moved_flags(old, new, new_marks, rename)
+        if old_name and new.merging_key is not None:
+            obligation = self._base.find_obligations(old_name).get(f"{old_name}/idempotency")
+            old_key = obligation.requirement.key if obligation else old.merging_key or old.identity
+            if not set(self._rename_input_fields(old, new, old_key)) <= set(new.merging_key):
+                texts.append(
+                    f"the `idempotency` key changed from {format_names(old_key)} to "
+                    f"{format_names(new.merging_key)}, so recoverability demands the work of only "
+                    "one of the inputs that share it"
+                )
         for subject in self._iter_untested_values(old_name or name, name, old, new):
             texts.append(f"{subject} is no longer tested for null, so it is taken to be never null")
         if old.bounds is not None and new.bounds is not None:
@@ -96,20 +110,68 @@ class WeakeningFinder:
         self, old_name: str, name: str, old: OperationSummary, new: OperationSummary
     ) -> Iterator[str]:
         """Yield the fields and columns that only a test made nullable, under their new names."""
-        if old.null_tested_fields:
-            old_input, new_input = _get_input(self._base, old), _get_input(self._report, new)
-            old_fields = pair_fields(old_input["fields"], new_input["fields"])
-            for field in new.non_null_fields:
-                if old_fields.get(field, field) in old.null_tested_fields:
-                    yield f"input.{field}"
+        for field in new.non_null_fields if old.null_tested_fields else ():
+            old_fields = self._list_old_fields(old.targets[0], new.targets[0], field)
+            if not set(old_fields).isdisjoint(old.null_tested_fields):
+                yield f"input.{field}"
         for old_table, old_column in old.null_tested_columns:
             old_key = f"table {get_service_name(old_name)}.{old_table}"
             for table, column in new.non_null_columns:
                 key = f"table {get_service_name(name)}.{table}"
-                if self._renames.predecessors.get(key, key) == old_key:
-                    columns = _get_columns(self._base, old_key), _get_columns(self._report, key)
-                    if pair_fields(*columns).get(column) == old_column:
-                        yield f"{table}.{column}"
+                is_successor = old_key in (self._renames.replaced_keys.get(key) or [key])
+                if is_successor and old_column in self._list_old_fields(old_key, key, column):
+                    yield f"{table}.{column}"
+
+    def _list_old_fields(self, old_key: str, key: str, field: str) -> list[str]:
+        """Return the fields of `old_key` in the base that may have become `field` of `key`."""
+        names = self._renames.map_fields(old_key, key)
+        if old_fields := [old_field for old_field, name in names.items() if name == field]:
+            return old_fields
+        old_types, types = _get_types(self._base, old_key), _get_types(self._report, key)
+        unmapped = {name: item for name, item in old_types.items() if name not in names}
+        return list_predecessors(unmapped, types, field) if field in types else [field]
+
+    def _rename_input_fields(
+        self, old: OperationSummary, new: OperationSummary, fields: tuple[str, ...]
+    ) -> tuple[str, ...]:
+        if not (old.targets and new.targets):
+            return fields
+        names = self._renames.map_fields(old.targets[0], new.targets[0])
+        return tuple(names.get(field, field) for field in fields)
+
+    def _iter_moved_flags(
+        self, old: OperationSummary, new: OperationSummary, new_marks: list[Mark], rename: _Rename
+    ) -> Iterator[str]:
+        """Yield the flags that are on another step now, which their counts do not show."""
+        old_steps = [
+            replace(
+                step,
+                subject=_rename_subject(step.subject, rename),
+                fields=tuple(sorted(self._rename_input_fields(old, new, step.fields))),
+            )
+            for step in old.step_signatures
+        ]
+        flags = collect_weakened_flags(old_steps, new.step_signatures)
+        if not old_steps and old.shape != new.shape:
+            # The report of an earlier release does not say which step is required.
+            subjects = {_rename_subject(subject, rename) for subject in old.required_steps}
+            optional = {s.subject for s in new.step_signatures if "required" not in s.flags}
+            flags |= {("required", subject) for subject in subjects & optional}
+        old_counts, counts = (
+            Counter((flag, step.subject) for step in steps for flag in step.flags)
+            for steps in (old_steps, new.step_signatures)
+        )
+        kept_marks = {(mark.kind, mark.subject) for mark in new.marks}
+        kept_marks -= {(mark.kind, mark.subject) for mark in new_marks}
+        for flag, subject in sorted(flags):
+            if flag in DEMANDING_FLAGS:
+                if counts[flag, subject] >= old_counts[flag, subject]:
+                    yield f"`{flag}` moved to another `{subject}`"
+            elif flag == "rejected":
+                if not _list_new_rejections(old, new):
+                    yield "another `return` is now `rejected`"
+            elif (flag, subject) in kept_marks:
+                yield f"the `{flag}` mark moved to another `{subject}`"
 
     def _list_joined(
         self, old: Requirement, old_operation: OperationSummary, is_serialization: bool
@@ -122,9 +184,9 @@ class WeakeningFinder:
 
     def _is_new_or_marked_table(self, operation_name: str, table: str) -> bool:
         key = f"table {get_service_name(operation_name)}.{table}"
-        old_key = self._renames.predecessors.get(key, key)
-        old = self._base.get_declaration(old_key)
-        return not self._base.declares(old_key) or bool(old and old.members.get("bookkeeping"))
+        old_keys = filter(self._base.declares, self._renames.replaced_keys.get(key) or [key])
+        declarations = map(self._base.get_declaration, old_keys)
+        return all(old and old.members.get("bookkeeping") for old in declarations)
 
 
 def is_mark_applicable(mark: Mark, obligation_id: str) -> bool:
@@ -132,19 +194,14 @@ def is_mark_applicable(mark: Mark, obligation_id: str) -> bool:
     return mark.kind != "with: []" or obligation_id.endswith(f"/{mark.subject}")
 
 
-def _get_input(report: LazyReport, operation: OperationSummary) -> Members:
-    """Return the operation's input as a message. That of a poller is a row."""
-    declaration = report.get_declaration(operation.targets[0]) if operation.targets else None
-    members = declaration.members if declaration else {}
-    columns = {name: {"kind": "key"} for name in members.get("key", ())} | members.get(
-        "columns", {}
-    )
-    return {"fields": members.get("fields", columns)}
+def _get_types(report: LazyReport, key: str) -> dict[str, Members]:
+    declaration = report.get_declaration(key)
+    return get_field_types(declaration.members) if declaration else {}
 
 
-def _get_columns(report: LazyReport, table_key: str) -> dict[str, Members]:
-    declaration = report.get_declaration(table_key)
-    return dict(declaration.members.get("columns", {})) if declaration else {}
+def _rename_subject(subject: str, rename: _Rename) -> str:
+    kind, separator, target = subject.partition(": ")
+    return kind + separator + (target and rename(target, _STEP_NAMESPACES.get(kind, "table")))
 
 
 def _iter_lowered_bounds(old: Bounds, new: Bounds) -> Iterator[str]:
@@ -171,8 +228,7 @@ def _iter_peer_weakenings(
 def _iter_lost_required_steps(
     old: OperationSummary, new: OperationSummary, rename: _Rename
 ) -> Iterator[str]:
-    subjects = (subject.partition(": ") for subject in old.required_steps)
-    steps = Counter(f"{kind}: {rename(target)}" for kind, _, target in subjects)
+    steps = Counter(_rename_subject(subject, rename) for subject in old.required_steps)
     lost_steps = (steps - Counter(new.required_steps)).elements()
     return (f"`{step}` is no longer required" for step in lost_steps)
 
@@ -181,23 +237,34 @@ def _iter_step_weakenings(
     name: str, old: OperationSummary, new: OperationSummary, rename: _Rename
 ) -> Iterator[str]:
     """Yield the steps that remain, but of which the model now claims more."""
-    for table in Counter(map(rename, old.lagging_tables)) - Counter(new.lagging_tables):
+    old_tables = Counter(rename(table, "table") for table in old.lagging_tables)
+    for table in old_tables - Counter(new.lagging_tables):
         if f"table {get_service_name(name)}.{table}" in new.targets:
             yield f"a read of {table} is no longer `lagging`"
-    if len(new.statuses) < len(old.statuses) and len(new.rejections) > len(old.rejections):
-        for status in Counter(new.rejections) - Counter(old.rejections):
-            yield f"`return: {status}` is now `rejected`"
+    for status in _list_new_rejections(old, new):
+        yield f"`return: {status}` is now `rejected`"
+
+
+def _list_new_rejections(old: OperationSummary, new: OperationSummary) -> list[str]:
+    """Return the statuses that are rejections now, in place of a plain `return`."""
+    lost = Counter(old.statuses) - Counter(new.statuses)
+    gained = Counter(new.rejections) - Counter(old.rejections)
+    is_renamed = len(new.statuses) < len(old.statuses) and len(new.rejections) > len(old.rejections)
+    return list(gained if is_renamed else lost & gained)
 
 
 def _rename_mark(mark: Mark, rename: _Rename) -> Mark:
-    target = mark.target and rename(mark.target)
+    namespace = _STEP_NAMESPACES.get(mark.subject.partition(": ")[0], "table")
+    target = mark.target and rename(mark.target, namespace)
     return replace(mark, subject=mark.subject.removesuffix(mark.target) + target, target=target)
 
 
-def _iter_new_marks(old_marks: list[Mark], marks: tuple[Mark, ...]) -> Iterator[Mark]:
+def _iter_new_marks(
+    old_marks: list[Mark], marks: tuple[Mark, ...], has_signatures: bool
+) -> Iterator[Mark]:
     """Yield the marks that are left once each is paired with one of the base that covers it."""
     unpaired, new_marks = list(old_marks), list(marks)
-    for is_pair in (_is_same_mark, _is_edited_mark):
+    for is_pair in (_is_same_mark, partial(_is_edited_mark, has_signatures)):
         for mark in list(new_marks):
             if old := next((old for old in unpaired if is_pair(old, mark)), None):
                 unpaired.remove(old)
@@ -214,8 +281,11 @@ def _is_same_mark(old: Mark, new: Mark) -> bool:
     return is_same_step and (new.is_inbox or not old.is_inbox)
 
 
-def _is_edited_mark(old: Mark, new: Mark) -> bool:
+def _is_edited_mark(has_signatures: bool, old: Mark, new: Mark) -> bool:
     """A marked step may be edited, but neither a marked condition nor the choice of the step."""
     is_moved = new.step_digest in old.unmarked_digests
+    if not has_signatures:
+        # The base cannot tell whether an unmarked step that is gone has become this one.
+        is_moved |= not set(old.unmarked_digests) <= set(new.unmarked_digests)
     is_step = not (is_moved or new.subject.startswith("poll: "))
     return is_step and _is_same_mark(replace(old, step_digest=new.step_digest), new)

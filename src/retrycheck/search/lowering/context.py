@@ -14,7 +14,8 @@ from retrycheck.search.lowering.relaxation import find_plain_leases
 from retrycheck.semantics.bounds.call_results import list_consumers, list_result_members
 from retrycheck.semantics.execution.flatten import build_programs
 from retrycheck.semantics.properties.checks import build_checks
-from retrycheck.semantics.properties.findings import build_masks
+from retrycheck.semantics.properties.findings import Executable, build_masks
+from retrycheck.semantics.properties.labels import Label
 
 _OPTIONAL_POINT_MEMBERS = (
     "other_point",
@@ -94,8 +95,16 @@ class LoweringContext:
         steps = races.steps if races else self.programs[operation.name].steps
         return sorted(steps, key=lambda step: step.index)
 
-    def lower_closed_violations(self, target: str) -> int:
-        """Return the mask of the kinds of `Violation` whose finding on `target` is closed."""
-        closed = (kind for kind, targets in self.masks.closed_targets.items() if target in targets)
+    def lower_closed_violations(self, subject: str | Label | Executable) -> int:
+        """Return the mask of the kinds of `Violation` that are closed for `subject`."""
+        masks = self.masks
+        if isinstance(subject, str):
+            closed = [kind for kind, targets in masks.closed_targets.items() if subject in targets]
+        elif not self.slice.goal.closed_findings:
+            closed = []
+        elif isinstance(subject, Label):
+            closed = [kind for kind in masks.closed_targets if masks.is_label_closed(kind, subject)]
+        else:
+            closed = [kind for kind in masks.closed_targets if masks.is_step_closed(kind, subject)]
         names = {kind.replace("-", "_").upper() for kind in closed}
         return sum(1 << kind for kind in Violation if kind.name in names)

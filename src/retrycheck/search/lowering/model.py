@@ -89,7 +89,6 @@ class LoweredSteps:
         context, slice_ = self.context, self.context.slice
         table_rows = lower_tables(context)
         labels = context.entries.list_labels()
-        label_targets = map(context.masks.get_label_target, labels)
         points, entries = (
             context.points.build_table(),
             context.entries.build_table(context.polled_tables),
@@ -126,7 +125,7 @@ class LoweredSteps:
             "baseline_loses_connections": create_baseline_environment(slice_).loses_connections,
             "fallbacks": context.lists.add_list(context.fallbacks),
             "closed_label_violations": Vector.from_values(
-                map(context.lower_closed_violations, label_targets)
+                map(context.lower_closed_violations, labels)
             ),
             "label_followers": self._lower_followers(labels),
             "nodes": context.nodes.build_table(),

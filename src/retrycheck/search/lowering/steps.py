@@ -56,7 +56,7 @@ class StepLowering:
     def _lower_executable(self, step: Executable) -> Members:
         context, target = self._context, get_step_target(step)
         members = {
-            "closed_violations": context.lower_closed_violations(target),
+            "closed_violations": context.lower_closed_violations(step),
             "is_goal_repeat": self._get_reference(step) == context.slice.goal.repeat_step,
         }
         if isinstance(step, syntax.Write):

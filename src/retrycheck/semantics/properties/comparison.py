@@ -6,7 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from retrycheck.plan.violations import ViolationCode
-from retrycheck.semantics.properties.findings import FindingMasks
+from retrycheck.semantics.properties.findings import FindingMasks, LabelSubject
 from retrycheck.semantics.properties.labels import Label
 
 Total = Counter[Label]
@@ -92,37 +92,38 @@ def find_difference(
     which stands for the observations, is last.
     """
 
-    def run_test(targets: Collection[str]) -> list[Total] | None:
+    def run_test(targets: Collection[LabelSubject]) -> list[Total] | None:
         def is_selected(label: Label) -> bool:
-            return masks.get_label_target(label) in targets
+            return masks.get_label_subject(label) in targets
 
         selected = [select_labels(each, is_selected) for each in other_totals]
         return test(select_labels(total, is_selected), selected)
 
-    all_targets = {masks.get_label_target(label) for t in (total, *other_totals) for label in t}
+    all_labels = {label for each in (total, *other_totals) for label in each}
     targets = sorted(
-        all_targets - masks.closed_targets[kind], key=lambda t: (t == masks.operation, t)
+        {masks.get_label_subject(x) for x in all_labels if not masks.is_label_closed(kind, x)},
+        key=lambda subject: (subject[0] == masks.operation, subject),
     )
     differences = run_test(targets)
     if differences is None:
         return None
     closest = min(differences, key=lambda each: _rank_difference(each, total))
-    work_targets = [target for target in targets if target != masks.operation]
+    work_targets = [target for target in targets if target[0] != masks.operation]
     blamed = next((target for target in work_targets if run_test([target])), None)
     if blamed is None:
         minimal = _find_minimal_set(targets, run_test)
-        differing = {masks.get_label_target(label) for label in closest if label.is_work}
+        differing = {masks.get_label_subject(label) for label in closest if label.is_work}
         blamed = next((target for target in minimal if target in differing), minimal[0])
-    blamed_differences = [d for d in differences if blamed in map(masks.get_label_target, d)]
+    blamed_differences = [d for d in differences if blamed in map(masks.get_label_subject, d)]
     closest = min(blamed_differences or [closest], key=lambda each: _rank_difference(each, total))
     labels = sorted(closest.elements(), key=repr)
-    own_labels = [label for label in labels if masks.get_label_target(label) == blamed]
-    return Difference(blamed, tuple(own_labels or labels))
+    own_labels = [label for label in labels if masks.get_label_subject(label) == blamed]
+    return Difference(blamed[0], tuple(own_labels or labels))
 
 
 def _find_minimal_set(
-    targets: list[str], run_test: Callable[[Collection[str]], object]
-) -> list[str]:
+    targets: list[LabelSubject], run_test: Callable[[Collection[LabelSubject]], object]
+) -> list[LabelSubject]:
     for target in reversed(targets):
         fewer = [other for other in targets if other != target]
         if run_test(fewer):

@@ -33,7 +33,11 @@ class Monitor:
     ) -> None:
         """Report that `step` of the acting input is a violation, unless that finding is closed."""
         target = self.masks.operation if isinstance(step, Return) else get_step_target(step)
-        if transition.violation is None and target not in self.masks.closed_targets[code]:
+        masks = self.masks
+        is_closed = (
+            masks.is_closed(code) if isinstance(step, Return) else masks.is_step_closed(code, step)
+        )
+        if transition.violation is None and not is_closed:
             input_index, reference = (
                 transition.attempt.input_index,
                 transition.get_reference(step.index),

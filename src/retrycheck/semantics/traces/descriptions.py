@@ -4,7 +4,8 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from retrycheck.schema.goals import Goal
+from retrycheck.model.steps import Step
+from retrycheck.schema.goals import Goal, StepReference
 from retrycheck.schema.traces import Segment, Trace
 from retrycheck.semantics.execution.notes import MonitorViolation
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
@@ -33,7 +34,15 @@ def build_segment(
     events = tuple(map(writer.describe_transition, transitions, number_attempts(transitions)))
     description = HeadlineWriter(context, phrases, violation, transitions).describe_violation()
     hints = list_hints(context, violation, transitions)
-    return Segment(goal, trace, inputs, initial_rows, events, replace(description, hints=hints))
+    step = _find_step(context, violation.step)
+    key = context.masks.get_finding_key(violation.code, violation.target, step, violation.labels)
+    description = replace(description, hints=hints, namespace=key.namespace, part=key.part)
+    return Segment(goal, trace, inputs, initial_rows, events, description)
+
+
+def _find_step(context: ScenarioContext, reference: StepReference | None) -> Step | None:
+    steps = ((program.operation, step) for program in context.programs for step in program.steps)
+    return next((s for name, s in steps if StepReference(name, s.index) == reference), None)
 
 
 def _describe_input(context: ScenarioContext, phrases: Phrases, index: int) -> str:

@@ -44,12 +44,13 @@ class ValidateModel(Request, frozen=True):
     """`list[Diagnostic] | None`: the errors of a model, or `None` if its files are damaged.
 
     The files that start with one of `restricted_prefixes` are a component that may change only its
-    own declarations.
+    own declarations. `head_manifest` is the model that this one would replace.
     """
 
     manifest: bytes
     frames: dict[bytes, bytes]
     restricted_prefixes: list[str]
+    head_manifest: bytes = b""
 
 
 class ForkPlanner(Request, frozen=True):

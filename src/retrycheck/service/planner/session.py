@@ -13,7 +13,7 @@ from retrycheck.checker.version import get_checker_version
 from retrycheck.forks import map_in_forks
 from retrycheck.model.errors import Diagnostic, InvalidModelError
 from retrycheck.model.loader import LoadedModel, ModelLoader
-from retrycheck.model.syntax.parsing import parse_file
+from retrycheck.model.syntax.parsing import Part, parse_file
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.report.build import render_fault_report
@@ -162,12 +162,24 @@ class PlannerSession:
             memory.loader.load(files)
         except InvalidModelError as error:
             diagnostics += error.diagnostics
-        for prefix in request.restricted_prefixes:
-            parsed_files = (
-                parse_file(*file) for file in files.items() if file[0].startswith(prefix)
+        if not request.restricted_prefixes:
+            return diagnostics
+        parts = self._list_parts(files, "")
+        try:
+            head_files = await memory.files.read_files(
+                self.channel, request.head_manifest, request.frames
             )
-            diagnostics += list_foreign_edits(part for file in parsed_files for part in file.parts)
+        except DamagedDataError:
+            # The publication may repair the head. It is judged as a first one.
+            head_files = {}
+        for prefix in request.restricted_prefixes:
+            diagnostics += list_foreign_edits(prefix, parts, self._list_parts(head_files, prefix))
         return diagnostics
+
+    def _list_parts(self, files: dict[str, bytes], prefix: str) -> list[Part]:
+        memo = self._memory.loader.caches.files
+        sources = (source for source in sorted(files.items()) if source[0].startswith(prefix))
+        return [part for each in sources for part in (memo.get(each) or parse_file(*each)).parts]
 
     async def _load_model(self, manifest: bytes, frames: dict[bytes, bytes]) -> LoadedModel:
         files = await self._memory.files.read_files(self.channel, manifest, frames)

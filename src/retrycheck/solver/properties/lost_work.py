@@ -34,9 +34,10 @@ from retrycheck.symbolic.terms import FALSE, TRUE, Term
 
 
 def find_lost_work(known: KnownStrategies) -> Trace | None:
-    closed_targets = known.queries.problem.masks.closed_targets
+    masks = known.queries.problem.masks
+    has_equal_masks = masks.closed_targets["lost-work"] == masks.closed_targets["dropped-input"]
     has_drop = has_dropped_input(known.queries.executions)
-    if has_drop == FALSE or closed_targets["lost-work"] == closed_targets["dropped-input"]:
+    if has_drop == FALSE or (has_equal_masks and not masks.qualified_keys):
         return _find_loss(known, TRUE, "lost-work")
     return _find_loss(known, -has_drop, "lost-work") or _find_loss(known, has_drop, "dropped-input")
 

@@ -1,5 +1,5 @@
 # expect exit: 1
-# expected failure: A known or accepted `lost-work` on the operation hides every new lost publish or charge
+# expected failure: A lost publish behind a finding on the operation and a rejection fails the gate as a weakening (exit 3), and is no finding
 topics:
   orders: {fields: {order_id: string, weight: int}, identity: order_id}
   shipments: {fields: {order_id: string}, identity: order_id}

@@ -1,5 +1,5 @@
-# expect exit: 3
-# The second call duplicates too, but its finding has the kind and the target of the first.
+# expect exit: 1
+# The second call duplicates too, and its finding has the kind and the target of the first.
 topics:
   orders: {fields: {order_id: string}, identity: order_id}
 externals:
