@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
 from retrycheck.checker.guards import count_items
+from retrycheck.checker.losses.patterns import describe_loss_pattern
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.plan.premises import filter_relevant_repeats
@@ -30,7 +31,7 @@ def check_by_rule(task: CheckTask) -> LocalResult | None:
     if name_generated_keys(task.slice) is not None:
         return None
     proof = prove_by_rule(task.slice)
-    if proof is None or _may_mix_values(task.slice):
+    if proof is None or describe_loss_pattern(task.slice) or _may_mix_values(task.slice):
         return None
     result = LocalResult(
         verdict="proven",
@@ -75,8 +76,8 @@ def run_check(
     from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
     from retrycheck.checker.searching import check_by_search
     from retrycheck.checker.slice_variants import (
+        cover_excused_work,
         cover_generated_keys,
-        cover_kept_rows,
         cover_poller_values,
     )
 
@@ -84,7 +85,7 @@ def run_check(
     search = LayeredSearch(runner, task.use_solver)
     try:
         result = cover_generated_keys(task.slice, check_by_search(task.slice, search), search)
-        result = cover_kept_rows(task.slice, result, search)
+        result = cover_excused_work(task.slice, result, search)
     except BudgetSpentError as error:
         return error.pending
     result = cover_poller_values(task.slice, result)

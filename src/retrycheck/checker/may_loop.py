@@ -122,6 +122,10 @@ class MayLoop:
             return None
         key = replay_trace(later.slice, "may", trace).violation.finding_key
         is_loss, count = key.kind in _LOSS_KINDS, self._collector.setup_input_count
+        # A surplus that needs a peer often starts from a part of the rows that this peer creates.
+        is_loss |= key.kind == "surplus-work" and all(
+            each.operation == self._slice.operation.name for each in trace.scenario.inputs
+        )
         is_cheap = self._slice.bounds == Bounds() and not (
             self._search.is_wide or _has_poller(self._slice)
         )

@@ -1,14 +1,21 @@
 """Extends a proof to what no search of its slice sees, by checking a variant of that slice."""
 
+from collections.abc import Callable
+from functools import partial
+
 from msgspec.structs import replace
 
 from retrycheck.checker.layers import LayeredSearch
+from retrycheck.checker.losses.patterns import describe_loss_pattern
+from retrycheck.checker.losses.variants import Variant, iter_variants
 from retrycheck.checker.searching import check_by_search
-from retrycheck.plan.results import LocalResult, create_unknown
+from retrycheck.plan.results import Finding, LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
-from retrycheck.semantics.properties.checks import build_checks
+from retrycheck.semantics.properties.baseline import Baseline
 from retrycheck.solver.mixed_values import may_mix_values
+
+_EXCUSABLE_KINDS = ("lost-work", "dropped-input", "required-step-skipped", "surplus-work")
 
 
 def cover_generated_keys(slice_: Slice, result: LocalResult, search: LayeredSearch) -> LocalResult:
@@ -28,40 +35,56 @@ def cover_generated_keys(slice_: Slice, result: LocalResult, search: LayeredSear
     )
 
 
-def cover_kept_rows(slice_: Slice, result: LocalResult, search: LayeredSearch) -> LocalResult:
-    """Return `result` unless it is a proof that fails if the initial rows never expire.
-
-    A baseline in which they have expired may have no work, and would then explain every loss.
-    """
-    is_proof = result.verdict == "proven" and slice_.goal.property == "recoverability"
-    if not is_proof or not (names := build_checks(slice_).expiring_tables):
+def cover_excused_work(slice_: Slice, result: LocalResult, search: LayeredSearch) -> LocalResult:
+    """Return `result` unless it is a proof whose baseline may have excused lost or surplus work."""
+    if result.verdict != "proven":
         return result
-    tables = {name: replace(slice_.tables[name], retention=None) for name in names}
-    return _check_variant(
-        replace(slice_, tables=slice_.tables | tables),
-        result,
-        search,
-        "While no row has expired, this may happen: {}. To see the execution and its fix, remove "
-        f"`retention` from {', '.join(names)}.",
-    )
+    if reason := describe_loss_pattern(slice_):
+        return create_unknown("unconfirmed", reason)
+    for variant in iter_variants(slice_):
+        is_relevant = partial(_is_excused_work, slice_, variant)
+        result = _check_variant(variant.slice, result, search, variant.reason_template, is_relevant)
+        if result.verdict != "proven":
+            break
+    return result
+
+
+def _is_excused_work(slice_: Slice, variant: Variant, finding: Finding) -> bool:
+    if finding.key.kind not in _EXCUSABLE_KINDS:
+        return False
+    if not variant.needs_new_total:
+        return True
+    scenario = finding.segment.trace.scenario
+    totals = Baseline(slice_, scenario).list_complete_totals()
+    return any(t not in totals for t in Baseline(variant.slice, scenario).list_complete_totals())
 
 
 def _check_variant(
-    variant: Slice, proof: LocalResult, search: LayeredSearch, reason_template: str
+    variant: Slice,
+    proof: LocalResult,
+    search: LayeredSearch,
+    reason_template: str,
+    is_relevant: Callable[[Finding], bool] = lambda _: True,
 ) -> LocalResult:
-    """The findings of `variant` do not replay in the real slice, so they give only an unknown."""
-    result = check_by_search(variant, search)
-    if result.verdict == "proven":
-        needed = (*proof.consumed_facts, *result.consumed_facts)
-        return replace(
-            proof,
-            consumed_facts=tuple(fact for fact in variant.facts if fact in needed),
-            uses_invariants=proof.uses_invariants or result.uses_invariants,
-        )
-    if not result.findings:
+    """The findings of `variant` do not replay in the real slice, so they give only an unknown.
+
+    An irrelevant finding is closed, and the check repeated, as only a proof shows it exhaustive.
+    """
+    while (result := check_by_search(variant, search)).findings:
+        if finding := next(filter(is_relevant, result.findings), None):
+            text = finding.segment.violation.text
+            return create_unknown("unconfirmed", reason_template.replace("{}", text, 1))
+        closed = sorted({*variant.goal.closed_findings, *(each.key for each in result.findings)})
+        variant = replace(variant, goal=replace(variant.goal, closed_findings=tuple(closed)))
+        search.is_disproven = False
+    if result.verdict != "proven":
         return result
-    text = result.findings[0].segment.violation.text
-    return create_unknown("unconfirmed", reason_template.replace("{}", text, 1))
+    needed = (*proof.consumed_facts, *result.consumed_facts)
+    return replace(
+        proof,
+        consumed_facts=tuple(fact for fact in variant.facts if fact in needed),
+        uses_invariants=proof.uses_invariants or result.uses_invariants,
+    )
 
 
 def cover_poller_values(slice_: Slice, result: LocalResult) -> LocalResult:

@@ -174,10 +174,10 @@ class _Recovery:
         if view is None:
             return True
         is_serial = self._is_serial(view)
-        # The baseline may reject an input without an effect at once, wherever a real attempt did.
+        # The baseline may reject a request without an effect at once, wherever a real attempt did.
         if not (
             is_serial
-            or ending.is_rejection
+            or (ending.is_rejection and self._paths.operation.kind == "request")
             or self._prevents_all_effects(view)
             or self.merger.implies_commit(view)
         ):

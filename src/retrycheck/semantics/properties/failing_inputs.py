@@ -80,7 +80,7 @@ class _ProbeBuilder:
         self._program = build_programs(slice_)[slice_.operation.name]
         self._nullable_fields = collect_nullable_fields(slice_.operation)
         self._own_keys = dict(self._iter_own_keys())
-        self._reinserted_rows = set(self._iter_reinserted_rows())
+        self._reinserted_tables = set(self._iter_reinserted_tables())
         self._variant_counts: Counter[int] = Counter()
         self._futures: dict[_Position, _Future] = {}
         self._conditions: dict[_Position, Expression] = {}
@@ -114,20 +114,19 @@ class _ProbeBuilder:
                 if identity <= set(key):
                     yield step.table, key
 
-    def _iter_reinserted_rows(self) -> Iterator[tuple[str, _Key]]:
-        """Yield the rows that nothing removes, and on which a second insert can fail."""
+    def _iter_reinserted_tables(self) -> Iterator[str]:
+        """Yield the tables from which nothing deletes, and on which a second insert can fail."""
         operation = self._slice.operation
         operations = (operation, *self._slice.peers)
         steps = (step for each in operations for step in syntax.iter_steps(each.steps))
         deleted_tables = {step.table for step in steps if isinstance(step, syntax.Delete)}
-        inserted_rows = set()
+        inserted_tables = set()
         for step in self._program.steps:
             if isinstance(step, syntax.Insert) and step.table not in deleted_tables:
-                row = step.table, tuple(resolve_aliases(operation, part) for part in step.key)
                 is_unique = self._slice.tables[step.table].unique
-                if is_unique and step.on_conflict == "fail" and row in inserted_rows:
-                    yield row
-                inserted_rows.add(row)
+                if is_unique and step.on_conflict == "fail" and step.table in inserted_tables:
+                    yield step.table
+                inserted_tables.add(step.table)
 
     def _fold_future(self, future: _Future) -> Expression:
         if isinstance(future, bool):
@@ -217,11 +216,15 @@ class _ProbeBuilder:
         is_absent = (
             step.table not in position.written_rows and self._own_keys.get(step.table, ()) == key
         )
+        earlier_keys = []
         if isinstance(step, syntax.Insert) and key and not any(map(self._can_be_null, key)):
-            if step.on_conflict == "fail" and (step.table, key) in position.existing_rows:
-                return False
-            rows = self._reinserted_rows & {(step.table, key)}
-            position = position._replace(existing_rows=position.existing_rows | rows)
+            if step.on_conflict == "fail":
+                earlier_keys = [k for table, k in position.existing_rows if table == step.table]
+                if key in earlier_keys:
+                    return False
+            if step.table in self._reinserted_tables:
+                rows = position.existing_rows | {(step.table, key)}
+                position = position._replace(existing_rows=rows)
         outputs: dict[int | None, Expression | None] = {}
         for register, variable in point.outputs:
             is_matched = isinstance(variable, Binding) and isinstance(step, syntax.Insert)
@@ -231,7 +234,11 @@ class _ProbeBuilder:
             outputs[register] = known if is_absent else None
         if isinstance(step, syntax.Insert) and step.table in self._own_keys:
             position = position._replace(written_rows=position.written_rows | {step.table})
-        return self._move(_bind(position, outputs), point.next_point)
+        future: _Future = self._move(_bind(position, outputs), point.next_point)
+        for earlier_key in sorted(earlier_keys, key=repr):
+            if (is_equal := _compare_keys(key or (), earlier_key)) != _FALSE:
+                future = _Choice(is_equal, False, future)
+        return future
 
     def _acquire_lock(self, position: _Position, point: points.Acquire) -> _Future:
         """Locks are not reentrant, so an attempt that holds the lock finds it busy."""
@@ -241,12 +248,7 @@ class _ProbeBuilder:
         busy = point.busy_point is not None and self._move(position, point.busy_point)
         for name, held_key in position.locks:
             if name == point.step.name and key is not None and held_key is not None:
-                is_held: Expression = _TRUE
-                for part, held_part in zip(key, held_key, strict=False):
-                    is_equal = Binary(
-                        "and", Binary("==", part, held_part), Binary("!=", part, _NULL)
-                    )
-                    is_held = Binary("and", is_held, is_equal)
+                is_held = _compare_keys(key, held_key)
                 future = _Choice(is_held, busy, future) if len(key) == len(held_key) else future
         return future if point.busy_point is None else _Choice(None, future, busy)
 
@@ -316,6 +318,17 @@ class _ProbeBuilder:
                 if is_added and isinstance(value, InputField) and self._can_be_null(value):
                     yield value.name
                 yield from self._iter_added_fields(position, operand)
+
+
+def _compare_keys(key: _Key, other_key: _Key) -> Expression:
+    """Return the condition that two keys are equal and have no `null`."""
+    condition: Expression = _TRUE
+    for part, other in zip(key, other_key, strict=False):
+        if isinstance(part, Constant) and isinstance(other, Constant) and part != other:
+            return _FALSE
+        is_equal = Binary("and", Binary("==", part, other), Binary("!=", part, _NULL))
+        condition = Binary("and", condition, is_equal)
+    return condition
 
 
 def _bind(position: _Position, values: dict[int | None, Expression | None]) -> _Position:

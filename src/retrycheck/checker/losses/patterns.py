@@ -1,0 +1,345 @@
+"""Patterns of steps that lose work although every total contains a complete one."""
+
+from collections import Counter
+from collections.abc import Iterable, Iterator
+
+from retrycheck.checker.losses.paths import (
+    FALSE,
+    NULL,
+    TRUE,
+    Valuation,
+    decide_condition,
+    iter_valuations,
+    iter_visits,
+    list_conditions,
+    list_later_steps,
+    list_reached_steps,
+    simplify_expression,
+)
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    InputField,
+    RowColumn,
+    Unary,
+    iter_nodes,
+)
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Insert,
+    Publish,
+    Read,
+    Return,
+    Step,
+    TableStatement,
+    Transaction,
+    Update,
+    Write,
+    get_expressions,
+    iter_steps,
+)
+from retrycheck.plan.continuations import map_effect_times
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.semantics.execution.providers import list_working_steps
+from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.semantics.properties.labels import create_work_label
+
+
+def describe_loss_pattern(slice_: Slice) -> str | None:
+    """Return why the recoverability of `slice_` must not be proven, if a pattern applies."""
+    if slice_.goal.property != "recoverability" or slice_.goal.repeat_step is not None:
+        return None
+    finders = (_iter_shared_inboxes, _iter_erased_values, _iter_rejected_jobs, _iter_null_operands)
+    return next((reason for find_reasons in finders for reason in find_reasons(slice_)), None)
+
+
+def _simplify_all(
+    operation: Operation, expressions: Iterable[Expression], known: Valuation
+) -> list[Expression]:
+    return [simplify_expression(operation, each, known) for each in expressions]
+
+
+def _list_row_statements(operation: Operation, statement: TableStatement) -> list[TableStatement]:
+    """Return the statements of `operation` with the table and the key of `statement`."""
+    key = _simplify_all(operation, statement.key, {})
+    return [
+        step
+        for step in iter_steps(operation.steps)
+        if isinstance(step, TableStatement) and step.table == statement.table
+        if _simplify_all(operation, step.key, {}) == key
+    ]
+
+
+def _assume_existence(
+    operation: Operation, statement: TableStatement, exists: bool
+) -> dict[Expression, Expression]:
+    """Return what the statements on the row of `statement` bind if it exists, or if it does not."""
+    known: dict[Expression, Expression] = {}
+    for step in _list_row_statements(operation, statement):
+        if isinstance(step, Read) and step.binding:
+            known[Exists(step.binding)] = Constant(exists)
+        elif isinstance(step, Insert) and step.binding and step.on_conflict == "ignore":
+            known[Binding(step.binding)] = Constant(not exists)
+    return known
+
+
+def _iter_shared_inboxes(slice_: Slice) -> Iterator[str]:
+    """A peer that gets or sends the same message inserts the row that marks it as handled."""
+    operation = slice_.operation
+    inserts = [
+        step
+        for step in iter_steps(operation.steps if operation.topic else ())
+        if isinstance(step, Insert) and (step.bookkeeping or not slice_.tables[step.table].columns)
+    ]
+    for insert, peer in ((insert, peer) for insert in inserts for peer in slice_.peers):
+        for fields, peer_steps in _iter_inbox_conflicts(operation, insert, peer):
+            first, second = (
+                list_reached_steps(operation, {**fields, **_assume_existence(operation, insert, e)})
+                for e in (False, True)
+            )
+            peer_work = (each for each in list_working_steps(slice_, peer) if each in peer_steps)
+            peer_labels = set(map(create_work_label, peer_work))
+            for step in list_working_steps(slice_, operation):
+                is_skipped = step in first and step not in second and step is not insert
+                if is_skipped and create_work_label(step) not in peer_labels:
+                    yield (
+                        f"{peer.name} inserts the same row of {insert.table} for the same message, "
+                        "so this operation can take the message for a duplicate and skip its work "
+                        f"on {get_step_target(step)}. Give each operation its own row: add a "
+                        "literal to the key, or use another table."
+                    )
+
+
+def _iter_inbox_conflicts(
+    operation: Operation, insert: Insert, peer: Operation
+) -> Iterator[tuple[Valuation, list[Step]]]:
+    """Yield the fields of a message for which `peer` inserts the row of `insert`, and its steps."""
+    if not any(isinstance(s, Insert) and s.table == insert.table for s in iter_steps(peer.steps)):
+        return
+    is_subscriber = peer.topic == operation.topic
+    conditions = list_conditions(peer) + list_conditions(operation) * is_subscriber
+    for known in iter_valuations(conditions, lambda each: isinstance(each, InputField)):
+        steps = list_reached_steps(peer, known)
+        inserts = (s for s in steps if isinstance(s, Insert) and s.table == insert.table)
+        keys = [_simplify_all(peer, each.key, known) for each in inserts]
+        messages = [known] * is_subscriber
+        messages += (
+            {InputField(n): simplify_expression(peer, v, known) for n, v in step.values.items()}
+            for step in steps
+            if isinstance(step, Publish) and step.topic == operation.topic
+        )
+        for fields in messages:
+            if _simplify_all(operation, insert.key, fields) in keys:
+                yield fields, steps
+
+
+def _iter_erased_values(slice_: Slice) -> Iterator[str]:
+    """A step stores or sends a column that the attempt has read and then durably overwritten."""
+    operation = slice_.operation
+    for read in (s for s in iter_steps(operation.steps) if isinstance(s, Read) and s.binding):
+        for write in _list_row_statements(operation, read):
+            if not isinstance(write, Write) or write.index < read.index:
+                continue
+            for step, member in _iter_erased_uses(slice_, read, write):
+                yield (
+                    f"The write to {write.table} commits before the step on {step} uses "
+                    f"{member.binding}.{member.member}. After a crash between the two, the retry "
+                    "no longer reads that value, and uses another. Commit both steps together, or "
+                    "store the value under the input's identity and read it back."
+                )
+
+
+def _iter_erased_uses(
+    slice_: Slice, read: Read, write: Write
+) -> Iterator[tuple[str, BindingMember]]:
+    """Yield the target of each step that a retry reaches with a member that `write` has erased."""
+    operation, binding = slice_.operation, read.binding or ""
+    values = {n: simplify_expression(operation, v, {}) for n, v in get_updates(write).items()}
+    if isinstance(write, Delete):
+        values = dict.fromkeys(slice_.tables[write.table].columns, NULL)
+    values = {n: v for n, v in values.items() if isinstance(v, Constant | InputField)}
+    if not values:
+        return
+    known: dict[Expression, Expression] = {BindingMember(binding, n): v for n, v in values.items()}
+    known[Exists(binding)] = Constant(not isinstance(write, Delete))
+    row: Valuation = {RowColumn(name): value for name, value in values.items()}
+    can_match = decide_condition(operation, write.where, {**known, **row}) is not False
+    if write.binding and (isinstance(write, Delete) or not can_match):
+        known[Binding(write.binding)] = FALSE
+    times = map_effect_times(operation)
+    later_steps = list_later_steps(operation, {Binding(write.binding or ""): TRUE}, write)
+    retried_steps = list_later_steps(operation, known, read)
+    for step in list_working_steps(slice_, operation):
+        if times[step.index] > times[write.index] and step in later_steps and step in retried_steps:
+            stored = (e for e in get_expressions(step) if e is not getattr(step, "where", None))
+            for node in iter_nodes(_simplify_all(operation, stored, {})):
+                if isinstance(node, BindingMember) and node in known:
+                    yield get_step_target(step), node
+
+
+def _iter_rejected_jobs(slice_: Slice) -> Iterator[str]:
+    """A rejection leaves a row for which a poller makes a call."""
+    operation, steps = slice_.operation, list(iter_steps(slice_.operation.steps))
+    if not any(isinstance(step, Return) and step.rejected for step in steps):
+        return
+    for poller in slice_.peers:
+        if poller.poll is None or poller.name not in slice_.continuations:
+            continue
+        for write in steps if "recoverability" not in poller.opt_outs else ():
+            if isinstance(write, Insert | Update) and write.table == poller.poll.table:
+                for call in _iter_calls_after_rejection(slice_, write, poller):
+                    yield (
+                        f"{operation.name} can reject an input and leave its row of {write.table}, "
+                        f"for which {poller.name} calls {call.target}. Write that row after the "
+                        "last rejection, or exclude it in the `where` of the poller. If the call "
+                        "only reports the rejection, mark it as `bookkeeping`."
+                    )
+
+
+def _iter_calls_after_rejection(
+    slice_: Slice, write: Insert | Update, poller: Operation
+) -> Iterator[Call]:
+    operation, poll = slice_.operation, poller.poll
+    assert poll is not None
+    values = write.assignments or {}
+    if isinstance(write, Insert):
+        values = {**dict.fromkeys(slice_.tables[write.table].columns, NULL), **write.values}
+    elif not any(RowColumn(name) in iter_nodes([poll.where or TRUE]) for name in values):
+        return
+    conditions = list_conditions(operation)
+    counts = Counter(iter_nodes(conditions + _simplify_all(operation, values.values(), {})))
+    for valuation in iter_valuations(conditions, lambda variable: counts[variable] > 1):
+        known = {**valuation, Binding(write.binding or ""): TRUE}
+        if not _can_reject_after(operation, write, poller, known):
+            continue
+        row = {name: simplify_expression(operation, v, known) for name, v in values.items()}
+        literals: Valuation = {
+            variable: value
+            for name, value in row.items()
+            for variable in (RowColumn(name), InputField(name))
+            if isinstance(value, Constant)
+        }
+        if decide_condition(poller, poll.where, literals) is not False:
+            yield from _iter_uninformed_calls(slice_, poller, literals)
+
+
+def _can_reject_after(
+    operation: Operation, write: Write, poller: Operation, known: Valuation
+) -> bool:
+    """Return whether a rejection can follow `write`, without another write that `poller` tests."""
+    assert poller.poll is not None
+    tested = set(iter_nodes([poller.poll.where or TRUE, *list_conditions(poller)]))
+    revoking_steps = [
+        step
+        for step in _list_row_statements(operation, write)
+        if isinstance(step, Delete)
+        or any(not tested.isdisjoint((RowColumn(n), InputField(n))) for n in get_updates(step))
+    ]
+    is_buffered = map_effect_times(operation)[write.index] != write.index
+
+    def advance_status(status: str, step: Step) -> str:
+        if step is write:
+            return "buffered" if is_buffered else "committed"
+        if isinstance(step, Transaction) and status == "buffered":
+            return "committed"
+        return "absent" if step in revoking_steps else status
+
+    return any(
+        status == "committed" or (status == "buffered" and not step.rollback)
+        for step, status in iter_visits(operation, known, "absent", advance_status)
+        if isinstance(step, Return) and step.rejected
+    )
+
+
+def _iter_uninformed_calls(slice_: Slice, poller: Operation, row: Valuation) -> Iterator[Call]:
+    """Yield the calls that `poller` makes for `row` before it can learn of the rejection.
+
+    It can learn by testing an external that the operation calls, or another table that it writes.
+    """
+    assert poller.poll is not None
+    steps = iter_steps(slice_.operation.steps)
+    sources = {get_step_target(s) for s in steps if isinstance(s, Call | Write)}
+    sources.remove(poller.poll.table)
+    known = dict(row)
+    for read in iter_steps(poller.steps):
+        if isinstance(read, Read) and read.table == poller.poll.table and read.binding:
+            columns = ((c.name, value) for c, value in row.items() if isinstance(c, RowColumn))
+            known.update((BindingMember(read.binding, name), value) for name, value in columns)
+    nodes = iter_nodes(list_conditions(poller))
+    tested = {node.binding for node in nodes if isinstance(node, BindingMember | Exists)}
+
+    def advance_knowledge(is_informed: bool, step: Step) -> bool:
+        source = getattr(step, "table", None) or getattr(step, "target", None)
+        return is_informed or (source in sources and getattr(step, "binding", None) in tested)
+
+    working_steps = list_working_steps(slice_, poller)
+    for step, is_informed in iter_visits(poller, known, False, advance_knowledge):
+        is_denied = isinstance(step, Call) and not (step.compensates or step.target in sources)
+        if isinstance(step, Call) and is_denied and step in working_steps and not is_informed:
+            yield step
+
+
+def _iter_null_operands(slice_: Slice) -> Iterator[str]:
+    """A step computes with a column that can stay `null` in an existing row."""
+    operation = slice_.operation
+    for statement in iter_steps(operation.steps):
+        if not isinstance(statement, TableStatement):
+            continue
+        for name in _iter_null_columns(slice_, statement.table):
+            known = _assume_existence(operation, statement, True)
+            for read in _list_row_statements(operation, statement):
+                if isinstance(read, Read) and read.binding:
+                    known[BindingMember(read.binding, name)] = NULL
+            for step in list_reached_steps(operation, known):
+                row: Valuation = {RowColumn(name): NULL} if step is statement else {}
+                if _computes_with_null(operation, step, {**known, **row}):
+                    yield (
+                        f"A step computes with {statement.table}.{name}, which is `optional`. On a "
+                        "row with `null` there, every attempt fails, and no step sets that column. "
+                        "Test it for `null` first, and `fail` there if the input is meant to wait."
+                    )
+
+
+def _iter_null_columns(slice_: Slice, table_name: str) -> Iterator[str]:
+    """Yield the `optional` columns that no update sets and no `invariant` constrains."""
+    table = slice_.tables[table_name]
+    for name in (name for name, type_ in table.columns.items() if type_.optional):
+        writes = [
+            (operation, step)
+            for operation in (slice_.operation, *slice_.peers)
+            for step in iter_steps(operation.steps)
+            if isinstance(step, Write) and step.table == table_name
+        ]
+        is_set = any(
+            not isinstance(simplify_expression(operation, value, {}), Binary) and value != NULL
+            for operation, step in writes
+            if (value := get_updates(step).get(name)) is not None
+        )
+        can_be_null = table.initial != "absent" and None in table.initial_values.get(name, (None,))
+        for operation, step in writes:
+            if isinstance(step, Insert):
+                value = simplify_expression(operation, step.values.get(name, NULL), {})
+                can_be_null |= value == NULL or (
+                    isinstance(value, InputField) and operation.input.fields[value.name].optional
+                )
+        if can_be_null and not is_set and RowColumn(name) not in iter_nodes(table.invariant):
+            yield name
+
+
+def _computes_with_null(operation: Operation, step: Step, known: Valuation) -> bool:
+    if decide_condition(operation, getattr(step, "where", None), known) is False:
+        return False
+    expressions = _simplify_all(operation, get_expressions(step), known)
+    return any(
+        node.operator in ("+", "-")
+        and NULL in ((node.left, node.right) if isinstance(node, Binary) else (node.operand,))
+        for node in iter_nodes(expressions)
+        if isinstance(node, Binary | Unary)
+    )
