@@ -9,7 +9,6 @@ from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
 from retrycheck.checker.guards import count_items
-from retrycheck.checker.losses.patterns import describe_loss_pattern
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.plan.premises import filter_relevant_repeats
@@ -31,7 +30,7 @@ def check_by_rule(task: CheckTask) -> LocalResult | None:
     if name_generated_keys(task.slice) is not None:
         return None
     proof = prove_by_rule(task.slice)
-    if proof is None or describe_loss_pattern(task.slice) or _may_mix_values(task.slice):
+    if proof is None or _may_mix_values(task.slice):
         return None
     result = LocalResult(
         verdict="proven",

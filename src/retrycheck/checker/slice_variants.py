@@ -6,12 +6,12 @@ from functools import partial
 from msgspec.structs import replace
 
 from retrycheck.checker.layers import LayeredSearch
-from retrycheck.checker.losses.patterns import describe_loss_pattern
-from retrycheck.checker.losses.variants import Variant, iter_variants
 from retrycheck.checker.searching import check_by_search
 from retrycheck.plan.results import Finding, LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
+from retrycheck.semantics.losses.patterns import describe_loss_pattern
+from retrycheck.semantics.losses.variants import Variant, iter_variants
 from retrycheck.semantics.properties.baseline import Baseline
 from retrycheck.solver.mixed_values import may_mix_values
 

@@ -30,6 +30,7 @@ from retrycheck.rules.runtime import create_bounded_wait_fact, create_early_inpu
 from retrycheck.rules.terms import Matched
 from retrycheck.rules.views import ClassView
 from retrycheck.schema.facts import Fact
+from retrycheck.semantics.losses.patterns import describe_loss_pattern
 
 
 def prove_resumed_work(context: GoalContext) -> Argument | Gap:
@@ -83,6 +84,8 @@ def prove_single_effect(context: GoalContext) -> Argument | Gap:
 
 def _list_needed_facts(context: GoalContext) -> tuple[Fact, ...] | Gap:
     """Return the facts that exclude a false rejection, a deadlock and an early input."""
+    if reason := describe_loss_pattern(context.slice):
+        return Gap(reason)
     if isinstance(facts := check_rejections(context), Gap):
         return facts
     if can_deadlock((context.slice.operation, *context.slice.peers)):

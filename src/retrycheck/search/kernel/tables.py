@@ -397,6 +397,7 @@ class Reduction(IntEnum):
 
 # The entry of a rejection. Its label is `Model.label_count` plus the index of the input.
 REJECTION_ENTRY = 0
+ABANDONMENT_ENTRY = 1
 
 
 class Model(Record):

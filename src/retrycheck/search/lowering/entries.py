@@ -9,10 +9,10 @@ from retrycheck.semantics.properties.labels import Label
 
 
 class Entries:
-    """Entry 0 is `REJECTION_ENTRY`. An entry without a label marks a step as executed."""
+    """After `REJECTION_ENTRY` and `ABANDONMENT_ENTRY`, one without a label marks a step."""
 
     def __init__(self) -> None:
-        self._entries: list[tuple[Label | None, bool]] = [(None, False)]
+        self._entries: list[tuple[Label | None, bool]] = [(None, False), (None, False)]
         self._first_entries: dict[Hashable, int] = {}
 
     def get_mark(self, owner: Hashable) -> int:

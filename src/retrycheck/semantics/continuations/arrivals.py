@@ -77,14 +77,13 @@ class Arrivals:
                     transition.update_delivery(index, is_settled=True)
                 if new is not None and row is not None:
                     self._open_input(consumer, row_id, row, writer)
-            is_monitored = any(
-                context.classes[i] is not None for i in self._list_arisen(consumer, row_id)
-            )
+            monitored = set(self._list_arisen(consumer, row_id)) & set(context.monitored_inputs)
             is_abandoned = poll.abandoned is not None and holds_for_row(
                 context, poll.abandoned, row_id, row
             )
-            if is_monitored and is_abandoned and context.checks.monitor == "recoverability":
-                transition.update_history(is_abandoned=True)
+            if monitored and is_abandoned and context.checks.monitor == "recoverability":
+                inputs = transition.state.history.abandoned_inputs | monitored
+                transition.update_history(abandoned_inputs=inputs)
             if transition.state.have_faults_stopped:
                 self._record_progress(consumer, row_id, row, new is not None)
 

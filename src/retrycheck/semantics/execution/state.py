@@ -286,7 +286,7 @@ class History(Record, frozen=True):
     | recoverability | `executed` (`Checks.required_steps`), `total` (work and observations) |
     | both | `peer_work`: the (input, write) pairs of peers with work, until `has_peer_duplicate` |
     | recoverability, `compensates` | `cancelled_steps` by class; `paused_inputs` in its baseline |
-    | recoverability, `abandoned` | `is_abandoned`, and the `missing_keys` of those attempts |
+    | recoverability, `abandoned` | `abandoned_inputs`, and the `missing_keys` of those attempts |
     | invariants | `owed_rows`: those to which `final_state` applies |
     | with `Checks.consumers` | `returned_inputs`, and `polled_stages` since faults have stopped |
     | its baselines | `faulted_inputs`, and `early_inputs`, which started before they were due |
@@ -307,7 +307,7 @@ class History(Record, frozen=True):
     has_peer_duplicate: bool = False
     cancelled_steps: frozenset[tuple[int, StepReference]] = frozenset()
     paused_inputs: frozenset[int] = frozenset()
-    is_abandoned: bool = False
+    abandoned_inputs: frozenset[int] = frozenset()
     missing_keys: frozenset[tuple[str, Data]] = frozenset()
     owed_rows: frozenset[RowId] = frozenset()
     returned_inputs: frozenset[int] = frozenset()

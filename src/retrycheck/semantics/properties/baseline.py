@@ -267,7 +267,7 @@ class Baseline:
             returning_operations |= {context.inputs[i].operation for i in history.returned_inputs}
             copies = context.possible_copies.intersection(context.lineage.copies)
             has_copy_run = any(state.deliveries[index].is_started for index in copies)
-            if history.is_abandoned or history.paused_inputs or has_copy_run:
+            if history.abandoned_inputs or history.paused_inputs or has_copy_run:
                 continue
             if all(
                 _is_complete(context, state, index, is_atomic) for index in context.monitored_inputs

@@ -58,7 +58,7 @@ class Checks(Value, frozen=True):
     | Member | Content |
     |---|---|
     | `required_steps` | the steps that each monitored input must execute |
-    | `can_reject` | whether the baseline may reject a monitored input at once |
+    | `can_reject` | whether the baseline may reject a monitored request at once |
     | `denied_steps` | the steps whose work a rejection denies, without `find_refusal_steps` |
     | `fallback_outcomes` | for each call with a fallback, the labels for which its faults count |
     | `followers` | for each label of work, those of the steps that take effect later |
@@ -258,7 +258,7 @@ def _add_recovery_checks(slice_: Slice, checks: Checks) -> Checks:
     return replace(
         checks,
         required_steps=required_steps if goal.level != "atomic" else (),
-        can_reject=can_reject,
+        can_reject=can_reject and operation.kind == "request",
         required_labels=frozenset(
             create_work_label(step)
             for each in list_operations(slice_)

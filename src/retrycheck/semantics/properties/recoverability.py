@@ -126,7 +126,7 @@ class RecoverabilityMonitor(ObservationCounter):
             return violation
         unsettled = [i for i in self.context.monitored_inputs if not state.deliveries[i].is_settled]
         if not unsettled:
-            return None if state.history.is_abandoned else self._find_loss(state)
+            return self._find_loss(state)
         if self.masks.is_closed("never-completes") or not is_finished(
             self.context, self._runtime, state
         ):
@@ -182,7 +182,7 @@ class RecoverabilityMonitor(ObservationCounter):
         skip = self._find_skipped_step(
             state, "dropped-input" if has_drop else "required-step-skipped"
         )
-        if skip or state.history.has_peer_duplicate:
+        if skip or state.history.has_peer_duplicate or state.history.abandoned_inputs:
             return skip
         return self._find_lost_work(
             context.get_counted_total(state), "dropped-input" if has_drop else "lost-work"
@@ -232,7 +232,8 @@ class RecoverabilityMonitor(ObservationCounter):
             is_unselected = (
                 operation.poll is not None and not state.deliveries[input_index].is_started
             )
-            if is_unselected or create_rejection_entry(input_index) in state.history.total:
+            is_rejected = create_rejection_entry(input_index) in state.history.total
+            if is_unselected or is_rejected or self._is_abandoned(state, input_index):
                 continue
             for step in context.required_steps[input_index]:
                 is_open = not self.masks.is_step_closed(code, step)
@@ -240,6 +241,15 @@ class RecoverabilityMonitor(ObservationCounter):
                     reference = StepReference(operation.name, step.index)
                     return MonitorViolation(code, get_step_target(step), input_index, reference)
         return None
+
+    def _is_abandoned(self, state: State, input_index: int) -> bool:
+        """Return whether the input, or one that works for its row or message, was abandoned."""
+        lineage = self.context.lineage
+        root = lineage.list_ancestors(input_index)[-1]
+        return any(
+            lineage.list_ancestors(other)[-1] == root or lineage.are_linked(input_index, other)
+            for other in state.history.abandoned_inputs
+        )
 
     def _has_executed(self, state: State, input_index: int, step: Executable) -> bool:
         """A linked input or a copy can execute a step with the same label instead."""

@@ -126,7 +126,8 @@ class ObservationCounter(WorkCounter):
 
     def record_abandonment(self, transition: Transition) -> None:
         missing_keys = transition.state.history.missing_keys | transition.attempt.missing_keys
-        transition.update_history(is_abandoned=True, missing_keys=missing_keys)
+        inputs = transition.state.history.abandoned_inputs | {transition.attempt.input_index}
+        transition.update_history(abandoned_inputs=inputs, missing_keys=missing_keys)
 
     def record_observation(self, transition: Transition, step: Step, label: Label) -> None:
         add_entry(transition, self.get_class(transition), step, label)

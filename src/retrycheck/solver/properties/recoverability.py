@@ -108,7 +108,9 @@ def _list_skipped_steps(executions: Executions) -> list[Term]:
             is_done = terms.disjoin(*[each.is_accepted for each in effects if each.step is step])
             is_owed = _is_owed(executions, index, iterations.get(step.index, ()))
             is_skipped = terms.conjoin(is_owed, -executions.is_rejected(index), -is_done)
-            cases.append(terms.conjoin(is_open, is_total_judged(executions), is_skipped))
+            is_abandoned = terms.disjoin(*[a.is_abandoning for a in executions.by_input[index]])
+            is_judged = terms.conjoin(executions.is_idle(), are_all_settled(executions))
+            cases.append(terms.conjoin(is_open, is_judged, -is_abandoned, is_skipped))
     return cases
 
 

@@ -9,7 +9,7 @@ from retrycheck.search.kernel.accessors import is_poller
 from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind
 from retrycheck.search.kernel.enums import Arisen, Delivery, Status
 from retrycheck.search.kernel.machine import Machine
-from retrycheck.search.kernel.tables import NONE, Operation, get_list
+from retrycheck.search.kernel.tables import ABANDONMENT_ENTRY, NONE, Monitor, Operation, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
     TermKind,
@@ -34,6 +34,7 @@ from retrycheck.search.kernel.transitions.expressions import holds_for_row
 from retrycheck.search.kernel.transitions.histories import add_abandonment
 from retrycheck.search.kernel.transitions.invariants import assume_invariants
 from retrycheck.search.kernel.transitions.transition import (
+    add_entry,
     have_faults_stopped,
     read_cell,
     read_committed_row,
@@ -210,6 +211,10 @@ def _refresh_row(
         and holds_for_row(machine, condition, row_name, row)
     ):
         add_abandonment(machine, NULL)
+        for index in range(scenario.root_count, scenario.input_count):
+            is_marked = has_bit(arisen_inputs & scenario.monitored_inputs, index)
+            if is_marked and machine.model.monitor == Monitor.RECOVERABILITY:
+                add_entry(machine, scenario.inputs[index], ABANDONMENT_ENTRY)
     if have_faults_stopped(machine):
         _record_progress(machine, operation_index, row_name, row, selection != NULL)
 

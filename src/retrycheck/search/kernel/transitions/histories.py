@@ -3,7 +3,14 @@
 from retrycheck.search.kernel.accessors import get_acting_input
 from retrycheck.search.kernel.cells import CellKind
 from retrycheck.search.kernel.machine import Input, Machine
-from retrycheck.search.kernel.tables import NONE, Monitor, Step, Violation, get_list
+from retrycheck.search.kernel.tables import (
+    ABANDONMENT_ENTRY,
+    NONE,
+    Monitor,
+    Step,
+    Violation,
+    get_list,
+)
 from retrycheck.search.kernel.terms import (
     NULL,
     TRUE,
@@ -73,6 +80,7 @@ def add_abandonment(machine: Machine, missing_keys: int) -> None:
 def record_abandonment(machine: Machine) -> None:
     if machine.transition.monitor == Monitor.RECOVERABILITY:
         add_abandonment(machine, machine.actor.missing_keys)
+        add_entry(machine, get_acting_input(machine), ABANDONMENT_ENTRY)
 
 
 @compiled

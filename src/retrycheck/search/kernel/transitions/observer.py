@@ -11,10 +11,22 @@ from retrycheck.search.kernel.accessors import (
 )
 from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind, find_cell, find_cell_of
 from retrycheck.search.kernel.continuations.arrivals import open_initial_rows
-from retrycheck.search.kernel.continuations.lineage import are_linked, is_same_message, read_inputs
+from retrycheck.search.kernel.continuations.lineage import (
+    are_linked,
+    find_root,
+    is_same_message,
+    read_inputs,
+)
 from retrycheck.search.kernel.enums import ActionKind, Application, Delivery, Status
 from retrycheck.search.kernel.machine import Machine
-from retrycheck.search.kernel.tables import REJECTION_ENTRY, Monitor, Step, Violation, get_list
+from retrycheck.search.kernel.tables import (
+    ABANDONMENT_ENTRY,
+    REJECTION_ENTRY,
+    Monitor,
+    Step,
+    Violation,
+    get_list,
+)
 from retrycheck.search.kernel.terms import (
     NULL,
     TRUE,
@@ -81,6 +93,19 @@ def _has_executed(machine: Machine, input_index: int, step: Step) -> bool:
 
 
 @compiled
+def _is_input_abandoned(machine: Machine, input_index: int) -> bool:
+    """Return whether the input, or one that works for the same row or message, was abandoned."""
+    scenario = machine.scenario
+    for index in range(scenario.input_count if is_abandoned(machine) else 0):
+        has_same_root = find_root(machine, index) == find_root(machine, input_index)
+        if (has_same_root or are_linked(machine, input_index, index)) and has_entry(
+            machine, scenario.inputs[index], ABANDONMENT_ENTRY
+        ):
+            return True
+    return False
+
+
+@compiled
 def _has_skipped_step(machine: Machine, kind: Violation, input_index: int) -> bool:
     current = machine.scenario.inputs[input_index]
     required_steps = get_list(machine.model, get_operation(machine, input_index).required_steps)
@@ -97,7 +122,10 @@ def _has_skipped_step(machine: Machine, kind: Violation, input_index: int) -> bo
             and not _has_executed(machine, input_index, step)
             and _requires_step(machine, input_index, step)
         ):
-            return not has_entry(machine, current, REJECTION_ENTRY)
+            return not (
+                has_entry(machine, current, REJECTION_ENTRY)
+                or _is_input_abandoned(machine, input_index)
+            )
     return False
 
 
@@ -214,7 +242,8 @@ def _has_lost_work(machine: Machine, has_drop: bool) -> bool:
         if is_checked and _has_skipped_step(machine, skipping, index):
             return True
     loss = Violation.DROPPED_INPUT if has_drop else Violation.LOST_WORK
-    return not has_peer_duplicate(machine) and has_shortfall(machine, loss)
+    is_exempt = has_peer_duplicate(machine) or is_abandoned(machine)
+    return not is_exempt and has_shortfall(machine, loss)
 
 
 @compiled
@@ -235,7 +264,7 @@ def _is_unrecovered(machine: Machine) -> bool:
     if is_open and have_faults_stopped(machine) and _is_stuck(machine, unsettled_inputs):
         return True
     judged_inputs = scenario.monitored_inputs | scenario.copy_inputs
-    if unsettled_inputs & judged_inputs or is_abandoned(machine):
+    if unsettled_inputs & judged_inputs:
         return False
     if scenario.copy_inputs != _find_foreign_copies(machine):
         return False

@@ -6,7 +6,6 @@ from typing import Any, NamedTuple
 
 from msgspec.structs import asdict, replace
 
-from retrycheck.checker.losses.paths import TRUE, Valuation, decide_condition, iter_valuations
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -33,6 +32,7 @@ from retrycheck.semantics.bounds.call_results import (
     list_consumers,
     list_result_members,
 )
+from retrycheck.semantics.losses.paths import TRUE, Valuation, decide_condition, iter_valuations
 from retrycheck.semantics.properties.checks import build_checks, list_operations
 
 

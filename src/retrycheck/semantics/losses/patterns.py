@@ -3,19 +3,6 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
-from retrycheck.checker.losses.paths import (
-    FALSE,
-    NULL,
-    TRUE,
-    Valuation,
-    decide_condition,
-    iter_valuations,
-    iter_visits,
-    list_conditions,
-    list_later_steps,
-    list_reached_steps,
-    simplify_expression,
-)
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -48,6 +35,19 @@ from retrycheck.plan.continuations import map_effect_times
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import list_working_steps
+from retrycheck.semantics.losses.paths import (
+    FALSE,
+    NULL,
+    TRUE,
+    Valuation,
+    decide_condition,
+    iter_valuations,
+    iter_visits,
+    list_conditions,
+    list_later_steps,
+    list_reached_steps,
+    simplify_expression,
+)
 from retrycheck.semantics.properties.findings import get_step_target
 from retrycheck.semantics.properties.labels import create_work_label
 

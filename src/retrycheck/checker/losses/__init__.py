@@ -1,1 +1,0 @@
-"""Lost and surplus work that the baseline of a search excuses (docs/lost-work.md)."""
