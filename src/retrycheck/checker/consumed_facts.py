@@ -8,7 +8,6 @@ from retrycheck.plan.premises import (
     collect_routing_premises,
     collect_static_premises,
     filter_relevant_repeats,
-    list_monitored_operations,
 )
 from retrycheck.plan.searches import SearchResult
 from retrycheck.plan.slices import Slice
@@ -36,7 +35,7 @@ def list_dependent_paths(slice_: Slice) -> list[FactPath]:
 
     These are a callee's result replay, and routing by a field that no step reads.
     """
-    footprints = {o.name: compute_footprint(o) for o in list_monitored_operations(slice_)}
+    footprints = {o.name: compute_footprint(o) for o in (slice_.operation, *slice_.peers)}
     premises = collect_static_premises(slice_, footprints)
     return [
         fact.path

@@ -1,19 +1,24 @@
-"""Selects what a proof of recoverability needs of each callee.
+"""Selects what a proof needs of each callee.
 
 `resumable` suffices if the caller repeats the same request until it returns. Otherwise the callee
-must be `atomic`. Where the steps do not show which it is, checks of a marked slice decide.
+must also be `atomic`. Where the steps do not show which it is, checks of a marked slice decide.
 """
 
 import dataclasses
+import itertools
 
 from msgspec.structs import replace
 
 from retrycheck.plan.callees import get_start_name, group_callees, mark_callee_starts
 from retrycheck.plan.checks import Check, Outcome, Outcomes, SharedSlice
+from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.facts import is_replay_path
 from retrycheck.plan.footprints import Channel, compute_footprint
-from retrycheck.plan.premises import get_premise
+from retrycheck.plan.late_requests import convert_callees_to_externals
+from retrycheck.plan.premises import get_premise, iter_final_answer_premises
 from retrycheck.plan.results import LocalResult
+from retrycheck.plan.skipped_work import can_do_work
+from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import Goal
 
 
@@ -22,10 +27,14 @@ class CalleePremises:
 
     def __init__(self, check: Check) -> None:
         slice_, shared = check.source, check.shared
-        groups = group_callees(slice_.operation, shared.footprints[slice_.goal.operation])
+        groups = group_callees(
+            slice_.operation, shared.footprints[slice_.goal.operation], slice_.externals
+        )
         self._callees = groups.repeated | groups.abandoned | groups.undecided
         is_atomic = slice_.goal.level == "atomic"
         self._abandoned = self._callees if is_atomic else groups.abandoned
+        # A callee that does nothing leaves its caller atomic, unless that has other work.
+        self._needs_resumable = not is_atomic or _has_several_effects(slice_)
         self._checks: list[tuple[Check, frozenset[str]]] = []
         if groups.undecided and not is_atomic:
             marked_slice = mark_callee_starts(slice_, groups.undecided)
@@ -49,12 +58,57 @@ class CalleePremises:
             outcome = _merge_outcome(outcome, marked, is_used=unconfirmed != callees)
         if outcome is None or not self._callees:
             return outcome
-        return outcome.add_premises(
-            frozenset(
-                get_premise("atomic" if name in abandoned else "resumable", Channel(name, False))
-                for name in self._callees
-            )
+        premises = {get_premise("atomic", Channel(name, False)) for name in abandoned}
+        if self._needs_resumable:
+            premises |= {get_premise("resumable", Channel(name, False)) for name in self._callees}
+        return outcome.add_premises(frozenset(premises))
+
+
+class LateRequestPremises:
+    """The callees of one check of ordering or serialization: see `late_requests.py`."""
+
+    def __init__(self, check: Check) -> None:
+        slice_, shared = convert_callees_to_externals(check.source), check.shared
+        members = (slice_.operation, *slice_.peers)
+        footprints = shared.footprints | {each.name: compute_footprint(each) for each in members}
+        converted = SharedSlice(slice_, footprints, shared.key_salt)
+        self._check = Check(converted, slice_.goal, check.layers)
+        self._premises = frozenset(
+            get_premise("avoids_late_work", channel)
+            for member in members
+            for channel, steps in shared.footprints[member.name].sends.items()
+            if not channel.is_topic and not all(step.bookkeeping for step in steps)
         )
+
+    def extend_outcome(self, outcome: Outcome | None, outcomes: Outcomes) -> Outcome | None:
+        """Require that the callees do no work, unless the goal also holds with late requests."""
+        if not self._premises:
+            return outcome
+        late = outcomes.get_outcome(self._check)
+        if outcome is None or late is None:
+            return None
+        repeats = outcome.result.repeats
+        outcome = outcome.add_premises(
+            frozenset(iter_final_answer_premises(outcome.check.source, repeats))
+        )
+        is_proven = late.result.verdict == "proven"
+        outcome = _merge_outcome(outcome, late, is_used=is_proven)
+        return outcome if is_proven else outcome.add_premises(self._premises)
+
+
+def create_callee_premises(check: Check) -> CalleePremises | LateRequestPremises | None:
+    slice_ = check.task.slice
+    if slice_.callees and slice_.goal.property == "recoverability":
+        return CalleePremises(check)
+    if slice_.callees and slice_.goal.property in ("ordering", "serialization"):
+        return LateRequestPremises(check)
+    return None
+
+
+def _has_several_effects(slice_: Slice) -> bool:
+    flow = DataFlow(slice_.operation)
+    work = [step for step in flow.steps if can_do_work(step, slice_.externals)]
+    return any(flow.can_both_run(*pair) for pair in itertools.combinations(work, 2))
 
 
 def _select_unconfirmed(result: LocalResult, callees: frozenset[str]) -> frozenset[str]:

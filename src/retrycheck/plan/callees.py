@@ -1,22 +1,31 @@
 """What a caller needs of its callees: whether it repeats its requests, and which locks it holds."""
 
 import bisect
-from collections.abc import Iterator
+import functools
+from collections.abc import Iterator, Mapping
 from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import External, Operation
+from retrycheck.model.expressions import Binary, Constant, RowColumn, iter_subexpressions
 from retrycheck.model.steps import (
     BLOCK_MEMBERS,
     Call,
+    Fail,
     If,
     Lock,
     Return,
     Step,
     Transaction,
+    Update,
     get_blocks,
     iter_steps,
+)
+from retrycheck.plan.divergence import (
+    can_bypass_step,
+    collect_replayed_bindings,
+    is_condition_stable,
 )
 from retrycheck.plan.facts import add_facts
 from retrycheck.plan.footprints import (
@@ -41,14 +50,20 @@ class CalleeGroups(NamedTuple):
     varying: frozenset[str]
 
 
-def group_callees(operation: Operation, footprint: Footprint) -> CalleeGroups:
+def group_callees(
+    operation: Operation, footprint: Footprint, externals: Mapping[str, External]
+) -> CalleeGroups:
     """Between the attempts of a poller, its row can change and can stop matching."""
     calls = [
         step
         for step in footprint.steps
         if isinstance(step, Call) and step.calls_operation and not step.bookkeeping
     ]
-    abandoned = frozenset(call.target for call in calls if _can_finish(call.on_timeout))
+    abandoned = frozenset(
+        call.target
+        for call in calls
+        if _can_finish(call.on_timeout) or _can_be_abandoned(call, operation, externals)
+    )
     is_poller = operation.poll is not None
     fixed_fields = set(operation.input.identity if is_poller else operation.input.fields)
     varying = frozenset(
@@ -64,15 +79,44 @@ def group_callees(operation: Operation, footprint: Footprint) -> CalleeGroups:
 
 def _can_finish(handler: tuple[Step, ...] | None) -> bool:
     return handler is not None and (
-        can_reach_end(handler) or any(isinstance(step, Return) for step in iter_steps(handler))
+        can_reach_end(handler) or any(map(_settles_input, iter_steps(handler)))
     )
+
+
+def _settles_input(step: Step) -> bool:
+    return isinstance(step, Return) or (isinstance(step, Fail) and step.abandoned)
+
+
+def _can_be_abandoned(call: Call, operation: Operation, externals: Mapping[str, External]) -> bool:
+    """Tell whether an input can be abandoned after `call` has started, and before it has returned.
+
+    No check of a marked slice shows that, since an abandoned input loses no work.
+    """
+    steps = tuple(iter_steps(operation.steps))
+    exits = frozenset(s.index for s in steps if isinstance(s, Return | Fail) and s.abandoned)
+    is_stable = functools.partial(is_condition_stable, collect_replayed_bindings(steps, externals))
+    if exits and can_bypass_step(operation.steps, call, exits, is_stable):
+        return True
+    unanswered = (*steps[: call.index], *iter_steps(call.on_timeout or ()))
+    return any(_can_abandon_row(step, operation) for step in unanswered)
+
+
+def _can_abandon_row(step: Step, operation: Operation) -> bool:
+    poll = operation.poll
+    if not (poll and poll.abandoned and isinstance(step, Update) and step.table == poll.table):
+        return False
+    match poll.abandoned:
+        case Binary("==", RowColumn(name), Constant() as literal):
+            if isinstance(value := step.assignments.get(name), Constant):
+                return value == literal
+    return not {*map(RowColumn, step.assignments)}.isdisjoint(iter_subexpressions(poll.abandoned))
 
 
 def _can_be_skipped(call: Call, footprint: Footprint) -> bool:
     """Tell whether one attempt of an input may reach `call` and another may finish without it."""
     for step in footprint.steps[: call.index]:
         nested = [inner for block in get_blocks(step) for inner in iter_steps(block)]
-        if not any(inner is call or isinstance(inner, Return) for inner in nested):
+        if not any(inner is call or _settles_input(inner) for inner in nested):
             continue
         if isinstance(step, If):
             is_fixed = is_input_function(step.condition)

@@ -8,7 +8,7 @@ from msgspec.structs import astuple, replace
 
 from retrycheck.model.steps import Call, Publish
 from retrycheck.plan.blockers import Blocker
-from retrycheck.plan.callee_premises import CalleePremises
+from retrycheck.plan.callee_premises import create_callee_premises
 from retrycheck.plan.checks import Check, Outcome, Outcomes
 from retrycheck.plan.premises import Premise, get_repeat_premise, get_sending_step
 from retrycheck.plan.results import create_unknown
@@ -64,10 +64,8 @@ class Member:
     __slots__ = ("__weakref__", "_callees", "check")
 
     def __init__(self, check: Check) -> None:
-        slice_ = check.task.slice
         self.check = check
-        needs_callees = slice_.goal.property == "recoverability" and slice_.callees
-        self._callees = CalleePremises(check) if needs_callees else None
+        self._callees = create_callee_premises(check)
 
     def select_outcome(
         self, outcomes: Outcomes, failed_premises: frozenset[Premise] = _NO_PREMISES

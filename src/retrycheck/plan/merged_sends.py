@@ -64,11 +64,8 @@ def can_merge_inputs(slice_: Slice) -> bool:
 def needs_own_effect(
     send: Publish | Call, message: Message, receivers: Iterable[Operation]
 ) -> bool:
-    """Tell whether the identity has an amount, or a receiver counts what it receives.
-
-    Unless `send` is `required`, only a count for each identity shows that one can recur.
-    """
-    if any(
+    """Tell whether `send` is `required`, its identity has an amount, or a receiver counts that."""
+    if send.required or any(
         message.fields[name].kind == "int" and not isinstance(send.values[name], Constant)
         for name in message.identity
     ):
@@ -77,7 +74,8 @@ def needs_own_effect(
     return any(
         isinstance(value, Binary)
         and value.left == RowColumn(column)
-        and (send.required or (len(step.assignments or ()) == 1 and identity <= set(step.key)))
+        and len(step.assignments or ()) == 1
+        and identity <= set(step.key)
         for receiver in receivers
         for step in iter_steps(receiver.steps)
         if isinstance(step, Insert | Update) and not step.bookkeeping

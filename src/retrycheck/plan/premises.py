@@ -42,6 +42,8 @@ ReceiverKind = Literal[
     "atomic",
     "avoids_lock",
     "returns_value",
+    "answers_finally",
+    "avoids_late_work",
 ]
 # The only member of such a premise is its `subject`.
 SubjectKind = Literal["invariants", "separates_inputs", HazardKind]
@@ -50,7 +52,6 @@ PremiseKind = SenderKind | ReceiverKind | SubjectKind
 _SENDER_KINDS = frozenset(get_args(SenderKind))
 _SUBJECT_KINDS = frozenset(get_args(SubjectKind))
 _NEEDS_ABSORBED_REPEATS = ("idempotency", "absorbs_duplicates", "ordering")
-_NEEDS_IDENTITY = ("idempotency", "absorbs_duplicates", "recoverability")
 
 
 class Premise(Value, frozen=True, order=True, cache_hash=True):
@@ -117,7 +118,7 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return _create_order_goal(premise, operation)
         case "keeps_type" | "sends_value" | "retries_within" | "returns_value":
             return None
-        case "excludes_null" | "publishes_late":
+        case "excludes_null" | "publishes_late" | "answers_finally" | "avoids_late_work":
             return None
         case "avoids_lock" | "separates_keys" | "ends_calls" | "orders_locks" | "repeats_test":
             return None
@@ -177,6 +178,10 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"its work on {names} rests on no outdated value"
         case "absorbs_duplicates":
             return f"{f'every subscriber of {name}' if is_topic else name} absorbs duplicates"
+        case "answers_finally":
+            return f"{name} does no work for a request that it has answered"
+        case "avoids_late_work":
+            return f"{name} does no work after its caller has timed out or crashed"
         case "result_replay":
             return f"{name} replays its result"
         case "resumable":
@@ -209,11 +214,12 @@ def collect_static_premises(slice_: Slice, footprints: dict[str, Footprint]) -> 
         if not fields:
             return premises
         premises |= _create_identity_premises(slice_.operation, fields)
-    for operation in list_monitored_operations(slice_):
-        read_fields = footprints[operation.name].read_fields
+    else:
+        for operation in list_monitored_operations(slice_):
+            fields = footprints[operation.name].read_fields.union(goal.key)
+            premises |= _create_identity_premises(operation, operation.input.fields.keys() & fields)
+    for operation in (slice_.operation, *slice_.peers):
         premises.update(_iter_type_premises(operation, footprints[operation.name], goal.key))
-        if goal.property in _NEEDS_IDENTITY:
-            premises |= _create_identity_premises(operation, read_fields)
     if goal.property == "invariants":
         premises |= collect_invariant_premises(slice_, footprints)
     if goal.property == "recoverability":
@@ -224,7 +230,8 @@ def collect_static_premises(slice_: Slice, footprints: dict[str, Footprint]) -> 
 
 def is_type_constrained(type_: FieldType) -> bool:
     """Tell whether a sender can break `type_` although the model is well typed."""
-    return type_.kind == "sequence" or type_.minimum is not None or type_.maximum is not None
+    has_range = type_.minimum is not None or type_.maximum is not None
+    return has_range or type_.kind in ("sequence", "list")
 
 
 def _iter_type_premises(
@@ -263,8 +270,6 @@ def iter_lock_premises(operation: Operation, footprints: dict[str, Footprint]) -
 
 def collect_routing_premises(slice_: Slice, consumed_facts: Iterable[Fact]) -> set[Premise]:
     """Return the premises under which duplicates of an input have equal routing keys."""
-    if slice_.goal.property not in (*_NEEDS_IDENTITY, "keeps_identity"):
-        return set()
     routing_keys = {
         fact.path[1]: fact.value.key
         for fact in consumed_facts
@@ -334,6 +339,19 @@ def collect_replay_premises(consumed_facts: Iterable[Fact]) -> set[Premise]:
 def get_repeat_premise(slice_: Slice, repeat: StepReference) -> Premise:
     """Return the premise under which a repeat of the step is harmless."""
     return get_premise("absorbs_duplicates", get_output_channel(get_sending_step(slice_, repeat)))
+
+
+def iter_final_answer_premises(
+    slice_: Slice, repeats: Iterable[StepReference]
+) -> Iterator[Premise]:
+    """An idempotent callee can still do its work in a repeat, which is too late for `ordering`."""
+    for repeat in repeats if slice_.goal.property == "ordering" else ():
+        step = get_sending_step(slice_, repeat)
+        has_successor = slice_.goal.joined or not {*slice_.operation.input.identity} <= {
+            *slice_.goal.key
+        }
+        if isinstance(step, Call) and has_successor:
+            yield get_premise("answers_finally", get_output_channel(step))
 
 
 def filter_relevant_repeats(

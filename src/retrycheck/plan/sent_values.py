@@ -39,6 +39,7 @@ from retrycheck.model.steps import (
     Step,
     Transaction,
     Update,
+    iter_steps,
 )
 from retrycheck.plan.contexts import ServiceContext
 from retrycheck.plan.footprints import (
@@ -95,8 +96,15 @@ class ServiceValues(NamedTuple):
 
 
 class _Row(NamedTuple):
+    """With `is_inserted`, the attempt itself has added the row, so each snapshot shows it."""
+
     table: str
     key: tuple[Expression, ...]
+    is_inserted: bool = False
+
+
+def _is_plain_read(step: Step) -> bool:
+    return isinstance(step, PrefixRead) or (isinstance(step, Read) and not step.for_update)
 
 
 def get_plain_values(
@@ -201,6 +209,8 @@ class _OperationAnalysis:
         for step in self._steps:
             if (binding := getattr(step, "binding", None)) is not None:
                 self._definitions.setdefault(binding, []).append(step)
+            for name, _ in step.bindings if isinstance(step, Let) else ():
+                self._definitions.setdefault(name, []).append(step)
         self._table = ""
         self._exits: list[_Known] = []
 
@@ -259,14 +269,10 @@ class _OperationAnalysis:
     def _follow_call(self, step: Call | Lookup, known: dict[Hashable, ValueSet]) -> _Known:
         if isinstance(step, Call) and step.calls_operation:
             self._record_send(step, known)
-            outcomes = self._service.context.callees[step.target].outcomes
-        else:
-            outcomes = self._service.context.externals[step.target].outcomes
-        outcomes += self._list_empty_outcomes(step)
         timed_out = dict(known)
         if step.binding is not None:
             outcome = BindingMember(step.binding, "outcome")
-            known[outcome] = create_literal_set(each for each in outcomes if each != "timeout")
+            known[outcome] = create_literal_set(self._list_replies(step))
             timed_out[outcome] = create_literal_set(("timeout",))
             known[Exists(step.binding)] = timed_out[Exists(step.binding)] = ANY_VALUE
             if isinstance(step, Lookup):
@@ -275,13 +281,19 @@ class _OperationAnalysis:
             return known
         return self._join(known, self.follow_steps(step.on_timeout, timed_out))
 
+    def _list_replies(self, step: Call | Lookup) -> tuple[str, ...]:
+        """Return the outcomes of `step` if it does not time out."""
+        context = self._service.context
+        target = context.callees.get(step.target) or context.externals[step.target]
+        return target.outcomes + self._list_empty_outcomes(step)
+
     def _list_empty_outcomes(self, step: Call | Lookup) -> tuple[str, ...]:
-        """Return the outcomes with which the other values of the result are null."""
+        """Return the replies with which the other values of the result are null."""
         if isinstance(step, Call) and step.calls_operation:
-            return ("timeout", *self._service.context.callees[step.target].rejections)
+            return self._service.context.callees[step.target].rejections
         external = self._service.context.externals[step.target]
         duplicates = () if external.on_duplicate is None else (external.on_duplicate,)
-        return ("timeout", *external.transient_outcomes, *duplicates)
+        return (*external.transient_outcomes, *duplicates)
 
     def _follow_statement(
         self, step: Read | PrefixRead | Insert | Update | Delete, known: dict[Hashable, ValueSet]
@@ -295,6 +307,8 @@ class _OperationAnalysis:
                 assigned += [(n, v, known) for n, v in inserted.items()]
                 assigned += [(n, v, known) for n, v in zip(table.key, step.key, strict=True)]
                 known[_Row(step.table, step.key)] = ANY_VALUE
+                if step.on_conflict == "fail":
+                    known[_Row(step.table, step.key, is_inserted=True)] = ANY_VALUE
             for name, value, state in assigned:
                 if state is not None:
                     self._store_value(Column(step.table, name), value, state)
@@ -326,11 +340,27 @@ class _OperationAnalysis:
             return False
         if any(self._evaluate(part, known).can_be_null for part in read.key):
             return False
-        if not known.get(_Row(read.table, read.key), NULL_VALUE).can_be_null:
+        row = _Row(read.table, read.key, is_inserted=self._reads_mysql_snapshot(read))
+        if not known.get(row, NULL_VALUE).can_be_null:
             return True
         key = service.profile.keys.describe_key(self._operation, read.key)
         is_new = has_call_result(key) or any(o.kind == "fresh" for part in key for o in part)
         return service.tables[read.table].initial == "present" and not is_new
+
+    def _reads_mysql_snapshot(self, read: Read) -> bool:
+        """Tell whether `read` sees a snapshot that is older than a write of its table.
+
+        That write can meet a row which the snapshot lacks, and leave it unchanged.
+        """
+        for transaction in (step for step in self._steps if isinstance(step, Transaction)):
+            steps = list(iter_steps(transaction.steps))
+            if transaction.isolation == "mysql_repeatable_read" and read in steps:
+                earlier = (step for step in steps if step.index < read.index)
+                return _is_plain_read(read) and any(
+                    isinstance(step, Insert | Update) and step.table == read.table
+                    for step in itertools.dropwhile(lambda s: not _is_plain_read(s), earlier)
+                )
+        return False
 
     def _record_send(self, step: Publish | Call, known: dict[Hashable, ValueSet]) -> None:
         for field, value in step.values.items():
@@ -375,7 +405,8 @@ class _OperationAnalysis:
             return False
         outcomes = known.get(BindingMember(member.binding, "outcome"), ANY_VALUE).literals
         return any(
-            outcomes is None or not outcomes.isdisjoint(self._list_empty_outcomes(step))
+            outcomes is None
+            or not outcomes.isdisjoint(("timeout", *self._list_empty_outcomes(step)))
             for step in self._definitions[member.binding]
             if isinstance(step, Call | Lookup)
         )
@@ -414,7 +445,10 @@ class _OperationAnalysis:
     ) -> ValueSet:
         if isinstance(step, Read):
             return self._get_column_values(step.table, member.member)
-        if not isinstance(step, Call) or not step.calls_operation or member.member == "outcome":
+        if isinstance(step, Call | Lookup) and member.member == "outcome":
+            timeouts = () if step.on_timeout is None else ("timeout",)
+            return create_literal_set((*self._list_replies(step), *timeouts))
+        if not isinstance(step, Call) or not step.calls_operation:
             return ANY_VALUE
         statuses = known.get(BindingMember(member.binding, "outcome"), ANY_VALUE).literals
         results = frozenset(

@@ -3,8 +3,9 @@
 import functools
 from collections.abc import Iterator
 
-from retrycheck.model.declarations import Operation
+from retrycheck.model.declarations import Message, Operation
 from retrycheck.model.expressions import Expression, Fresh, InputField
+from retrycheck.model.lists import get_list_type
 from retrycheck.model.steps import (
     Call,
     Lock,
@@ -29,6 +30,7 @@ from retrycheck.plan.sent_values import (
     get_plain_values,
     list_influencing_operations,
 )
+from retrycheck.plan.skipped_work import SkippedWork, can_do_work
 from retrycheck.plan.value_sets import NO_VALUE, NULL_VALUE, ResultField, ValueSet
 from retrycheck.schema.facts import Fact, FactPath, FactValue
 from retrycheck.schema.goals import FindingKey, Goal
@@ -120,6 +122,10 @@ class StaticPremises:
             for channel in self._profile.footprints[operation].sends:
                 if not channel.is_topic:
                     yield get_premise(premise.kind, channel, premise.field, premise.subject)
+        elif premise.kind in ("answers_finally", "avoids_late_work"):
+            for channel, steps in self._profile.footprints[operation].sends.items():
+                if not channel.is_topic and not all(step.bookkeeping for step in steps):
+                    yield get_premise(premise.kind, channel)
         elif premise.kind == "retries_within":
             sender = self._profile.service.operations[operation]
             for fact in self.list_facts(premise, operation):
@@ -230,6 +236,26 @@ class StaticPremises:
             )
         elif premise.kind == "retries_within":
             return self._explain_long_window(premise, operation)
+        elif premise.kind == "answers_finally":
+            skipped = SkippedWork(self._profile, operation, self._context.externals)
+            if skipped.find_deferrable_step():
+                return (
+                    "It can return without its work, and do that work for a repeat of the request, "
+                    "after later requests. Commit an inbox row with every answer, and work only if "
+                    "that row is new."
+                )
+        elif premise.kind == "avoids_late_work":
+            if any(
+                can_do_work(step, self._context.externals)
+                and not (isinstance(step, Call) and step.calls_operation)
+                for step in self._profile.footprints[operation].steps
+            ):
+                return (
+                    "It can apply a request after its caller has timed out or crashed, and has "
+                    "gone on to another input. Let the caller retry each input until it is "
+                    "answered (an ordered topic, `after_failure: block`, and a `delivery` without "
+                    "drops), or move the lock or version guard, and the requirement, to the callee."
+                )
         elif premise.kind == "avoids_lock" and subject == self._profile.service.name:
             for step in self._profile.footprints[operation].steps:
                 if describe_lock(step) == field:
@@ -243,16 +269,18 @@ class StaticPremises:
     def _explain_broken_list_key(self, premise: Premise, operation: str) -> str | None:
         """A list is sent whole, so the premise on its length also stands for its `key`."""
         name = premise.field.removesuffix(".length")
-        received = self._context.get_message(premise.channel).lists.get(name)
-        if received is None or not received.key:
+        message = self._context.get_message(premise.channel)
+        if name not in message.lists or not (received_key := _collect_key_members(message, name)):
             return None
         source = self._profile.service.operations[operation].input
         for step in self._profile.footprints[operation].sends[premise.channel]:
             length = step.values[premise.field]
             assert isinstance(length, InputField)
-            sent = source.lists[length.name.removesuffix(".length")]
-            kinds = [source.fields[sent.elements[0][position]].kind for position in received.key]
-            if "unique" not in kinds and not (sent.key and {*sent.key} <= {*received.key}):
+            sent_name = length.name.removesuffix(".length")
+            members = get_list_type(source, sent_name).members
+            kinds = [members[member].kind for member in received_key & members.keys()]
+            sent_key = _collect_key_members(source, sent_name)
+            if "unique" not in kinds and not (sent_key and sent_key <= received_key):
                 return (
                     f"Two elements of its {name} can have the same `key`. Declare that `key` for "
                     "the list that it comes from, or remove it and handle equal elements."
@@ -277,6 +305,11 @@ class StaticPremises:
 def _get_result_premise(result: ResultField) -> Premise:
     channel = Channel(result.operation, is_topic=False)
     return get_premise("returns_value", channel, result.name, result.status)
+
+
+def _collect_key_members(message: Message, list_name: str) -> set[str]:
+    members, key = get_list_type(message, list_name)
+    return {member for position, member in enumerate(members) if position in key}
 
 
 def _is_sequence(operation: Operation, value: Expression) -> bool:

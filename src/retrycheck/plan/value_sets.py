@@ -18,7 +18,7 @@ class ResultField(NamedTuple):
 
 
 class ValueSet(NamedTuple):
-    """Integers lie from `minimum` to `maximum`. `literals`, unless `None`, holds every string.
+    """Integers lie from `minimum` to `maximum`. `literals`, unless `None`, holds every value.
 
     `fields` holds the input fields on whose types the set rests. `is_increasing` is set if a value
     can come from a `sequence` or a counter, and `has_other_source` if some send takes it from
@@ -29,7 +29,7 @@ class ValueSet(NamedTuple):
     can_be_null: bool = False
     minimum: float = -math.inf
     maximum: float = math.inf
-    literals: frozenset[str] | None = None
+    literals: frozenset[str | int] | None = None
     fields: frozenset[tuple[Channel, str]] = frozenset()
     is_increasing: bool = False
     has_other_source: bool = False
@@ -63,7 +63,22 @@ class ValueSet(NamedTuple):
 
     def is_within(self, type_: FieldType) -> bool:
         declared = create_type_set(type_)
-        return declared.minimum <= self.minimum and self.maximum <= declared.maximum
+        is_in_range = declared.minimum <= self.minimum and self.maximum <= declared.maximum
+        if declared.literals is None:
+            return is_in_range
+        if self.literals is not None:
+            return all(
+                isinstance(value, int) and not self.minimum <= value <= self.maximum
+                for value in self.literals - declared.literals
+            )
+        integers = [value for value in declared.literals if isinstance(value, int)]
+        if len(integers) < len(declared.literals):
+            return False
+        # The compiler admits only a Boolean into a list of Booleans.
+        if sum(isinstance(value, bool) for value in integers) == 2:
+            return True
+        listed_count = sum(self.minimum <= value <= self.maximum for value in integers)
+        return listed_count > self.maximum - self.minimum
 
     @property
     def is_only_null(self) -> bool:
@@ -82,7 +97,7 @@ def create_literal_set(literals: Iterable[Scalar]) -> ValueSet:
         can_be_null=None in values,
         minimum=min(integers, default=math.inf),
         maximum=max(integers, default=-math.inf),
-        literals=frozenset(value for value in values if isinstance(value, str)),
+        literals=frozenset(value for value in values if value is not None),
     )
 
 
@@ -99,7 +114,11 @@ def create_type_set(type_: FieldType) -> ValueSet:
 
 def negate_set(values: ValueSet) -> ValueSet:
     return values._replace(
-        can_be_null=False, minimum=-values.maximum, maximum=-values.minimum, is_increasing=False
+        can_be_null=False,
+        minimum=-values.maximum,
+        maximum=-values.minimum,
+        literals=None,
+        is_increasing=False,
     )
 
 
@@ -121,8 +140,8 @@ def restrict_set(values: ValueSet, operator: str, other: ValueSet) -> ValueSet:
     if operator == "!=":
         if other.is_only_null:
             return values._replace(can_be_null=False, results=frozenset())
-        is_one_string = other == create_literal_set(other.literals or ())
-        if is_one_string and values.literals and other.literals and len(other.literals) == 1:
+        is_literal = other == create_literal_set(other.literals or ())
+        if is_literal and values.literals and other.literals and len(other.literals) == 1:
             return values._replace(literals=values.literals - other.literals)
         return values
     minimum, maximum, literals = values.minimum, values.maximum, values.literals
