@@ -78,14 +78,18 @@ def test_duration_is_in_seconds(text, seconds):
         ("pools", "redis_streams", {"handoff": "overlapping"}),
         ("operations", "pubsub", {"redelivery": "possible", "redelivery_after_drop": "possible"}),
         ("operations", "rabbitmq", {"redelivery_after_drop": "excluded"}),
-        ("operations", "redis_pubsub", {"delivery": "at_most_once"}),
+        ("operations", "redis_pubsub", {"drop": "possible"}),
         ("operations", "{broker: redis_streams, acknowledge: automatic}", {"drop": "possible"}),
         (
             "operations",
             "{broker: redis_streams, acknowledge: after_handler, on_failure: retry}",
             RETRY,
         ),
-        ("operations", "{broker: rabbitmq, acknowledge: automatic}", {"delivery": "at_most_once"}),
+        (
+            "operations",
+            "{broker: rabbitmq, acknowledge: automatic}",
+            {"drop": "possible", "redelivery_after_drop": "excluded"},
+        ),
         (
             "operations",
             "{broker: kafka, key: order_id, acknowledge: after_handler, on_failure: retry}",

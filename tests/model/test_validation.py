@@ -267,7 +267,7 @@ def test_invalid_operation_has_one_error(operation_keys, code):
         ),
         (
             "runtime: {operations: {billing.charge: "
-            "{preset: {broker: redis_pubsub, on_failure: retry}}}}",
+            "{preset: {broker: redis_pubsub, acknowledge: after_handler, on_failure: retry}}}}",
             "conflicting-keys",
         ),
         ("runtime: {operations: {billing.charge: {retry_window: 14}}}", "invalid-value"),

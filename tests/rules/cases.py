@@ -97,7 +97,10 @@ def build_case_slice(
             "externals": {"psp": external_facts or {}},
             "pools": {"workers": {"concurrency": 1, "handoff": "exclusive"}},
             "topics": {
-                "inputs": {"ordering": {"key": "key"} if "pool" in (facts or {}) else "none"}
+                "inputs": {
+                    "ordering": {"key": "key"} if "pool" in (facts or {}) else "none",
+                    "publish_order": "preserved",
+                }
             },
         },
     }

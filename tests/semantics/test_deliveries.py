@@ -140,7 +140,7 @@ def test_stale_attempt_frees_its_member(handoff):
 
 @pytest.mark.parametrize("after_failure", ["block", "requeue"])
 def test_later_input_waits_for_the_earlier_one(after_failure):
-    runtime = "topics: {events: {ordering: total}}"
+    runtime = "topics: {events: {publish_order: preserved, ordering: total}}"
     slice_ = build_subscriber(f"after_failure: {after_failure}", runtime, inputs=2)
     driver = Driver(slice_, scenario_index=TWO_INPUTS)
     assert not driver.is_enabled("deliver 1")
@@ -157,7 +157,7 @@ def test_later_input_waits_for_the_earlier_one(after_failure):
         (TopicSources(("a.o",)), None, (False, True)),
         (TopicSources(("a.o",), True), "preserved", (False, True)),
         (TopicSources((), True), None, (False, True)),
-        (TopicSources(), None, (True, True)),
+        (TopicSources(), None, (False, True)),
     ],
 )
 def test_sources_decide_the_order_and_the_waiting_test_inverts_it(sources, outbox_order, expected):

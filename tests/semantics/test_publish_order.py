@@ -1,4 +1,4 @@
-"""Verdicts on a topic without a source, whose `publish_order` is assumed if it is absent."""
+"""Verdicts on a topic without a source."""
 
 import yaml
 
@@ -44,14 +44,16 @@ def compute_verdicts(cache, **topic_facts):
     return get_verdicts(run_model(load_document(document), cache=cache))
 
 
-def test_a_cached_proof_is_not_reused_after_its_assumption_is_overridden():
+def test_a_cached_proof_is_not_reused_after_its_publish_order_changes():
     cache = MemoryCache()
-    assert compute_verdicts(cache)["shop.forward/ordering"] == "proven"
+    assert compute_verdicts(cache, publish_order="preserved")["shop.forward/ordering"] == "proven"
+    assert compute_verdicts(cache)["shop.forward/ordering"] == "unknown"
     assert compute_verdicts(cache, publish_order="none")["shop.forward/ordering"] == "disproven"
 
 
 def test_a_blocked_topic_is_not_proven_by_unordered_publishers():
     name = "shop.apply/recoverability"
-    assert compute_verdicts(MemoryCache())[name] == "disproven"
+    assert compute_verdicts(MemoryCache(), publish_order="preserved")[name] == "disproven"
+    assert compute_verdicts(MemoryCache())[name] == "unknown"
     assert compute_verdicts(MemoryCache(), publish_order="none")[name] == "unknown"
     assert compute_verdicts(MemoryCache(), publish_order="none", ordering="none")[name] == "proven"

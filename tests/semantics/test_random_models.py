@@ -6,7 +6,6 @@ from itertools import islice, pairwise
 import pytest
 from msgspec.structs import replace
 
-from retrycheck.plan.facts import add_facts, overrides_assumption
 from retrycheck.schema.traces import Trace
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
@@ -62,12 +61,7 @@ def assert_admits(interpreter, path, violation, seed):
 def test_removing_facts_only_enlarges_may_and_only_shrinks_must(seeds):
     for seed, rng, slice_, scenario in iter_cases(seeds):
         fewer = replace(slice_, facts=tuple(f for f in slice_.facts if rng.random() < 0.6))
-        removed = (fact for fact in slice_.facts if fact not in fewer.facts)
-        restored = add_facts(fewer, (f for f in removed if overrides_assumption(slice_, f)))
-        chains = [[(restored, "must"), (slice_, "must"), (slice_, "may"), (restored, "may")]]
-        if restored != fewer:
-            # An assumption replaces the removed fact. That must not disprove what was proven.
-            chains += [[(fewer, "must"), (each, "may")] for each in (slice_, fewer)]
+        chains = [[(fewer, "must"), (slice_, "must"), (slice_, "may"), (fewer, "may")]]
         baseline = Interpreter(slice_, "must", scenario).baseline
         for chain in chains:
             for smaller, larger in pairwise(Interpreter(*e, scenario, baseline) for e in chain):

@@ -24,6 +24,7 @@ from retrycheck.plan.merged_sends import can_merge_inputs
 from retrycheck.plan.premises import get_sending_step
 from retrycheck.plan.results import LocalResult
 from retrycheck.plan.slices import Slice
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.verdicts import Assumption
 from retrycheck.semantics.properties.checks import find_refusal_steps
 
@@ -70,6 +71,8 @@ def _iter_goal_codes(slice_: Slice, proof: LocalResult) -> Iterator[AssumptionCo
 def _iter_fact_codes(slice_: Slice, proof: LocalResult) -> Iterator[AssumptionCode]:
     for fact in proof.consumed_facts:
         section, name, attribute = fact.path
+        if attribute == "retry_window" and name in slice_.continuations:
+            yield "continuation-window"
         if attribute == "handoff":
             yield "no-statement-in-flight"
         if (section, attribute) == ("topics", "ordering") and slice_.goal.order == "produced":
@@ -88,6 +91,10 @@ def _iter_step_codes(slice_: Slice, step: Step) -> Iterator[AssumptionCode]:
         yield "session-lock-connection"
     if isinstance(step, Publish) and step.outbox is not None and is_recoverability:
         yield "outbox-relay"
+    if isinstance(step, Call) and step.calls_operation and is_recoverability:
+        service = get_service_name(slice_.operation.name)
+        if get_service_name(step.target) == service:
+            yield "callee-starts"
     if isinstance(step, Call) and step.compensates:
         yield "late-call-undone"
     if isinstance(step, Call | Lookup) and (external := slice_.externals.get(step.target)):

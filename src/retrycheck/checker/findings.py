@@ -5,6 +5,7 @@ from contextlib import suppress
 from retrycheck.checker.memo import memoize_step
 from retrycheck.checker.missing_facts import MissingFactFinder
 from retrycheck.plan.results import Finding
+from retrycheck.plan.routing_keys import explain_ignored_key
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.facts import format_fact_path
 from retrycheck.schema.traces import Segment, Semantics, Trace
@@ -92,7 +93,13 @@ def _explain_may_only(slice_: Slice, trace: Trace) -> str:
             "they can, change the steps as its fix says, or widen `initial` to confirm it; if not, "
             "guard the step."
         )
-    return explain_may_only(slice_, trace) or (
+    names = {each.operation for each in trace.scenario.inputs}
+    operations = (each for each in (slice_.operation, *slice_.peers) if each.name in names)
+    causes = [
+        explain_may_only(slice_, trace),
+        *(explain_ignored_key(slice_, o) for o in operations),
+    ]
+    return " ".join(filter(None, causes)) or (
         "No runtime fact excludes it or confirms it: a direct publisher may repeat a message, for "
         "example. Change the steps as its fix says, or `accept` it."
     )

@@ -67,11 +67,13 @@ BROKERS = {
     "rabbitmq": Broker(
         "RabbitMQ",
         {"operations": {"redelivery_after_drop": "excluded"}},
-        automatic_deliveries=("at_most_once",),
+        automatic_deliveries=("at_most_once", "best_effort"),
     ),
     "pubsub": Broker("Google Cloud Pub/Sub", {"operations": {"redelivery_after_drop": "possible"}}),
     "redis_pubsub": Broker(
-        "Redis Pub/Sub", automatic_deliveries=("at_most_once",), acknowledgements=("automatic",)
+        "Redis Pub/Sub",
+        automatic_deliveries=("at_most_once", "best_effort"),
+        acknowledgements=("automatic",),
     ),
     "redis_streams": Broker("Redis Streams", automatic_deliveries=("at_most_once", "best_effort")),
 }

@@ -7,6 +7,8 @@ from retrycheck.schema.verdicts import Assumption
 AssumptionCode = Literal[
     "awaited-row",
     "bounded-lists",
+    "callee-starts",
+    "continuation-window",
     "distinct-identities",
     "distinct-provider-keys",
     "distinct-results",
@@ -36,6 +38,9 @@ AssumptionCode = Literal[
 _TEXTS: dict[AssumptionCode, str] = {
     "awaited-row": "a row for which an input waits is written in the end",
     "bounded-lists": "a list longer than `bounds.items` behaves like the shorter ones",
+    "callee-starts": "a callee in the same service can start while its caller occupies a member",
+    "continuation-window": "the `retry_window` of a continuation includes the wait for its first "
+    "attempt",
     "distinct-identities": "identities that senders take from different sources never collide",
     "distinct-provider-keys": "provider keys from different sources, and those that other services "
     "send for other topics, never collide",

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from retrycheck.plan.assumptions import ASSUMPTIONS
 from retrycheck.plan.blockers import Blocker
-from retrycheck.plan.facts import is_replay_path, overrides_assumption
+from retrycheck.plan.facts import is_replay_path
 from retrycheck.plan.features import CORE_FEATURES, get_fact_feature, parse_features
 from retrycheck.plan.footprints import Footprint
 from retrycheck.plan.premises import (
@@ -31,7 +31,6 @@ from retrycheck.schema.goals import Goal, StepReference
 from retrycheck.schema.values import Scalar, compute_digest
 
 # Declaring one of these only removes may executions, so it keeps every proof.
-# `overrides_assumption` is the exception.
 RESTRICTING_FACTS = CORE_FEATURES | parse_features(
     """
     connection_loss=possible connection_loss=excluded late_calls=possible late_calls=excluded
@@ -200,7 +199,6 @@ class Check:
             and not any(iter_timing_premises(self.source, result.consumed_facts))
             and collect_routing_premises(self.source, result.consumed_facts) <= self.static_premises
             and all(get_fact_feature(fact) in RESTRICTING_FACTS for fact in facts)
-            and not any(overrides_assumption(self.source, fact) for fact in facts)
         )
 
     def create_outcome(self, result: LocalResult) -> Outcome:

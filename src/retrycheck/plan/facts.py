@@ -72,18 +72,6 @@ def list_absent_facts(slice_: Slice) -> tuple[FactPath, ...]:
     return tuple(sorted(set(paths) - facts.keys()))
 
 
-def overrides_assumption(slice_: Slice, fact: Fact) -> bool:
-    """Return whether `fact` is the `publish_order: none` of a topic without a source.
-
-    The order of such a topic is assumed if the fact is absent, so declaring it adds may executions.
-    """
-    _, topic, attribute = fact.path
-    if (attribute, fact.value) != ("publish_order", "none"):
-        return False
-    sources = slice_.topic_sources.get(topic, TopicSources())
-    return not sources.outboxes and not sources.has_direct_publisher
-
-
 def keep_facts(slice_: Slice, paths: Container[FactPath]) -> Slice:
     return replace(slice_, facts=tuple(fact for fact in slice_.facts if fact.path in paths))
 

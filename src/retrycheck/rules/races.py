@@ -19,6 +19,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.plan.slices import Slice
 from retrycheck.plan.step_dependencies import StepDependencies
+from retrycheck.plan.weak_writes import list_weak_writes
 from retrycheck.rules.context import GoalContext
 from retrycheck.rules.effects import does_work
 from retrycheck.rules.events import Commit, Paths, Point, Send, Statement
@@ -283,6 +284,14 @@ class _RaceChecker:
         return {name for name in self._slice.tables if _is_append_only(self._slice, name)}
 
     @cached_property
+    def _weakly_written_tables(self) -> set[str]:
+        """PostgreSQL notices no conflict on a version that a weaker transaction has replaced."""
+        tables = set(self._slice.foreign_written_tables)
+        for operation in (self._slice.operation, *self._slice.peers):
+            tables.update(step.table for step in list_weak_writes(operation))
+        return tables
+
+    @cached_property
     def _noticed_indexes(self) -> frozenset[int]:
         branches = (s for s in iter_steps(self._paths.operation.steps) if isinstance(s, If))
         return frozenset[int]().union(*(self._steps.dependencies[s.index] for s in branches))
@@ -292,7 +301,12 @@ class _RaceChecker:
         write = access.statement
         is_written = access.is_locked and access.is_matched
         is_same_unit = read.unit == write.unit and not read.is_lagging
-        is_serializable = is_written and is_same_unit and write.isolation == "serializable"
+        is_serializable = (
+            is_written
+            and is_same_unit
+            and write.isolation == "serializable"
+            and self._weakly_written_tables.isdisjoint((read.table, write.table))
+        )
         return any(
             self._can_touch(paths, write)
             and not (is_serializable and _is_one_serializable(paths, write.table))

@@ -44,6 +44,7 @@ from retrycheck.model.linking.interfaces import (
     get_service_key,
     iter_item_counts,
 )
+from retrycheck.model.linking.member_calls import iter_blocked_calls
 from retrycheck.model.linking.memo import LoaderCaches
 from retrycheck.model.linking.parallel_jobs import ParallelMap, map_jobs
 from retrycheck.model.linking.repetitions import find_partial_fields, remove_repetitions
@@ -135,9 +136,24 @@ class Linker:
         if not (self._reader.diagnostics or new.exports or new.interfaces):
             hint = "check the path, or create a model with `retrycheck init`"
             raise InvalidModelError([Diagnostic("empty-model", "the model declares nothing", hint)])
+        if not self._reader.diagnostics:
+            self._check_member_calls()
         if self._reader.diagnostics:
             raise InvalidModelError(self._reader.diagnostics)
         return new
+
+    def _check_member_calls(self) -> None:
+        new = self._new
+        for caller, callee in iter_blocked_calls(new.services.values, new.facts.facts):
+            message = (
+                f"`{caller}` always waits for `{callee}`, which cannot start: both run on one "
+                "member with `concurrency: 1` and `handoff: exclusive`"
+            )
+            hint = f"give `{callee}` another `pool`, or raise `concurrency`"
+            for section in new.runtime_users[get_service_key(get_service_name(caller))]:
+                subject = section.subjects["operations"].get(caller)
+                if subject and (location := subject.attributes.get("pool")):
+                    self._reader.report(location, "contradictory-facts", message, hint)
 
     def _update_files(self, contents: Mapping[str, bytes]) -> tuple[list[Part], list[Part]]:
         """Return the parts of the changed files, before and after the edit."""

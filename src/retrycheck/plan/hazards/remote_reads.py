@@ -43,6 +43,7 @@ from retrycheck.plan.hazards.missed_writes import (
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
+from retrycheck.plan.routing_keys import find_nullable_field
 from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
 
@@ -241,6 +242,7 @@ class RemoteReads:
         pool, routing = (facts.get(("operations", name, each)) for each in ("pool", "routing"))
         is_routed = routing == "single_member" or (
             isinstance(routing, KeyFields)
+            and not find_nullable_field(analysis.operation, routing)
             and all(
                 InputField(field) in key
                 and all(InputField(field) in other.cell.key for other in changes)

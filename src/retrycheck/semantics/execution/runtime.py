@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import resolve_delivery, resolve_fact
+from retrycheck.plan.routing_keys import find_mutable_column, find_nullable_field
 from retrycheck.plan.slices import Slice, TopicSources
 from retrycheck.schema.facts import FactPath, FactValue, KeyFields
 from retrycheck.schema.traces import ScenarioInput, Semantics
@@ -79,6 +80,11 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
     facts = {fact.path: fact.value for fact in slice_.facts}
     operations = (slice_.operation, *slice_.peers)
     is_may = semantics == "may"
+    for operation in operations if is_may else ():
+        path = ("operations", operation.name, "routing")
+        key = facts.get(path)
+        if find_nullable_field(operation, key) or find_mutable_column(slice_, operation, key):
+            del facts[path]
     resolved = {}
     for operation in operations:
         pool = str(facts.get(("operations", operation.name, "pool"), ""))
@@ -168,6 +174,8 @@ def _resolve_topic_order(facts: _Facts, operation: Operation, semantics: Semanti
     if operation.topic is None:
         return Ordering(None, blocks)
     order = resolve_fact(facts, ("topics", operation.topic, "ordering"), semantics)
+    if semantics == "may" and find_nullable_field(operation, order):
+        return Ordering(None, blocks)
     if isinstance(order, KeyFields):
         return Ordering(tuple((field, field) for field in order.key), blocks)
     return Ordering(() if order == "total" else None, blocks)
@@ -190,7 +198,7 @@ def _preserves_publish_order(
 ) -> bool:
     """Return whether messages reach `topic` in the order of production.
 
-    Without `publish_order`, the outboxes decide. For a topic without a source it is an assumption.
+    Without `publish_order`, the outboxes decide. Without a source, only must keeps the order.
     """
     declared = facts.get(("topics", topic, "publish_order"))
     if declared is not None:
@@ -198,7 +206,7 @@ def _preserves_publish_order(
     orders = [
         resolve_fact(facts, ("outboxes", name, "ordering"), semantics) for name in sources.outboxes
     ]
-    is_implied = len(orders) <= 1 and not sources.has_direct_publisher
+    is_implied = len(orders) == 1 and not sources.has_direct_publisher
     return "none" not in orders and (is_implied or semantics == "must")
 
 

@@ -1,0 +1,83 @@
+"""Refuse facts under which an operation always waits for a callee that needs its own member."""
+
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+
+from retrycheck.model.declarations import Operation, Service
+from retrycheck.model.expressions import Binding, Expression, InputField
+from retrycheck.model.steps import Call, If, Let, Lock, Return, Step, Transaction, iter_steps
+from retrycheck.schema.facts import FactPath, FactValue, KeyFields
+from retrycheck.schema.requirements import get_service_name
+
+# Maps each expression that equals a field of the first caller's input to that field.
+_Origins = dict[Expression, str]
+_MAX_CALL_DEPTH = 16
+
+
+def iter_blocked_calls(
+    services: Mapping[str, Service], facts: Mapping[FactPath, FactValue]
+) -> Iterator[tuple[str, str]]:
+    """Yield each caller and a transitive callee that cannot start while that caller runs."""
+    callers = [
+        path[1]
+        for path, pool in facts.items()
+        if path[2] == "pool"
+        and facts.get(("pools", str(pool), "concurrency")) == 1
+        and facts.get(("pools", str(pool), "handoff")) == "exclusive"
+    ]
+    for name in sorted(callers):
+        caller = services[get_service_name(name)].operations[name]
+        origins: _Origins = {InputField(each): each for each in caller.input.fields}
+        if callee := _CallWalker(services, facts, caller).find_callee(caller.steps, origins, 0):
+            yield name, callee
+
+
+@dataclass
+class _CallWalker:
+    services: Mapping[str, Service]
+    facts: Mapping[FactPath, FactValue]
+    caller: Operation
+    results: dict[object, str | None] = field(default_factory=dict)
+
+    def find_callee(self, steps: tuple[Step, ...], origins: _Origins, depth: int) -> str | None:
+        """Return a callee on the member of `caller`, if every path of `steps` waits for one."""
+        origins = dict(origins)
+        for step in steps:
+            callee = None
+            if isinstance(step, Let):
+                for name, value in step.bindings:
+                    if value in origins:
+                        origins[Binding(name)] = origins[value]
+            elif isinstance(step, Call) and step.calls_operation and step.on_timeout is None:
+                callee = self._follow_call(step, origins, depth)
+            elif isinstance(step, If):
+                callee = self.find_callee(step.else_steps, origins, depth)
+                callee = callee and self.find_callee(step.then_steps, origins, depth)
+            elif isinstance(step, Transaction | Lock):
+                handler = step.on_busy if isinstance(step, Lock) else step.on_error
+                callee = self.find_callee(step.steps, origins, depth) if handler is None else None
+            if callee or any(isinstance(each, Return) for each in iter_steps((step,))):
+                return callee
+        return None
+
+    def _follow_call(self, call: Call, origins: _Origins, depth: int) -> str | None:
+        sent: _Origins = {InputField(n): origins[v] for n, v in call.values.items() if v in origins}
+        if self._shares_member(call.target, sent):
+            return call.target
+        key = (call.target, frozenset(sent.items()))
+        if key not in self.results and depth < _MAX_CALL_DEPTH:
+            self.results[key] = None  # Ends a cycle of calls.
+            callee = self.services[get_service_name(call.target)].operations[call.target]
+            self.results[key] = self.find_callee(callee.steps, sent, depth + 1)
+        return self.results.get(key)
+
+    def _shares_member(self, callee: str, sent: _Origins) -> bool:
+        names = (self.caller.name, callee)
+        if len({self.facts.get(("operations", name, "pool")) for name in names}) > 1:
+            return False
+        match [self.facts.get(("operations", name, "routing")) for name in names]:
+            case ["single_member", "single_member"]:
+                return True
+            case [KeyFields(own_key), KeyFields(callee_key)] if self.caller.kind == "request":
+                return own_key == tuple(sent.get(InputField(name)) for name in callee_key)
+        return False
