@@ -48,11 +48,7 @@ runtime:
 @pytest.mark.parametrize(
     ("step", "verdict"),
     [
-        pytest.param(
-            "{insert: entries, key: input.id, on_conflict: ignore}",
-            "proven",
-            marks=pytest.mark.xfail(strict=True, reason="`run_check` does not call `record_fault`"),
-        ),
+        ("{insert: entries, key: input.id, on_conflict: ignore}", "proven"),
         ("{call: cards}", "disproven"),
     ],
 )

@@ -71,6 +71,7 @@ def run_check(
         return result
 
     # Importing the search takes longer than a run that needs only rules.
+    from retrycheck.checker.faults import record_fault
     from retrycheck.checker.layers import LayeredSearch
     from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
     from retrycheck.checker.searching import check_by_search
@@ -88,5 +89,6 @@ def run_check(
     except BudgetSpentError as error:
         return error.pending
     result = cover_poller_values(task.slice, result)
+    result = record_fault(task.slice, result, runner.fault)
     result = replace(result, covered_lists=tuple(runner.covered_lists.solved))
     return _add_assumptions(task.slice, result)
