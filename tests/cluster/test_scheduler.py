@@ -680,3 +680,12 @@ def test_wrong_numbers_in_a_report_never_stop_the_scheduler(seed):
         if str(index) not in harness.results:
             harness.remove_check(key)
     assert scheduler.get_statistics().unfinished_check_count == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the lease closes first, so the workers keep the segments")
+def test_a_cancelled_search_can_still_tell_its_workers_to_remove_its_segments():
+    harness = Harness(8)
+    key, _ = start_partitioned_search(harness)
+    harness.remove_check(key)
+    first_instruction = harness.scheduler.take_instructions()[0]
+    assert isinstance(first_instruction, instructions.CancelPartitionedSearch)

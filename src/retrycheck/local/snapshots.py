@@ -38,7 +38,12 @@ _CONTAINERS = {
     "weakref": ("WeakKeyDictionary", "WeakValueDictionary"),
 }
 _DATA_PACKAGES = ("retrycheck.plan.", "retrycheck.schema.", "retrycheck.model.")
-_DATA_MODULES = ("retrycheck.pipeline.run", "retrycheck.report.build", "retrycheck.report.totals")
+_DATA_MODULES = (
+    "retrycheck.pipeline.run",
+    "retrycheck.pipeline.outages",
+    "retrycheck.report.build",
+    "retrycheck.report.totals",
+)
 
 
 class _Proxy:

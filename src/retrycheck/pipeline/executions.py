@@ -4,7 +4,7 @@ from __future__ import annotations
 
 import asyncio
 from collections import defaultdict, deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 
 from retrycheck.pipeline.covered_lists import store_lists
 from retrycheck.pipeline.entries import create_entry, read_entry, read_result
@@ -13,6 +13,7 @@ from retrycheck.plan.checks import Check
 from retrycheck.plan.results import CheckTask, LocalResult
 
 _MAX_BATCH_SIZE = 2000
+_MIN_BACKLOG_SIZE = 16
 # The store commits one batch while this process decodes another.
 _CONCURRENT_COMMIT_COUNT = 2
 
@@ -21,13 +22,13 @@ Waiter = Callable[[Check, LocalResult | Exception], None]
 
 
 class Execution:
-    """One check in progress."""
+    """One check in progress. It is pending on each of `streams`, until the first has a result."""
 
-    __slots__ = ("check", "owner", "waiters")
+    __slots__ = ("check", "streams", "waiters")
 
-    def __init__(self, check: Check, owner: ExecutionStream) -> None:
+    def __init__(self, check: Check) -> None:
         self.check = check
-        self.owner = owner
+        self.streams: list[ExecutionStream] = []
         self.waiters: list[tuple[Waiter, Check]] = []
 
 
@@ -51,13 +52,19 @@ class ExecutionStream:
     def attach_waiter(
         self, checks: Mapping[Check, CheckTask], waiter: Waiter
     ) -> dict[Check, Execution]:
-        """Return the execution of each check, and start those that are not in progress."""
+        """Return the execution of each check, and start those that are not in progress.
+
+        A check that waits in a much longer backlog is submitted again, for the share of this run.
+        """
         attached, tasks = {}, {}
+        backlog_size = max(_MIN_BACKLOG_SIZE, 2 * (len(self._pending) + len(checks)))
         for check, task in checks.items():
             task_key = check.task_key
             execution = self._executions.get(task_key)
-            if execution is None:
-                execution = Execution(check, self)
+            sizes = [len(stream._pending) for stream in execution.streams] if execution else []
+            if execution is None or min(sizes, default=0) > backlog_size:
+                execution = execution or Execution(check)
+                execution.streams.append(self)
                 self._executions[task_key] = self._pending[task_key] = execution
                 tasks[task_key] = task
             execution.waiters.append((waiter, check))
@@ -65,19 +72,23 @@ class ExecutionStream:
         self._stream.submit_checks(tasks)
         return attached
 
-    def stop_executions(self, executions: Iterable[Execution]) -> None:
-        """One whose result has already arrived is still committed."""
-        task_keys = []
+    def stop_executions(self, executions: Sequence[Execution]) -> None:
         for execution in executions:
-            task_key = execution.check.task_key
-            if self._pending.get(task_key) is execution:
-                del self._pending[task_key], self._executions[task_key]
-                task_keys.append(task_key)
-        self._stream.cancel_checks(task_keys)
+            self._executions.pop(execution.check.task_key, None)
+        self._withdraw_checks(executions)
+
+    def _withdraw_checks(self, executions: Sequence[Execution]) -> None:
+        for execution in executions:
+            del self._pending[execution.check.task_key]
+            execution.streams.remove(self)
+        self._stream.cancel_checks([execution.check.task_key for execution in executions])
 
     def _queue_results(self, results: list[EncodedResult]) -> None:
         for task_key, result in results:
             if execution := self._pending.pop(task_key, None):
+                execution.streams.remove(self)
+                for stream in execution.streams.copy():
+                    stream._withdraw_checks([execution])
                 self._results.append((execution, bytes(result)))
         self._committers = {task for task in self._committers if not task.done()}
         if len(self._committers) < _CONCURRENT_COMMIT_COUNT:
@@ -124,7 +135,8 @@ def detach_waiter(attached: dict[Check, Execution], waiter: Waiter) -> None:
     unneeded: dict[ExecutionStream, list[Execution]] = defaultdict(list)
     for check, execution in attached.items():
         execution.waiters.remove((waiter, check))
-        if not execution.waiters:
-            unneeded[execution.owner].append(execution)
-    for owner, executions in unneeded.items():
-        owner.stop_executions(executions)
+        # An execution whose result has arrived has no stream, and is still committed.
+        for stream in () if execution.waiters else execution.streams:
+            unneeded[stream].append(execution)
+    for stream, executions in unneeded.items():
+        stream.stop_executions(executions)

@@ -12,6 +12,7 @@ from retrycheck.pipeline.entries import read_entry
 from retrycheck.pipeline.events import wait_for_event
 from retrycheck.pipeline.executions import Execution, ExecutionStream, detach_waiter
 from retrycheck.pipeline.interfaces import CacheEntry, ResultCache, StreamExecutor
+from retrycheck.pipeline.outages import OutageTimer, TimedCache
 from retrycheck.plan.checks import Check, Outcome
 from retrycheck.plan.results import CheckTask, LocalResult, create_unknown
 
@@ -41,11 +42,14 @@ class Resolver:
         executor: StreamExecutor,
         control: RunControl,
         executions: dict[bytes, Execution],
+        outages: OutageTimer,
     ) -> None:
         self.transient: dict[Check, Outcome] = {}
-        self._cache = cache
+        self._cache = TimedCache(cache, outages)
+        self._outages = outages
+        self._earlier_outage_seconds = outages.measure_seconds()
         self._control = control
-        self._stream = ExecutionStream(cache, executor, executions)
+        self._stream = ExecutionStream(self._cache, executor, executions)
         self._running: dict[Check, Execution] = {}
         self._error: Exception | None = None
         self._may_need_checks = False
@@ -153,9 +157,10 @@ class Resolver:
 
     def _get_remaining_seconds(self) -> float:
         deadline = self._control.deadline_seconds
-        return (
-            math.inf if deadline is None else self._control.start_time + deadline - time.monotonic()
-        )
+        if deadline is None:
+            return math.inf
+        outage_seconds = self._outages.measure_seconds() - self._earlier_outage_seconds
+        return self._control.start_time + deadline + outage_seconds - time.monotonic()
 
     def _record_result(self, check: Check, result: LocalResult) -> None:
         self._may_need_checks |= result.verdict != "proven" or bool(result.repeats)

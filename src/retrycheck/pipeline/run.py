@@ -13,6 +13,7 @@ from retrycheck.model.loader import LoadedModel
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.executions import Execution
 from retrycheck.pipeline.interfaces import ResultCache, StreamExecutor
+from retrycheck.pipeline.outages import OutageTimer
 from retrycheck.pipeline.resolver import Resolver
 from retrycheck.plan.checks import Check
 from retrycheck.plan.evaluation import Evaluator
@@ -39,10 +40,11 @@ class Pipeline:
         self._evaluator = Evaluator()
         self._report_builder = ReportBuilder()
         self._executions: dict[bytes, Execution] = {}
+        self._outages = OutageTimer()
 
     def forget_executions(self) -> None:
         """Make later runs independent of the checks in progress, whose executors are gone."""
-        self._executions = {}
+        self._executions, self._outages = {}, OutageTimer()
 
     @property
     def latest_plan(self) -> RunPlan | None:
@@ -67,7 +69,7 @@ class Pipeline:
     ) -> RenderedReport:
         """Return a report with every selected obligation. Errors of `cache` propagate."""
         control = control or RunControl()
-        resolver = Resolver(cache, executor, control, self._executions)
+        resolver = Resolver(cache, executor, control, self._executions, self._outages)
         # Keys that no other run uses bypass the cache, while proofs are still committed first.
         planner = self._planner if options.use_cache else Planner(secrets.token_hex())
         previous_plan = self._planner.latest_plan

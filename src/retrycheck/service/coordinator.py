@@ -317,8 +317,9 @@ class Coordinator:
                 Mode.WRITE, leases.release_runs, [lease.fence], failure
             )
             return
-        if lease.details.is_publication and outcome.has_passed_deadline:
-            self._tasks.start_task(self._submit_long_run(lease, outcome.overdue_checks))
+        projects = {run.status.project for run in ended_runs if run.status.is_publication}
+        for project in projects if outcome.has_passed_deadline else ():
+            self._tasks.start_task(self._submit_long_run(lease, outcome.overdue_checks, project))
         self._lost_chunk_digests.difference_update(chunk.digest for chunk in outcome.chunks)
         self._ended_run_count += len(ended_runs)
         for run in ended_runs:
@@ -329,14 +330,19 @@ class Coordinator:
             _LOGGER.info("ended a run", extra={"run_id": run.status.id, **members})
         self._tasks.start_task(execution.rewind_planner(self._planners, database))
 
-    async def _submit_long_run(self, lease: Lease, overdue_checks: bytes) -> None:
-        """Give the checks of a head that passed the deadline more time, at most once a day."""
+    async def _submit_long_run(
+        self, lease: Lease, overdue_checks: bytes, project: str | None
+    ) -> None:
+        """Give the checks of a head that passed the deadline more time, at most once a day.
+
+        `overdue_checks` is empty if there are too many. Then `project` gets one run at a time.
+        """
         assert lease.options is not None
-        day = time.time() // SECONDS_PER_DAY
+        period = time.time() // (SECONDS_PER_DAY if overdue_checks else _LONG_DEADLINE_SECONDS)
         run = NewRun(
             generate_run_id(),
             SERVICE_SUBMITTER,
-            compute_digest((overdue_checks, lease.checker_version, day)).hex(),
+            compute_digest((overdue_checks or project, lease.checker_version, period)).hex(),
             VerifiedFiles(lease.manifest),
             lease.options,
             _LONG_DEADLINE_SECONDS,

@@ -213,7 +213,7 @@ class Coordinator:
 
     def _advance_phase(self) -> None:
         if self.phase is Phase.PREPARING:
-            self._round.request_context(self.membership, self._now)
+            self._round.request_context(self.membership, self._get_stall_timeout(), self._now)
         elif self.phase is Phase.INVENTORY and self._collect_inventories():
             self._start_search()
 

@@ -21,10 +21,12 @@ class InventoryRound:
         self.inventories.pop(worker, None)
         self._asked_times.pop(worker.worker_id, None)
 
-    def request_context(self, membership: Membership, now: float) -> None:
-        """Have one worker compute the first context."""
-        if not self._asked_times:
-            for worker in membership.choose_participants()[0][:1]:
+    def request_context(self, membership: Membership, timeout: float, now: float) -> None:
+        """Have one worker compute the first context, and one more after each `timeout`."""
+        if all(now - asked_time > timeout for asked_time in self._asked_times.values()):
+            workers = [*membership.choose_participants()[0]]
+            workers += membership.list_reachable_workers() if self._asked_times else ()
+            for worker in [w for w in workers if w.worker_id not in self._asked_times][:1]:
                 self._asked_times[worker.worker_id] = now
                 self._send_command(worker.worker_id, messages.PrepareContext())
 
