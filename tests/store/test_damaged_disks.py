@@ -21,6 +21,10 @@ def zero_block(content):
     return content[:BLOCK_BYTES] + bytes(BLOCK_BYTES) + content[2 * BLOCK_BYTES :]
 
 
+def zero_first_block(content):
+    return bytes(BLOCK_BYTES) + content[BLOCK_BYTES:]
+
+
 def zero_file(content):
     return bytes(len(content))
 
@@ -113,6 +117,10 @@ def test_standby_with_a_damaged_file_clones_the_leader(store, name, damage):
     ("name", "damage"),
     [
         ("numbers", zero_block),
+        ("pg_namespace", zero_first_block),
+        ("pg_operator", zero_first_block),
+        ("pg_opclass", zero_first_block),
+        ("pg_extension", zero_first_block),
         ("postgresql.base.conf", overwrite_header),
         ("postgresql.auto.conf", overwrite_header),
     ],
@@ -123,9 +131,10 @@ def test_store_restarts_with_a_damaged_file_on_its_newest_disk(store, name, dama
     store.kill(*set(INDEXES) - {leader})
     query_node(store, leader, "CHECKPOINT")
     store.kill(leader)
-    path.write_bytes(damage(path.read_bytes()))
+    path.write_bytes(damaged := damage(path.read_bytes()))
     store.start(*INDEXES)
     assert_each_node_has_all_rows(store)
+    assert path.read_bytes()[: 2 * BLOCK_BYTES] != damaged[: 2 * BLOCK_BYTES]
 
 
 def test_leader_that_is_damaged_while_it_runs_resigns(store):

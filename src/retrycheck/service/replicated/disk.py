@@ -29,11 +29,13 @@ _POLL_SECONDS = 0.05
 _PROBE_INTERVAL_SECONDS = 1.0
 _REPLAY_SAMPLE_SECONDS = 1.0
 _STALLED_SAMPLE_COUNT = 45
+_VERIFICATION_ATTEMPT_COUNT = 3
+_VERIFICATION_RETRY_SECONDS = 1.0
 _LOGGER = logging.getLogger(__name__)
 
 
 class Inspection(NamedTuple):
-    """`state` is None without usable data, and `is_intact` if the data could not be verified."""
+    """`state` is None without usable data, and `is_intact` if PostgreSQL did not start."""
 
     state: DatabaseState | None = None
     is_intact: bool | None = None
@@ -143,7 +145,7 @@ async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
     with contextlib.closing(DatabaseMonitor(local, directory, is_local=True)) as monitor:
         while process.poll() is None:
             if not result.state and (state := await monitor.read_state()) and state.is_replay_idle:
-                result = Inspection(state, await monitor.verify_data())
+                result = Inspection(state, await _verify_idle_data(monitor))
                 await monitor.disconnect()
                 # Unlike a fast shutdown, this waits for the session to end.
                 process.send_signal(signal.SIGTERM)
@@ -157,6 +159,15 @@ async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
                     return Inspection(is_intact=False)
             await asyncio.sleep(_POLL_SECONDS)
     return result
+
+
+async def _verify_idle_data(monitor: DatabaseMonitor) -> bool:
+    """Data that cannot be read, although nothing else uses it, must not start a generation."""
+    for _ in range(_VERIFICATION_ATTEMPT_COUNT):
+        if (is_intact := await monitor.verify_data()) is not None:
+            return is_intact
+        await asyncio.sleep(_VERIFICATION_RETRY_SECONDS)
+    return False
 
 
 def _read_replayed_segment(postmaster_pid: int) -> str | None:

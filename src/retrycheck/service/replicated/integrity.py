@@ -12,12 +12,15 @@ from typing import Any
 import psycopg
 from psycopg import sql
 
-_EXTENSIONS = ("amcheck", "pageinspect")
-# Internal errors, which include corruption, an I/O error and a missing file.
-_DAMAGE_STATE_PREFIXES = ("XX", "58030", "58P01")
+# Each extension with one of its functions.
+_EXTENSIONS = {"amcheck": "bt_index_check", "pageinspect": "page_header"}
+# A damaged catalog can cause any error. Only these classes of SQLSTATE are no sign of damage: a
+# lost connection, a demotion, a conflict with the replay, exhausted resources, a lock, a shutdown.
+_TRANSIENT_STATE_CLASSES = ("08", "25", "40", "53", "55", "57")
 # A connection fails without an SQLSTATE.
 _DAMAGED_CATALOG = re.compile(
-    r"FATAL: .*(block|page|index|catalog|cache lookup|relation|checksum|not exist|data directory)"
+    r"(FATAL|PANIC): .*"
+    r"(block|page|index|catalog|cache lookup|tuple|relation|checksum|not exist|data directory)"
 )
 _RELATIONS_QUERY = """
     SELECT oid::regclass::text, indrelid::regclass::text
@@ -85,7 +88,7 @@ def verify_data(conninfo: str) -> bool | None:
 def _is_damage(error: psycopg.Error) -> bool:
     if error.sqlstate is None:
         return _DAMAGED_CATALOG.search(str(error)) is not None
-    return error.sqlstate.startswith(_DAMAGE_STATE_PREFIXES)
+    return not error.sqlstate.startswith(_TRANSIENT_STATE_CLASSES)
 
 
 def _verify_databases(conninfo: str) -> None:
@@ -137,4 +140,8 @@ def _create_extensions(connection: _Connection) -> bool:
         if not is_installed:
             statement = sql.SQL("CREATE EXTENSION {} SCHEMA pg_catalog")
             connection.execute(statement.format(sql.Identifier(name)))
-    return len(rows) == len(_EXTENSIONS)
+    # The functions also show the extensions, if `pg_extension` has lost their rows.
+    functions = connection.execute(
+        "SELECT DISTINCT proname FROM pg_proc WHERE proname = ANY(%s)", [list(_EXTENSIONS.values())]
+    ).fetchall()
+    return len(_EXTENSIONS) in (len(rows), len(functions))
