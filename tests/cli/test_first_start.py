@@ -20,5 +20,6 @@ def test_compilation_is_announced_on_a_terminal_and_can_be_interrupted(tmp_path)
     with open(controller, "rb") as reader, process:
         line = reader.readline()
         process.send_signal(signal.SIGINT)
-    assert line.startswith(b"Compiling the search kernel.")
+    # After a second, a progress line precedes the message, which overwrites it.
+    assert line.rstrip().rpartition(b"\r")[2].startswith(b"Compiling the search kernel.")
     assert process.returncode == 130

@@ -100,9 +100,7 @@ def test_edits_are_valid_and_new(small_company):
         assert edit.seeded_bugs.keys() <= set(iter_obligation_ids(model))
         assert (edit.changed_files in contents) == (edit.kind == "revert")
         if edit.kind != "revert":
-            # The hash ignores this opt-out: see docs/language.md.
-            is_opt_out = b"idempotency: false" in b"".join(edit.changed_files.values())
-            assert (model.content_hash == base_hash) == (edit.kind == "comment_only" or is_opt_out)
+            assert (model.content_hash == base_hash) == (edit.kind == "comment_only")
         contents.append(edit.changed_files)
 
 

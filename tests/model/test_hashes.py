@@ -17,7 +17,21 @@ def compute_hash(text):
 @pytest.mark.parametrize("entry", ENTRIES, ids=lambda entry: entry.split()[0])
 def test_model_of_first_release_keeps_its_hash(entry):
     _, expected_hash, text = entry.split(maxsplit=2)
-    assert compute_hash(text) == expected_hash
+    model = load_files({"model.yaml": text}).model
+    assert (model.earlier_hash or model.content_hash) == expected_hash
+    assert model.earlier_hash is None or "idempotency: false" in text
+
+
+def test_opt_out_of_idempotency_changes_hash():
+    template = """
+externals: {psp: {idempotency: none}}
+services: {s: {operations: {o: {request: {fields: {id: string}, identity: id}, %s}}}}
+"""
+    default, opted_out = (
+        load_files({"model.yaml": template % f"steps: {{call: psp}}, requires: {{{text}}}"}).model
+        for text in ("", "idempotency: false")
+    )
+    assert opted_out.content_hash != default.content_hash == opted_out.earlier_hash
 
 
 def test_model_with_every_newer_construct_keeps_its_hash():

@@ -1,7 +1,6 @@
 import itertools
 
 import pytest
-from msgspec.structs import replace
 
 from benchmarks.company import generate_company, iter_edits
 from retrycheck.forks import map_in_forks
@@ -114,20 +113,7 @@ def test_true_and_one_have_different_hashes():
 
 
 def digest_hashed_content(model):
-    """The hash does not tell the default `idempotency` from `idempotency: false`."""
-    operations = [
-        replace(
-            operation,
-            requirements={
-                name: requirement
-                for name, requirement in operation.requirements.items()
-                if name != "idempotency" or not requirement.is_default
-            },
-            opt_outs=tuple(name for name in operation.opt_outs if name != "idempotency"),
-        )
-        for service in model.services.values()
-        for operation in service.operations.values()
-    ]
+    operations = [service.operations for service in model.services.values()]
     others = [(service.tables, service.acceptances) for service in model.services.values()]
     return compute_digest((operations, others, model.topics, sorted(model.facts.items())))
 

@@ -1,24 +1,36 @@
-"""Each directory of gate_cases has a base, and an edit of it that states its exit code."""
+"""Each directory of gate_cases has a base, and an edit of it that states its exit code.
+
+So have the reported bugs of the gate, in tests/bugs.
+"""
 
 import re
 from pathlib import Path
 
 import pytest
 
+from tests.support.bug_cases import BUG_DIRECTORY, list_parameters
 from tests.support.runs import run_command
 
 CASE_DIRECTORIES = sorted(Path(__file__).with_name("gate_cases").iterdir())
+EXPECTED_EXIT = r"^# expect exit: (\d)"
 
 
-def read_exit_code(directory):
-    return int(re.match(r"# expect exit: (\d)", (directory / "edit.yaml").read_text())[1])
+def read_exit_code(path):
+    return int(re.search(EXPECTED_EXIT, path.read_text(), re.MULTILINE)[1])
 
 
-@pytest.mark.parametrize("directory", CASE_DIRECTORIES, ids=lambda path: path.name)
-def test_check_and_submit_agree_on_the_exit_code_and_the_text(cluster, directory):
-    arguments = ("edit.yaml", "--base", "base.yaml")
+@pytest.mark.parametrize(
+    "path",
+    [
+        *(pytest.param(path / "edit.yaml", id=path.name) for path in CASE_DIRECTORIES),
+        *list_parameters(EXPECTED_EXIT),
+    ],
+)
+def test_check_and_submit_agree_on_the_exit_code_and_the_text(cluster, path):
+    arguments = (path.name, "--base", path.name.replace("edit.yaml", "base.yaml"))
+    directory = path.parent
     checked = run_command("check", *arguments, "--jobs=1", cwd=directory)
-    assert checked.returncode == read_exit_code(directory), checked.stdout + checked.stderr
+    assert checked.returncode == read_exit_code(path), checked.stdout + checked.stderr
     environment = cluster.get_environment()
     submitted = run_command("submit", *arguments, cwd=directory, environment=environment)
     assert (submitted.returncode, submitted.stdout) == (checked.returncode, checked.stdout)
@@ -52,6 +64,14 @@ def test_allow_weakened_excuses_only_weakenings(cluster, name, expected_code):
         result = run_in_case(*arguments, "--allow-weakened")
         assert result.returncode == expected_code
         assert expected_code == 3 or re.search("^(weakened|removed): ", result.stdout, re.MULTILINE)
+
+
+@pytest.mark.parametrize("command", ["check", "submit"])
+def test_selection_reports_a_new_accept_of_what_blocks_it(cluster, command):
+    directory = BUG_DIRECTORY / "gate" / "select_hides_new_accept"
+    arguments = (command, "edit.yaml", "--base=base.yaml", "--select=shop.*")
+    result = run_command(*arguments, cwd=directory, environment=cluster.get_environment())
+    assert (result.returncode, "new `accept`" in result.stdout) == (3, True)
 
 
 def test_output_never_replaces_the_base(tmp_path):

@@ -14,6 +14,8 @@ services:
     tables:
       inbox: {key: id, bookkeeping: true}
       accounts: {key: id, columns: {total: int, reference: string}, initial: present}
+      flags: {key: id, columns: {payment: [open, closed], mail: [open, closed]}, initial: present}
+      profiles: {key: id, columns: {total: int}, initial: present}
     operations:
       charge:
         subscribe: orders
@@ -29,6 +31,7 @@ KEYED_CHARGE = "{call: psp, key: input.order_id, values: {purpose: freight}}"
 CLAIM = "{insert: inbox, key: input.order_id, on_conflict: ignore, as: is_new}"
 GUARDED_CHARGE = f"{CLAIM}, {{if: is_new, then: [{CHARGE}]}}"
 INCREMENT = "{update: accounts, key: input.token, set: {total: row.total + 1}}"
+GUARDED_INCREMENT = f"{CLAIM}, {{if: is_new, then: [{INCREMENT.replace('1', '2')}]}}"
 ASSIGNMENT = "{update: accounts, key: input.order_id, set: {total: input.amount}}"
 READ = "{read: accounts, key: input.order_id, as: account}"
 COLUMN_TEST = "{if: account.reference == null, then: {return: ok}}"
@@ -86,29 +89,93 @@ def test_edit_that_exposes_no_further_step_is_no_weakening(base_steps, steps):
     assert list_weakenings(render_steps(*base_steps), render_steps(*steps)) == []
 
 
+KEYED_FEE = FEE.replace("values", "key: input.order_id, values")
+SECOND_INCREMENT = ASSIGNMENT.replace("input.amount", "row.total + 2")
+
+
+@pytest.mark.parametrize(
+    ("base_steps", "steps", "expected_code"),
+    [
+        ([FEE, KEYED_CHARGE], [KEYED_FEE, CHARGE], 1),
+        ([FEE, KEYED_CHARGE], [CHARGE], 1),
+        ([FEE, GUARDED_CHARGE], [CHARGE], 1),
+        ([FEE, KEYED_CHARGE], [CHARGE.replace("freight", "shipping")], 3),
+        ([INCREMENT, GUARDED_INCREMENT], [INCREMENT.replace("1", "2")], 3),
+        ([INCREMENT, ASSIGNMENT], [SECOND_INCREMENT], 3),
+        ([INCREMENT, ASSIGNMENT], [INCREMENT], 0),
+        ([FEE, KEYED_CHARGE], [FEE.replace("fee", "tax"), KEYED_CHARGE], 0),
+        ([FEE, KEYED_CHARGE], [KEYED_CHARGE, FEE], 0),
+    ],
+)
+def test_fix_of_one_step_excuses_no_bug_in_another(base_steps, steps, expected_code):
+    assert get_exit_code(render_steps(*steps), render_steps(*base_steps)) == expected_code
+
+
+def test_accepted_finding_that_moves_to_another_call_is_a_weakening():
+    entry = "{requirement: idempotency, target: psp, reason: The fee is refunded.}"
+    edit = ("        requires:", f"        accept: [{entry}]\n        requires:")
+    base_json = render_steps(FEE, KEYED_CHARGE, edit=edit)
+    assert get_exit_code(render_steps(KEYED_FEE, CHARGE, edit=edit), base_json) == 3
+
+
+FLAGGED_INCREMENT = """{transaction: [
+  {read: flags, key: input.order_id, for_update: true, as: flag},
+  {if: flag.payment == open, then: [
+    {update: accounts, key: input.order_id, set: {total: row.total + 2}},
+    {update: flags, key: input.order_id, set: {payment: closed}}]}]}"""
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_code"),
+    [
+        ("flag.payment", "flag.mail", 3),
+        ("== open", "== closed", 3),
+        ("{payment: closed}", "{mail: closed}", 3),
+        ("{payment: closed}", "{payment: open}", 3),
+        (",\n    {update: flags, key: input.order_id, set: {payment: closed}}", "", 3),
+        ("{payment: closed}", "{payment: closed, mail: closed}", 0),
+    ],
+)
+def test_edit_of_a_guard_column_behind_a_known_finding(old, new, expected_code):
+    base_json = render_steps(INCREMENT, FLAGGED_INCREMENT)
+    edited = FLAGGED_INCREMENT.replace(old, new)
+    assert get_exit_code(render_steps(INCREMENT, edited), base_json) == expected_code
+    has_duplicate = get_exit_code(render_steps(edited), render_steps(FLAGGED_INCREMENT)) == 1
+    assert has_duplicate == bool(expected_code)
+
+
 def add_peer(step):
     return "runtime:", f"      other: {{subscribe: orders, steps: [{step}]}}\nruntime:"
 
 
 @pytest.mark.parametrize(
-    ("edit", "is_weakening"),
+    ("known_step", "guarded_step", "failing_code"),
+    [(FEE, GUARDED_CHARGE, 1), (INCREMENT, GUARDED_INCREMENT, 3)],
+    ids=["call", "write"],
+)
+@pytest.mark.parametrize(
+    ("edit", "undoes_guard"),
     [
         (add_peer("{delete: inbox, key: input.order_id}"), True),
         (add_peer("{insert: inbox, key: input.token, on_conflict: ignore}"), False),
-        (add_peer(ASSIGNMENT), False),
+        (add_peer("{update: profiles, key: input.order_id, set: {total: input.amount}}"), False),
         (("bookkeeping: true", "bookkeeping: true, retention: 1h"), True),
         (("bookkeeping: true", "bookkeeping: true, unique: false"), True),
     ],
 )
-def test_edit_outside_the_operation_can_undo_a_guard(edit, is_weakening):
-    steps = (FEE, GUARDED_CHARGE.replace(", on_conflict: ignore", ""))
-    exit_code = get_exit_code(render_steps(*steps, edit=edit), render_steps(*steps))
-    texts = list_weakenings(render_steps(*steps), render_steps(*steps, edit=edit))
-    assert (exit_code == 1 or any("would hide" in text for text in texts)) == is_weakening
+def test_edit_outside_the_operation_can_undo_a_guard(
+    edit, undoes_guard, known_step, guarded_step, failing_code
+):
+    steps = (known_step, guarded_step.replace(", on_conflict: ignore", ""))
+    base_json, report_json = render_steps(*steps), render_steps(*steps, edit=edit)
+    changed_ids = {change_id for change_id, _ in compare_reports(base_json, report_json)}
+    assert ("billing.charge/idempotency" in changed_ids) == undoes_guard
+    if undoes_guard:
+        assert get_exit_code(report_json, base_json) == failing_code
 
 
-def test_loss_of_a_fact_can_expose_a_step_but_a_stronger_fact_cannot():
-    steps = (FEE, GUARDED_CHARGE)
+@pytest.mark.parametrize("steps", [(FEE, GUARDED_CHARGE), (INCREMENT, ASSIGNMENT)])
+def test_loss_of_a_fact_can_expose_a_step_but_a_stronger_fact_cannot(steps):
     strong_json = render_steps(*steps, edit=("at_least_once", "until_acknowledged"))
     assert get_exit_code(render_steps(*steps), strong_json) == 3
     assert get_exit_code(strong_json, render_steps(*steps)) == 0
@@ -116,7 +183,19 @@ def test_loss_of_a_fact_can_expose_a_step_but_a_stronger_fact_cannot():
 
 def test_renames_expose_no_step():
     steps = (FEE, GUARDED_CHARGE, INCREMENT, ASSIGNMENT, FIELD_TEST, READ, COLUMN_TEST)
-    names = ("psp", "inbox", "accounts", "is_new", "order_id", "token", "reference", "charge")
+    steps += (FLAGGED_INCREMENT,)
+    names = (
+        "flags",
+        "payment",
+        "psp",
+        "inbox",
+        "accounts",
+        "is_new",
+        "order_id",
+        "token",
+        "reference",
+        "charge",
+    )
     assert get_exit_code(render_steps(*steps, renames=names), render_steps(*steps)) == 0
 
 

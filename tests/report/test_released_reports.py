@@ -93,3 +93,30 @@ def test_members_of_a_later_release_are_ignored(tmp_path):
     for name in FORMATS:
         assert get_exit_code(later_json, None, "--format", name) == 1
         assert get_exit_code(report_json, later_json, "--format", name) == 0
+
+
+def convert_to_earlier_release(report_json):
+    """Return the report without the members that the release with findings lacked."""
+    document = json.loads(report_json)
+    document["model_hash"] = document.pop("earlier_model_hash", document["model_hash"])
+    document["checker_version"] = "earlier"
+    for obligation in document["obligations"]:
+        for finding in obligation.get("findings", ()):
+            del finding["steps"], finding["step_signatures"]
+            obligation["check_digest"] = "earlier"
+    return json.dumps(document).encode()
+
+
+def test_unchanged_model_matches_its_report_with_an_earlier_hash_and_without_steps(tmp_path):
+    text = (DIRECTORY.with_name("gate_cases") / "second_unkeyed_call" / "edit.yaml").read_text()
+    other = "{subscribe: orders, steps: {call: psp}, requires: {idempotency: false}}"
+    text += f"---\nservices: {{other: {{operations: {{pay: {other}}}}}}}"
+    report_json = render_model_text(text)
+    base_json = convert_to_earlier_release(report_json)
+    assert decode_report(base_json).model_hash != decode_report(report_json).model_hash
+    assert get_exit_code(report_json, base_json) == 0
+    (tmp_path / "model.yaml").write_text(text)
+    (tmp_path / "base.json").write_bytes(base_json)
+    assert run_command("replay", "base.json", "model.yaml", cwd=tmp_path).returncode == 0
+    (tmp_path / "other.json").write_bytes(render_model_text(text.replace("idempotency: false", "")))
+    assert run_command("replay", "other.json", "model.yaml", cwd=tmp_path).returncode == 2

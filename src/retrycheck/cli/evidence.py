@@ -4,6 +4,7 @@ import argparse
 import contextlib
 from pathlib import Path
 
+from retrycheck.checker.version import get_checker_version
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import add_model_argument, read_source
 from retrycheck.local.cache import create_cache_directory
@@ -33,7 +34,8 @@ def load_evidence(arguments: argparse.Namespace) -> tuple[Report, ModelIndex]:
         model = _load_model(read_source(arguments.models))
     except InvalidModelError as error:
         raise CommandError(str(error), ExitCode.INVALID) from error
-    if model.content_hash != report.model_hash:
+    is_other_release = report.checker_version != get_checker_version()
+    if report.model_hash not in (model.content_hash, is_other_release and model.earlier_hash):
         raise CommandError(
             f"{arguments.report} is about the model {report.model_hash}, but "
             f"{' '.join(map(str, arguments.models))} is {model.content_hash}",

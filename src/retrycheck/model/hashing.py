@@ -64,7 +64,7 @@ def compute_frozen_digest(value: object) -> bytes:
 def freeze_operation(operation: declarations.Operation) -> object:
     """Return the frozen form of `operation`, which has no default requirement yet."""
     if "idempotency" in operation.opt_outs:
-        # In the first release, `idempotency: false` was the same as no entry.
+        # `Model.earlier_hash` ignores this opt-out, and the loader adds it to `content_hash`.
         opt_outs = tuple(name for name in operation.opt_outs if name != "idempotency")
         operation = replace(operation, opt_outs=opt_outs)
     return _freeze_value(operation)

@@ -121,6 +121,14 @@ def _assemble_model(state: LinkState) -> Model:
             state.bounds,
         )
     )
+    opt_outs = sorted(
+        name
+        for service in state.services.values.values()
+        for name, operation in service.operations.items()
+        if "idempotency" in operation.opt_outs
+    )
+    earlier_hash = f"sha256:{digest.hex()}" if opt_outs else None
+    digest = compute_digest((digest, opt_outs)) if opt_outs else digest
     return Model(
         state.topics.values,
         state.externals.values,
@@ -128,6 +136,7 @@ def _assemble_model(state: LinkState) -> Model:
         state.facts.facts,
         state.bounds,
         f"sha256:{digest.hex()}",
+        earlier_hash,
     )
 
 

@@ -233,6 +233,8 @@ def _assemble_report(
         "assumptions": totals.summarize_assumptions(),
         "unmatched_acceptances": totals.list_unmatched_entries(options.select),
     }
+    if loaded.model.earlier_hash is not None:
+        header["earlier_model_hash"] = loaded.model.earlier_hash
     chunks = (
         _create_chunk(b"{" + _encode_members(header) + b',\n"obligations":[\n'),
         *_iter_chunks(obligations),

@@ -1,6 +1,6 @@
 """The abbreviated digests that a report stores."""
 
-from retrycheck.model.expressions import Binary, Constant, Expression, Unary
+from retrycheck.model.expressions import Binary, Constant, Expression, Unary, iter_subexpressions
 from retrycheck.schema.values import compute_digest
 
 _DIGEST_BYTE_COUNT = 6
@@ -24,3 +24,9 @@ def erase_name(expression: Expression) -> str:
     return (
         expression.operator if isinstance(expression, Unary | Binary) else type(expression).__name__
     )
+
+
+def erase_identifiers(expression: Expression) -> list[str]:
+    """Return the nodes of `expression` without their names, but with every literal."""
+    nodes = iter_subexpressions(expression)
+    return [repr(node.value) if isinstance(node, Constant) else erase_name(node) for node in nodes]

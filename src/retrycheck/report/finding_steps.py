@@ -8,7 +8,7 @@ second bug: in one of these steps, or in a write or a runtime fact that their pr
 import functools
 from collections.abc import Iterator, Mapping
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Constant, InputField
@@ -22,17 +22,21 @@ from retrycheck.model.steps import (
     Publish,
     Return,
     Step,
+    Update,
     Write,
     iter_steps,
 )
 from retrycheck.plan.facts import is_replay_path
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
-from retrycheck.report.digests import compute_short_digest
+from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.marks import get_step_target
 from retrycheck.report.protections import ProtectionFinder
+from retrycheck.report.step_signatures import list_signatures
 from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.locations import Location
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.steps import NamedDigest
 
 # The steps of the kinds whose target is the operation.
 _OPERATION_STEP_TYPES: dict[str, type[Step]] = {
@@ -41,6 +45,7 @@ _OPERATION_STEP_TYPES: dict[str, type[Step]] = {
     "always-fails": Fail,
     "deadlock": Lock,
 }
+_LOSS_KINDS = ("lost-work", "dropped-input")
 
 
 class FindingStepLister:
@@ -50,7 +55,18 @@ class FindingStepLister:
         self._slice, self._locations = slice_, locations
         self._finders: dict[str, ProtectionFinder] = {}
 
-    def list_steps(
+    def attach_steps(
+        self, finding: FindingReport, findings: tuple[FindingReport, ...]
+    ) -> FindingReport:
+        """Return `finding`, which is one of `findings`, with its steps and their signatures."""
+        operation = self._slice.operation
+        signatures = list_signatures(
+            operation, iter_steps(operation.steps), lambda step: self._has_target(step, finding)
+        )
+        steps = self._list_steps(finding, findings)
+        return replace(finding, steps=steps, step_signatures=signatures)
+
+    def _list_steps(
         self, finding: FindingReport, findings: tuple[FindingReport, ...]
     ) -> tuple[FindingStep, ...]:
         """The iterations of a `for_each` have one position, and count as one step."""
@@ -67,8 +83,15 @@ class FindingStepLister:
                 tables = set[str]().union(*(protection.tables for protection in protections))
                 guard_tables.update(() if is_cited else tables)
                 digests = {protection.digest for protection in protections} | self._fact_digests
-                digests.update(d for t in tables for d in _digest_table(self._slice.tables[t]))
-                steps[location] = FindingStep(location, tuple(sorted(digests)), is_cited)
+                named = {protection.named for protection in protections if protection.named}
+                named.update(list(self._iter_guard_digests(tables, named)))
+                steps[location] = FindingStep(
+                    location,
+                    tuple(sorted(digests)),
+                    is_cited,
+                    tuple(sorted(named, key=astuple)),
+                    step.index,
+                )
         for member, step in (
             self._iter_guard_writes(guard_tables, finding) if len(steps) > 1 else ()
         ):
@@ -81,6 +104,30 @@ class FindingStepLister:
         if operation.name not in self._finders:
             self._finders[operation.name] = ProtectionFinder(operation)
         return self._finders[operation.name]
+
+    def _iter_guard_digests(
+        self, tables: set[str], protections: set[NamedDigest]
+    ) -> Iterator[NamedDigest]:
+        """Yield what makes `tables`, and the columns that `protections` test, reliable guards."""
+        operation = self._slice.operation
+        references = {reference for each in protections for reference in each.references}
+        for name in tables:
+            key = f"table {get_service_name(operation.name)}.{name}"
+            members = _list_guard_members(self._slice.tables[name])
+            if any(isinstance(s, Insert) and s.table == name for s in iter_steps(operation.steps)):
+                members += ["inserted rows"] * ((key, "") in references)
+            yield from (NamedDigest(compute_short_digest(m), ((key, ""),)) for m in members)
+            for column in (column for other, column in references if other == key and column):
+                values = sorted(set(self._iter_stored_values(name, column)))
+                yield NamedDigest(compute_short_digest(values), ((key, column),))
+
+    def _iter_stored_values(self, table: str, column: str) -> Iterator[tuple[str, ...]]:
+        for member in (self._slice.operation, *self._slice.peers):
+            for step in iter_steps(member.steps):
+                if isinstance(step, Insert | Update) and step.table == table:
+                    for values in (getattr(step, "values", {}), step.assignments or {}):
+                        if column in values:
+                            yield tuple(erase_identifiers(values[column]))
 
     def _iter_guard_writes(
         self, tables: set[str], finding: FindingReport
@@ -115,13 +162,20 @@ class FindingStepLister:
                 claims.append((subject, None if is_name else fact.value))
         return set(map(compute_short_digest, claims))
 
-    def _can_violate(self, step: Step, finding: FindingReport, is_cited: bool) -> bool:
+    def _has_target(self, step: Step, finding: FindingReport) -> bool:
         if step_type := _OPERATION_STEP_TYPES.get(finding.kind):
             return isinstance(step, step_type)
         # Once the observations are closed, they no longer tell which work an input owes.
         targets = (get_step_target(step), self._slice.operation.name)
-        if not isinstance(step, Write | Publish | Call) or finding.target not in targets:
+        # Without the work on the closed target, a partial input can pass for one that did nothing.
+        hides_all = self._slice.goal.level == "atomic" and finding.kind in _LOSS_KINDS
+        return isinstance(step, Write | Publish | Call) and (hides_all or finding.target in targets)
+
+    def _can_violate(self, step: Step, finding: FindingReport, is_cited: bool) -> bool:
+        if not self._has_target(step, finding):
             return False
+        if not isinstance(step, Write | Publish | Call):
+            return True
         is_deduplicated = finding.kind == "duplicate-work" and self._is_deduplicated(step)
         return is_cited or not (step.bookkeeping or is_deduplicated)
 
@@ -137,7 +191,7 @@ class FindingStepLister:
         )
 
 
-def _digest_table(table: Table) -> list[str]:
-    """Return a digest for each member that makes the rows of `table` a reliable guard."""
+def _list_guard_members(table: Table) -> list[str]:
+    """Return each member that makes the rows of `table` a reliable guard."""
     members = {"unique": table.unique, "kept rows": table.retention is None}
-    return [compute_short_digest(name) for name, is_set in members.items() if is_set]
+    return [name for name, is_set in members.items() if is_set]

@@ -24,6 +24,7 @@ class ReportHeader(msgspec.Struct, frozen=True):
     options: ReportedOptions
     summary: dict[str, int]
     effective_summary: dict[str, int] | None = None
+    earlier_model_hash: str | None = None
 
     def __post_init__(self) -> None:
         if not all(set(VERDICTS_BY_SEVERITY) <= s.keys() for s in (self.summary, self.counts)):
@@ -38,6 +39,13 @@ class ReportHeader(msgspec.Struct, frozen=True):
     def counts(self) -> dict[str, int]:
         """The number of obligations of each effective verdict, which decide the exit code."""
         return self.summary if self.effective_summary is None else self.effective_summary
+
+    def has_model_of(self, base: "ReportHeader") -> bool:
+        """Return whether `base`, which an earlier release may have written, has the same model."""
+        is_other_release = base.checker_version != self.checker_version
+        return base.model_hash == self.model_hash or (
+            is_other_release and base.model_hash == self.earlier_model_hash
+        )
 
 
 def decode_header(content: bytes) -> ReportHeader:

@@ -39,9 +39,7 @@ def build_obligation_report(
     findings, blockers = build_findings(status, matcher)
     if findings:
         lister = FindingStepLister(slice_, locations)
-        findings = tuple(
-            replace(item, steps=lister.list_steps(item, findings)) for item in findings
-        )
+        findings = tuple(lister.attach_steps(item, findings) for item in findings)
     first = min(findings, key=lambda f: (f.semantics != "must", len(f.segments)), default=None)
     is_disproven = result.verdict == "disproven"
     return replace(

@@ -1,7 +1,8 @@
 """Finds what may keep each step of an operation from violating a requirement.
 
 A *protection* is a key, a condition on shared state, a transaction, a lock or an outbox. Its digest
-contains no name and no position, so renames and moved lines keep it.
+contains no name and no position, so renames and moved lines keep it. A comparison applies the
+renames to its references.
 """
 
 from collections.abc import Iterator
@@ -35,14 +36,17 @@ from retrycheck.model.steps import (
     Update,
     get_blocks,
 )
-from retrycheck.report.digests import compute_short_digest, erase_name
+from retrycheck.report.digests import compute_short_digest, erase_identifiers, erase_name
+from retrycheck.report.references import ReferenceResolver
+from retrycheck.schema.steps import NamedDigest
 
 
 class Protection(NamedTuple):
-    """It rests on the rows of `tables`."""
+    """It rests on the rows of `tables`. `named` is set if it reads fields or columns."""
 
     digest: str
     tables: frozenset[str] = frozenset()
+    named: NamedDigest | None = None
 
 
 class _Definition(NamedTuple):
@@ -60,6 +64,7 @@ _Reference = Binding | BindingMember | Exists
 class ProtectionFinder:
     def __init__(self, operation: Operation) -> None:
         self._operation = operation
+        self._resolver = ReferenceResolver(operation)
         self._bindings: dict[str, _Definition] = {}
         # What each step gets from the steps around it and before it, by step index.
         self._inherited: dict[int, _Protections] = {}
@@ -73,17 +78,18 @@ class ProtectionFinder:
         for step in steps:
             self._inherited[step.index] = protections
             self._define_bindings(step)
+            self._resolver.define_bindings(step)
             if isinstance(step, If):
                 branches = ((step.then_steps, True), (step.else_steps, False))
                 ends = [
-                    (block, protections.union(self._iter_conditions(step.condition, is_true)))
+                    (block, protections.union(self._iter_conditions(step, step.condition, is_true)))
                     for block, is_true in branches
                 ]
                 ends = [(block, self._visit_block(block, inner)) for block, inner in ends]
                 open_ends = [after for block, after in ends if not _ends_attempt(block)]
                 protections = open_ends[0] if len(open_ends) == 1 else protections
             elif isinstance(step, Transaction | Lock):
-                scope = frozenset(map(Protection, self._iter_scope_digests(step)))
+                scope = frozenset(self._iter_scope_protections(step))
                 body, *handlers = get_blocks(step)
                 for handler in handlers:
                     self._visit_block(handler, protections)
@@ -93,9 +99,8 @@ class ProtectionFinder:
                     self._visit_block(handler, protections)
                 is_claim = isinstance(step, Insert) and step.on_conflict == "fail"
                 if is_claim or (isinstance(step, Read) and step.for_update):
-                    protections |= {
-                        Protection(self._digest_statement(step, "before"), _get_tables(step))
-                    }
+                    digest = self._digest_statement(step, "before")
+                    protections |= {self._name_key(step, digest, _get_tables(step))}
         return protections
 
     def _define_bindings(self, step: Step) -> None:
@@ -110,18 +115,27 @@ class ProtectionFinder:
                 self._digest_statement(step, "binding"), False, _get_tables(step)
             )
 
-    def _iter_scope_digests(self, step: Transaction | Lock) -> Iterator[str]:
+    def _iter_scope_protections(self, step: Transaction | Lock) -> Iterator[Protection]:
         if isinstance(step, Lock):
-            yield self._digest_statement(step, step.lifetime)
+            yield self._name_key(step, self._digest_statement(step, step.lifetime))
         else:
-            yield from map(compute_short_digest, {"read_committed", step.isolation})
+            levels = {"read_committed", step.isolation}
+            yield from map(Protection, map(compute_short_digest, levels))
+
+    def _name_key(
+        self, step: Step, digest: str, tables: frozenset[str] = frozenset()
+    ) -> Protection:
+        """Return the protection that the key of `step` gives."""
+        references = self._resolver.list_references(step, getattr(step, "key", ()))
+        return Protection(digest, tables, NamedDigest(digest, references))
 
     def _iter_own_protections(self, step: Step) -> Iterator[Protection]:
         yield Protection(compute_short_digest(type(step).__name__), _get_tables(step))
         if key := getattr(step, "key", ()):
-            yield Protection(compute_short_digest(("key", *map(self._digest_expression, key))))
+            digest = compute_short_digest(("key", *map(self._digest_expression, key)))
+            yield self._name_key(step, digest)
         if where := getattr(step, "where", None):
-            yield from self._iter_conditions(where, True)
+            yield from self._iter_conditions(step, where, True)
         values = [*getattr(step, "values", {}).values()]
         if isinstance(step, Insert | Update):
             values += (step.assignments or {}).values()
@@ -134,16 +148,22 @@ class ProtectionFinder:
             Protection(compute_short_digest(n)) for n, is_set in properties.items() if is_set
         )
 
-    def _iter_conditions(self, condition: Expression, is_true: bool) -> Iterator[Protection]:
+    def _iter_conditions(
+        self, step: Step, condition: Expression, is_true: bool
+    ) -> Iterator[Protection]:
         """Yield the conjuncts of `condition` or of its negation, but none on the input alone."""
         if isinstance(condition, Unary) and condition.operator == "not":
-            yield from self._iter_conditions(condition.operand, not is_true)
+            yield from self._iter_conditions(step, condition.operand, not is_true)
         elif isinstance(condition, Binary) and condition.operator == ("and" if is_true else "or"):
-            yield from self._iter_conditions(condition.left, is_true)
-            yield from self._iter_conditions(condition.right, is_true)
+            yield from self._iter_conditions(step, condition.left, is_true)
+            yield from self._iter_conditions(step, condition.right, is_true)
         elif not self._reads_only_input(condition):
             digest = compute_short_digest((is_true, self._digest_expression(condition)))
-            yield Protection(digest, self._collect_tables(condition))
+            named = NamedDigest(
+                compute_short_digest((digest, erase_identifiers(condition))),
+                self._resolver.list_references(step, [condition]),
+            )
+            yield Protection(digest, self._collect_tables(condition) | _get_tables(step), named)
 
     def _reads_only_input(self, expression: Expression) -> bool:
         return all(

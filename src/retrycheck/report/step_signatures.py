@@ -1,20 +1,23 @@
 """Describes steps and the uses of fields without names, so that a comparison can pair them."""
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 
+from msgspec.structs import replace
+
+from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     BindingMember,
-    Constant,
     Expression,
     InputField,
     RowColumn,
     iter_subexpressions,
 )
 from retrycheck.model.steps import If, Read, Return, Step, get_blocks, get_expressions
-from retrycheck.report.digests import compute_short_digest, erase_name
+from retrycheck.report.digests import compute_short_digest, erase_identifiers, erase_name
 from retrycheck.report.marks import describe_subject, list_step_marks
-from retrycheck.schema.summaries import StepSignature
+from retrycheck.report.references import ReferenceResolver
+from retrycheck.schema.steps import NamedDigest, StepSignature
 
 
 def digest_field_uses(
@@ -44,7 +47,9 @@ def digest_field_uses(
     )
 
 
-def list_step_signatures(steps: tuple[Step, ...]) -> tuple[StepSignature, ...]:
+def list_flagged_signatures(
+    operation: Operation, steps: tuple[Step, ...]
+) -> tuple[StepSignature, ...]:
     """Return `OperationSummary.step_signatures`. `steps` is in preorder."""
     flags = {
         step.index: [n for n in ("required", "lagging", "rejected") if getattr(step, n, False)]
@@ -53,35 +58,54 @@ def list_step_signatures(steps: tuple[Step, ...]) -> tuple[StepSignature, ...]:
     for kind, step in list_step_marks(steps):
         flags[step.index].append(kind)
     subjects = {describe_subject(s) for s in steps if flags[s.index] or isinstance(s, Return)}
-    contexts = defaultdict[int, tuple[object, ...]](tuple)
-    repeated_indexes = set()
-    signatures = []
-    for step in steps if subjects else ():
-        # The iterations of a `for_each` count as one.
-        if isinstance(step, If) and step.iteration and step.iteration.position:
-            repeated_indexes.add(step.index)
+    signatures = list_signatures(operation, steps, lambda s: describe_subject(s) in subjects)
+    return tuple(replace(each, flags=tuple(flags[each.index])) for each in signatures)
+
+
+def list_signatures(
+    operation: Operation, steps: Iterable[Step], is_selected: Callable[[Step], bool]
+) -> tuple[StepSignature, ...]:
+    """Return the signatures of the selected `steps`, without flags. `steps` is in preorder."""
+    resolver, signatures = ReferenceResolver(operation), []
+    contexts = defaultdict[int, NamedDigest](lambda: NamedDigest(""))
+    for step in iter_written_steps(steps):
+        context = contexts[step.index]
+        if is_selected(step):
+            signatures.append(_build_signature(step, context, resolver))
+        resolver.define_bindings(step)
         for position, block in enumerate(get_blocks(step)):
-            condition = _erase_identifiers(step.condition) if isinstance(step, If) else None
-            for child in block:
-                contexts[child.index] = (*contexts[step.index], position, condition)
-                if step.index in repeated_indexes:
-                    repeated_indexes.add(child.index)
-        if step.index not in repeated_indexes and describe_subject(step) in subjects:
-            signatures.append(_build_signature(step, flags[step.index], contexts[step.index]))
+            conditions = [step.condition] if isinstance(step, If) else []
+            references = (*context.references, *resolver.list_references(step, conditions))
+            parts = (context.digest, position, list(map(erase_identifiers, conditions)))
+            inner = NamedDigest(compute_short_digest(parts), tuple(dict.fromkeys(references)))
+            contexts.update((child.index, inner) for child in block)
     return tuple(signatures)
 
 
-def _build_signature(step: Step, flags: list[str], context: object) -> StepSignature:
-    parts = [(role, _erase_identifiers(expression)) for role, _, expression in _iter_roles(step)]
+def iter_written_steps(steps: Iterable[Step]) -> Iterator[Step]:
+    """Yield `steps`, which are in preorder, with only the first iteration of each `for_each`."""
+    repeated_indexes = set[int]()
+    for step in steps:
+        is_repeated = isinstance(step, If) and step.iteration and step.iteration.position
+        if is_repeated or step.index in repeated_indexes:
+            repeated_indexes.update(child.index for block in get_blocks(step) for child in block)
+        else:
+            yield step
+
+
+def _build_signature(
+    step: Step, context: NamedDigest, resolver: ReferenceResolver
+) -> StepSignature:
+    roles = sorted(_iter_roles(step), key=lambda r: (r[0], erase_identifiers(r[2]), r[1]))
+
+    def digest_roles(are_values: bool, suffix: str) -> NamedDigest:
+        parts = [(role, each) for role, name, each in roles if bool(name) == are_values]
+        digest = compute_short_digest(([(r, erase_identifiers(e)) for r, e in parts], suffix))
+        return NamedDigest(digest, resolver.list_references(step, (e for _, e in parts)))
+
     ending = getattr(step, "status", "") or getattr(step, "reason", "")
-    nodes = (node for each in get_expressions(step) for node in iter_subexpressions(each))
-    return StepSignature(
-        describe_subject(step),
-        compute_short_digest((sorted(parts), ending)),
-        compute_short_digest(context),
-        tuple(sorted({node.name for node in nodes if isinstance(node, InputField)})),
-        tuple(flags),
-    )
+    values, options = digest_roles(True, ending), digest_roles(False, "")
+    return StepSignature(describe_subject(step), step.index, values, options, context)
 
 
 def _iter_roles(step: Step) -> Iterator[tuple[str, str, Expression]]:
@@ -93,8 +117,3 @@ def _iter_roles(step: Step) -> Iterator[tuple[str, str, Expression]]:
             del others[len(others) - 1 - others[::-1].index(expression)]
             yield member, name, expression
     yield from ((str(position), "", expression) for position, expression in enumerate(others))
-
-
-def _erase_identifiers(expression: Expression) -> list[str]:
-    nodes = iter_subexpressions(expression)
-    return [repr(node.value) if isinstance(node, Constant) else erase_name(node) for node in nodes]

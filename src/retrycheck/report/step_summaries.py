@@ -1,5 +1,6 @@
 """What the summary of an operation says of its steps, which most edits leave as they are."""
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
@@ -8,7 +9,6 @@ from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import BindingMember, RowColumn, iter_subexpressions
 from retrycheck.model.steps import (
     Call,
-    Lookup,
     PrefixRead,
     Publish,
     Read,
@@ -21,7 +21,12 @@ from retrycheck.model.steps import (
 from retrycheck.plan.footprints import Column, Footprint
 from retrycheck.report.digests import compute_short_digest, erase_name
 from retrycheck.report.marks import describe_subject, get_step_target, list_step_marks
-from retrycheck.report.step_signatures import digest_field_uses, list_step_signatures
+from retrycheck.report.references import get_declaration_key
+from retrycheck.report.step_signatures import (
+    digest_field_uses,
+    iter_written_steps,
+    list_flagged_signatures,
+)
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import OperationSummary
 
@@ -51,10 +56,15 @@ def get_step_summary(operation: Operation, footprint: Footprint) -> StepSummary:
 
 def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> OperationSummary:
     service = get_service_name(operation.name)
-    named = {step.index: _get_declaration_key(service, step) for step in steps}
+    named = {step.index: get_declaration_key(service, step) for step in steps}
     keys = dict.fromkeys((_get_input_key(service, operation), *filter(None, named.values())))
     indexes = {key: index for index, key in enumerate(keys)}
     returns = [step for step in steps if isinstance(step, Return)]
+    calls = Counter(
+        named[step.index]
+        for step in iter_written_steps(steps)
+        if isinstance(step, Call) and not step.calls_operation
+    )
     return OperationSummary(
         uses=(),
         marks=(),
@@ -73,7 +83,8 @@ def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> Operation
         statuses=tuple(step.status for step in returns if not step.rejected),
         rejections=tuple(step.status for step in returns if step.rejected),
         field_uses=digest_field_uses(steps, _get_input_key(service, operation), named),
-        step_signatures=list_step_signatures(steps),
+        step_signatures=list_flagged_signatures(operation, steps),
+        repeated_externals=tuple(sorted((calls - Counter(set(calls))).elements())),
     )
 
 
@@ -95,16 +106,6 @@ def _get_input_key(service: str, operation: Operation) -> str:
     if operation.poll is not None:
         return f"table {service}.{operation.poll.table}"
     return f"request {operation.name}" if operation.topic is None else f"topic {operation.topic}"
-
-
-def _get_declaration_key(service: str, step: Step) -> str:
-    target = get_step_target(step)
-    if isinstance(step, Call | Lookup):
-        is_callee = isinstance(step, Call) and step.calls_operation
-        return f"{'operation' if is_callee else 'external'} {target}"
-    if isinstance(step, Publish):
-        return f"topic {target}"
-    return target and f"table {service}.{target}"
 
 
 def _erase_names(step: Step) -> object:

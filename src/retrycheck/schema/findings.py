@@ -5,6 +5,7 @@ from typing import Literal
 from retrycheck.schema.facts import FactPath
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.locations import Location
+from retrycheck.schema.steps import NamedDigest, StepSignature
 from retrycheck.schema.traces import Segment, Semantics
 from retrycheck.schema.values import Record
 from retrycheck.schema.verdicts import Verdict
@@ -49,19 +50,23 @@ class FindingStep(Record, frozen=True):
     """A step that may have a finding's kind of violation on its target, or may cause that.
 
     `protections` holds digests of what may prevent that, such as its key and the conditions before
-    it. The finding's execution shows a violation of the step that `is_cited`.
+    it. `named_protections` adds the fields, columns and literals on which they rest. The finding's
+    execution shows a violation of the step that `is_cited`. `index` is that of its signature.
     """
 
     location: Location
     protections: tuple[str, ...]
     is_cited: bool
+    named_protections: tuple[NamedDigest, ...] = ()
+    index: int | None = None
 
 
 class FindingReport(Record, frozen=True):
     """One kind of violation on one target.
 
     `semantics` is `may` if the violation needs one of `missing_facts` to be weak. Each of
-    `segments` but the last repeats the input of the next.
+    `segments` but the last repeats the input of the next. `step_signatures` covers the steps of the
+    operation on the target, also those that cannot violate.
     """
 
     kind: str
@@ -72,6 +77,7 @@ class FindingReport(Record, frozen=True):
     missing_facts: tuple[MissingFact, ...] = ()
     acceptance: AcceptEntry | None = None
     steps: tuple[FindingStep, ...] = ()
+    step_signatures: tuple[StepSignature, ...] = ()
 
     @property
     def key(self) -> FindingKey:

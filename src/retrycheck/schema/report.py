@@ -102,6 +102,7 @@ class Report(Record, frozen=True):
 
     `declarations` has those of the topics and externals. `effective_summary` counts the
     obligations by their effective verdict, and is `None` in a report without findings.
+    `earlier_model_hash` is the hash that earlier releases gave the model, if it differs.
     """
 
     format: int
@@ -116,3 +117,4 @@ class Report(Record, frozen=True):
     declarations: dict[str, Declaration] = {}
     assumptions: tuple[AssumptionSummary, ...] = ()
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
+    earlier_model_hash: str | None = None

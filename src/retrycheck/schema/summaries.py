@@ -10,6 +10,7 @@ from retrycheck.schema.facts import Fact
 from retrycheck.schema.findings import AcceptEntry, BlockingCheck
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import Bounds
+from retrycheck.schema.steps import StepSignature
 from retrycheck.schema.values import Record
 
 
@@ -38,21 +39,6 @@ class Mark(Record, frozen=True, omit_defaults=True):
     is_inbox: bool = False
 
 
-class StepSignature(Record, frozen=True, omit_defaults=True):
-    """Tells a step from others with its `subject`, which is as in `Mark`.
-
-    `digest` covers its expressions and `context` the conditions around it, both without
-    identifiers. `fields` holds the input's fields that it reads. `flags` holds its marks, and
-    `required`, `lagging` or `rejected`.
-    """
-
-    subject: str
-    digest: str
-    context: str
-    fields: tuple[str, ...] = ()
-    flags: tuple[str, ...] = ()
-
-
 class OperationSummary(Record, frozen=True, omit_defaults=True):
     """What the checks of an operation read.
 
@@ -69,7 +55,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     `field_uses` pairs each declaration key with its fields or columns, and a digest of their uses.
     `step_signatures` covers each `return`, and the steps whose subject has a step with a flag.
     `merging_key` is the key of `idempotency`, if inputs of different identities can share it, and
-    so a `required` step or a keyed call.
+    so a `required` step or a keyed call. `repeated_externals` has the declaration key of an
+    external once for each call to it but the first.
     """
 
     uses: tuple[str, ...]
@@ -94,6 +81,7 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     field_uses: tuple[tuple[str, tuple[tuple[str, str], ...]], ...] = ()
     step_signatures: tuple[StepSignature, ...] = ()
     merging_key: tuple[str, ...] | None = None
+    repeated_externals: tuple[str, ...] = ()
 
 
 class ServiceSummary(Record, frozen=True):

@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from retrycheck.report.comparison.causes import CauseFinder
 from retrycheck.report.comparison.facts import list_fact_changes
+from retrycheck.report.comparison.hidden_steps import collect_moved_findings
 from retrycheck.report.comparison.issues import (
     Issue,
     IssueChanges,
@@ -96,7 +97,7 @@ class _Comparer:
             yield Change(MODEL_ID, "incomplete", False, None, None, (cause,), _NO_LOCATION)
             return
         changes = [*self._iter_verdict_changes(), *self._iter_operation_changes()]
-        is_same_model = base.header.model_hash == report.header.model_hash
+        is_same_model = report.header.has_model_of(base.header)
         if is_same_model and base.header.checker_version != report.header.checker_version:
             # An earlier release has one finding where this one tells several apart.
             changes = [
@@ -108,7 +109,7 @@ class _Comparer:
                 for c in changes
             ]
         if not (base.header.has_findings and report.header.has_findings):
-            if base.header.model_hash != report.header.model_hash:
+            if not is_same_model:
                 yield _create_weakening(MODEL_ID, [_OLD_BASE_CAUSE], _NO_LOCATION)
             else:
                 # What a later release finds in the same model is no effect of an edit.
@@ -142,7 +143,8 @@ class _Comparer:
         is_better = _VERDICT_RANKS[new.verdict] > _VERDICT_RANKS[old.verdict]
         if self._base.header.has_findings:
             base_issues = list_base_issues(old, self._renames)
-            issues = compare_issues(base_issues, new, self._renames)
+            moved_keys = collect_moved_findings(old, new, self._renames)
+            issues = compare_issues(base_issues, new, self._renames, moved_keys)
             is_better |= bool(list_resolved_issues(base_issues, new, self._renames))
         else:
             issues = compare_with_verdict(old, new)

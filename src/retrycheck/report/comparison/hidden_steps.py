@@ -1,42 +1,135 @@
 """Finds the steps that an edit adds or exposes behind a finding that the base already has."""
 
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
+from msgspec.structs import replace
+
 from retrycheck.report.comparison.renames import Renames
-from retrycheck.schema.findings import FindingStep
+from retrycheck.report.comparison.step_pairs import iter_possible_pairs
+from retrycheck.report.reading import get_operation_name
+from retrycheck.schema.findings import FindingReport, FindingStep
+from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.steps import StepSignature
 
 
 def iter_hidden_steps(
     base: ObligationReport, current: ObligationReport, renames: Renames
 ) -> Iterator[str]:
     """Yield a phrase for each step in which a second bug would not be a new finding."""
-    old_findings = {renames.rename_finding(base.id, f.key): f for f in base.findings}
+    old_name = get_operation_name(base.id)
     findings = {renames.qualify_finding(current.id, f.key): f for f in current.findings}
-    for key, finding in findings.items():
-        old = old_findings.get(key)
-        if old is not None and len(finding.steps) > 1 and base.check_digest != current.check_digest:
-            for step in _list_uncovered_steps(old.steps, finding.steps):
-                yield (
-                    f"the step at {step.location.file}:{step.location.line} is new or less "
-                    f"protected, and the known {finding.kind} on {finding.target} would hide a "
-                    "second one that it causes"
-                )
+    old_findings = _group_base_findings(base, renames)
+    for key, finding in findings.items() if base.check_digest != current.check_digest else ():
+        if key not in old_findings:
+            continue
+        old = old_findings[key][0]
+        old_steps = [_rename_step(old_name, step, renames) for step in old.steps]
+        steps = _list_uncovered_steps(old_steps, finding.steps) if len(finding.steps) > 1 else []
+        partners = _map_partners(old_name, old, finding, renames)
+        steps += _iter_exposed_steps(old_steps, finding.steps, partners)
+        for location in dict.fromkeys(step.location for step in steps):
+            yield (
+                f"the step at {location.file}:{location.line} is new or less protected, and the "
+                f"known {finding.kind} on {finding.target} would hide a second one that it causes"
+            )
+
+
+def collect_moved_findings(
+    base: ObligationReport, current: ObligationReport, renames: Renames
+) -> set[FindingKey]:
+    """Return the `duplicate-work` of each call that had none, or only a possible one, in `base`."""
+    old_name, keys = get_operation_name(base.id), set()
+    old_findings = _group_base_findings(base, renames)
+    for finding in current.findings if base.check_digest != current.check_digest else ():
+        group = old_findings.get(renames.qualify_finding(current.id, finding.key))
+        index = _find_cited_index(current, finding)
+        is_call = any(
+            s.index == index and s.subject.startswith("call: ") for s in finding.step_signatures
+        )
+        if group and is_call and finding.kind == "duplicate-work":
+            known_indexes = {
+                _find_cited_index(base, old)
+                for old in group
+                if old.semantics in ("must", finding.semantics)
+            }
+            partners = _map_partners(old_name, group[0], finding, renames)[index]
+            if partners and known_indexes.isdisjoint((*partners, None)):
+                keys.add(finding.key)
+    return keys
+
+
+def _group_base_findings(
+    base: ObligationReport, renames: Renames
+) -> dict[FindingKey, list[FindingReport]]:
+    """The findings of one group have the same steps."""
+    groups: dict[FindingKey, list[FindingReport]] = {}
+    for finding in base.findings:
+        groups.setdefault(renames.rename_finding(base.id, finding.key), []).append(finding)
+    return groups
+
+
+def _find_cited_index(obligation: ObligationReport, finding: FindingReport) -> int | None:
+    """Return the index of the signature of the step that violates in the finding's execution."""
+    step = finding.segments[0].violation.step if finding.segments else None
+    location = step and obligation.step_locations.get(f"{step.operation}#{step.index}")
+    return next((each.index for each in finding.steps if each.location == location), None)
+
+
+def _map_partners(
+    old_name: str, old: FindingReport, finding: FindingReport, renames: Renames
+) -> defaultdict[int | None, list[int]]:
+    """Map the index of each step to the indexes of the steps of the base that it may have been."""
+
+    def erase_kind(step: StepSignature) -> StepSignature:
+        """An edit can turn one statement on a table into another."""
+        return replace(step, subject=step.subject.rpartition(": ")[2])
+
+    old_steps = (renames.rename_signature(old_name, step) for step in old.step_signatures)
+    partners = defaultdict[int | None, list[int]](list)
+    for old_step, step in iter_possible_pairs(
+        map(erase_kind, old_steps), map(erase_kind, finding.step_signatures)
+    ):
+        partners[step.index].append(old_step.index)
+    return partners
+
+
+def _rename_step(old_name: str, step: FindingStep, renames: Renames) -> FindingStep:
+    named = (renames.rename_references(old_name, each) for each in step.named_protections)
+    return replace(step, named_protections=tuple(named))
+
+
+def _covers_step(old: FindingStep, step: FindingStep) -> bool:
+    """The cited step violates already, so it covers any step."""
+    return old.is_cited or _collect_protections(old) <= _collect_protections(step)
+
+
+def _collect_protections(step: FindingStep) -> frozenset[object]:
+    return frozenset((*step.protections, *step.named_protections))
+
+
+def _iter_exposed_steps(
+    old_steps: Sequence[FindingStep],
+    steps: Sequence[FindingStep],
+    partners: defaultdict[int | None, list[int]],
+) -> Iterator[FindingStep]:
+    """Yield the `steps` that may have been safer. One that `old_steps` lacks could not violate."""
+    old_steps_by_index = {old.index: old for old in old_steps}
+    for step in steps:
+        candidates = map(old_steps_by_index.get, partners[step.index])
+        if not all(old and _covers_step(old, step) for old in candidates):
+            yield step
 
 
 def _list_uncovered_steps(
     old_steps: Sequence[FindingStep], steps: Sequence[FindingStep]
 ) -> list[FindingStep]:
-    """Return the `steps` that a maximum matching with `old_steps` leaves over.
-
-    An old step covers one that has all of its protections. The cited step violates already, so it
-    covers any step.
-    """
-    required = [frozenset(() if old.is_cited else old.protections) for old in old_steps]
+    """Return the `steps` that a maximum matching with `old_steps` leaves over."""
     partners: dict[int, FindingStep] = {}
 
     def match_step(step: FindingStep, visited: set[int]) -> bool:
-        candidates = [i for i, each in enumerate(required) if each.issubset(step.protections)]
+        candidates = [index for index, old in enumerate(old_steps) if _covers_step(old, step)]
         for index in sorted(candidates, key=partners.__contains__):
             if index not in visited:
                 visited.add(index)
@@ -46,6 +139,6 @@ def _list_uncovered_steps(
         return False
 
     # The unchanged steps go first, so that the edited ones are left over.
-    known = {old.protections for old in old_steps}
-    ordered_steps = sorted(steps, key=lambda step: step.protections not in known)
+    known = set(map(_collect_protections, old_steps))
+    ordered_steps = sorted(steps, key=lambda step: _collect_protections(step) not in known)
     return [step for step in ordered_steps if not match_step(step, set())]

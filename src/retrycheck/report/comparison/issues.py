@@ -1,6 +1,6 @@
 """Compares all that keeps one obligation from being proven with the same in the base."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -72,13 +72,19 @@ def list_base_issues(obligation: ObligationReport, renames: Renames) -> list[Iss
 
 
 def compare_issues(
-    base_issues: list[Issue], current: ObligationReport, renames: Renames | None = None
+    base_issues: list[Issue],
+    current: ObligationReport,
+    renames: Renames | None = None,
+    moved_keys: Collection[FindingKey] = (),
 ) -> IssueChanges:
+    """The findings `moved_keys` of `current` are on other steps than those of the base."""
     changes = IssueChanges()
     faulty_goals = {issue.goal for issue in base_issues if issue.cause in TRANSIENT_CAUSES}
     for issue in iter_issues(current):
         qualified = _qualify_issue(issue, renames) if renames else issue
-        if issue.is_accepted or any(_includes(old, qualified) for old in base_issues):
+        is_moved = issue.goal == current.id and issue.key in moved_keys
+        is_known = not is_moved and any(_includes(old, qualified) for old in base_issues)
+        if issue.is_accepted or is_known:
             continue
         # A dependency that ended early hides only what lies behind it.
         is_local = issue.goal == current.id and not _is_chain(issue)

@@ -4,16 +4,21 @@ A renamed thing is compared with its former self as if it had been edited in pla
 hides no finding and no weakening. One that is not recognized counts as removed and new.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
+
+from msgspec.structs import replace
 
 from retrycheck.report.comparison.declarations import list_declaration_weakenings
 from retrycheck.report.comparison.field_renames import FieldUses, map_fields, rename_fields
 from retrycheck.report.reading import InvalidReportError, LazyReport, get_operation_name
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.steps import NamedDigest, StepSignature
 from retrycheck.schema.summaries import OperationSummary
+
+STEP_NAMESPACES = {"publish": "topic", "call": "external", "lookup": "external"}
 
 _Operations = dict[str, OperationSummary]
 
@@ -88,6 +93,35 @@ class Renames:
         kinds = (kind for kind in ("external", "topic") if namespace in ("", kind))
         keys = (self.new_keys.get(f"{kind} {target}") for kind in kinds)
         return next((k.partition(" ")[2] for k in keys if k), self.rename_operation(target))
+
+    def rename_subject(self, old_operation: str, subject: str) -> str:
+        """Return the new form of the subject of a step, such as `call: psp`."""
+        kind, separator, target = subject.partition(": ")
+        namespace = STEP_NAMESPACES.get(kind, "table")
+        return kind + separator + (target and self.rename_target(old_operation, target, namespace))
+
+    def rename_signature(self, old_operation: str, step: StepSignature) -> StepSignature:
+        return replace(
+            step,
+            subject=self.rename_subject(old_operation, step.subject),
+            values=self.rename_references(old_operation, step.values),
+            options=self.rename_references(old_operation, step.options),
+            context=self.rename_references(old_operation, step.context),
+        )
+
+    def rename_references(self, old_operation: str, named: NamedDigest) -> NamedDigest:
+        old = self._base.get_operation(old_operation)
+        new = self._report.get_operation(self.rename_operation(old_operation))
+        if not (old and old.targets and new and new.targets):
+            return named
+        keys = {self.predecessors.get(key): key for key in new.targets}
+        keys |= {key: key for key in new.targets}
+        references = []
+        for old_key, name in named.references:
+            key = old_key and keys.get(old_key, old_key)
+            names = self.map_fields(old_key or old.targets[0], key or new.targets[0])
+            references.append((key, names.get(name, name)))
+        return NamedDigest(named.digest, tuple(references))
 
     def _collect_operations(self, report: LazyReport) -> _Operations:
         services = report.list_services(self.service_names)
@@ -167,6 +201,8 @@ class Renames:
                         dropped.remove(old_key)
                         added.remove(key)
                         break
+        # An external that keeps only some of its calls is replaced in the others.
+        dropped += Counter(old.repeated_externals) - Counter(new.repeated_externals)
         # What is left over may have been merged into any new declaration.
         for key in new.targets[1:]:
             self.replaced_keys[key].update(k for k in dropped if self._can_replace(k, key))
@@ -211,7 +247,7 @@ def find_namespace(report: LazyReport, operation: str, target: str) -> str:
 def _reject_malformed_declaration(key: str) -> Iterator[None]:
     try:
         yield
-    except (LookupError, TypeError, AttributeError) as error:
+    except (LookupError, TypeError, AttributeError, ValueError) as error:
         # The members are plain JSON, which no type has checked.
         raise InvalidReportError(f"the declaration of {key} is malformed: {error}") from error
 

@@ -12,7 +12,7 @@ from msgspec.structs import asdict, replace
 from retrycheck.report.comparison.field_renames import get_field_types
 from retrycheck.report.comparison.fields import Members, list_predecessors
 from retrycheck.report.comparison.hidden_steps import iter_hidden_steps
-from retrycheck.report.comparison.renames import Renames
+from retrycheck.report.comparison.renames import STEP_NAMESPACES, Renames
 from retrycheck.report.comparison.step_flags import DEMANDING_FLAGS, collect_weakened_flags
 from retrycheck.report.facts import format_names
 from retrycheck.report.reading import LazyReport, get_operation_name
@@ -23,7 +23,6 @@ from retrycheck.schema.summaries import Mark, OperationSummary
 
 _NO_OPERATION = OperationSummary(uses=(), marks=(), identity=(), peers=(), required_steps=())
 _Rename = Callable[..., str]
-_STEP_NAMESPACES = {"publish": "topic", "call": "external", "lookup": "external"}
 
 
 class WeakeningFinder:
@@ -36,8 +35,11 @@ class WeakeningFinder:
         """Yield a phrase for each weaker option or bound, and each step that is not required."""
         yield from _iter_lowered_bounds(base.bounds, current.bounds)
         old_name, name = get_operation_name(base.id), get_operation_name(current.id)
-        rename = partial(self._renames.rename_target, old_name)
-        if self._base.header.model_hash != self._report.header.model_hash:
+        rename_subject = partial(self._renames.rename_subject, old_name)
+        # An earlier release lists no steps, and has other digests for the same check.
+        if any(f.steps for f in base.findings) or not self._report.header.has_model_of(
+            self._base.header
+        ):
             yield from iter_hidden_steps(base, current, self._renames)
         if name not in self._renames.new and base.requirement == current.requirement:
             return
@@ -61,7 +63,7 @@ class WeakeningFinder:
         elif dropped := [other for other in old_joined if other not in (new.joined or ())]:
             yield f"`with` no longer includes {', '.join(dropped)}"
         if current.id.endswith("/recoverability"):
-            yield from _iter_lost_required_steps(old_operation, operation, rename)
+            yield from _iter_lost_required_steps(old_operation, operation, rename_subject)
 
     def iter_operation_weakenings(self, name: str) -> Iterator[tuple[str, Location | None]]:
         """Yield a phrase and its position for all that the operation newly lets proofs trust."""
@@ -88,7 +90,7 @@ class WeakeningFinder:
         obligations = self._base.find_obligations(old_name) if old_name and opt_outs else {}
         texts = [f"it opts out of {r}" for r in opt_outs if f"{old_name}/{r}" not in obligations]
         texts += _iter_step_weakenings(name, old, new, rename)
-        texts += self._iter_moved_flags(old, new, new_marks, rename)
+        texts += self._iter_moved_flags(old_name or name, old, new, new_marks)
         if old_name and new.merging_key is not None:
             obligation = self._base.find_obligations(old_name).get(f"{old_name}/idempotency")
             old_key = obligation.requirement.key if obligation else old.merging_key or old.identity
@@ -140,21 +142,14 @@ class WeakeningFinder:
         return tuple(names.get(field, field) for field in fields)
 
     def _iter_moved_flags(
-        self, old: OperationSummary, new: OperationSummary, new_marks: list[Mark], rename: _Rename
+        self, old_name: str, old: OperationSummary, new: OperationSummary, new_marks: list[Mark]
     ) -> Iterator[str]:
         """Yield the flags that are on another step now, which their counts do not show."""
-        old_steps = [
-            replace(
-                step,
-                subject=_rename_subject(step.subject, rename),
-                fields=tuple(sorted(self._rename_input_fields(old, new, step.fields))),
-            )
-            for step in old.step_signatures
-        ]
+        old_steps = [self._renames.rename_signature(old_name, s) for s in old.step_signatures]
         flags = collect_weakened_flags(old_steps, new.step_signatures)
         if not old_steps and old.shape != new.shape:
             # The report of an earlier release does not say which step is required.
-            subjects = {_rename_subject(subject, rename) for subject in old.required_steps}
+            subjects = {self._renames.rename_subject(old_name, s) for s in old.required_steps}
             optional = {s.subject for s in new.step_signatures if "required" not in s.flags}
             flags |= {("required", subject) for subject in subjects & optional}
         old_counts, counts = (
@@ -199,11 +194,6 @@ def _get_types(report: LazyReport, key: str) -> dict[str, Members]:
     return get_field_types(declaration.members) if declaration else {}
 
 
-def _rename_subject(subject: str, rename: _Rename) -> str:
-    kind, separator, target = subject.partition(": ")
-    return kind + separator + (target and rename(target, _STEP_NAMESPACES.get(kind, "table")))
-
-
 def _iter_lowered_bounds(old: Bounds, new: Bounds) -> Iterator[str]:
     for name, value in asdict(new).items():
         if value < (base_value := getattr(old, name)):
@@ -226,9 +216,9 @@ def _iter_peer_weakenings(
 
 
 def _iter_lost_required_steps(
-    old: OperationSummary, new: OperationSummary, rename: _Rename
+    old: OperationSummary, new: OperationSummary, rename_subject: _Rename
 ) -> Iterator[str]:
-    steps = Counter(_rename_subject(subject, rename) for subject in old.required_steps)
+    steps = Counter(map(rename_subject, old.required_steps))
     lost_steps = (steps - Counter(new.required_steps)).elements()
     return (f"`{step}` is no longer required" for step in lost_steps)
 
@@ -254,7 +244,7 @@ def _list_new_rejections(old: OperationSummary, new: OperationSummary) -> list[s
 
 
 def _rename_mark(mark: Mark, rename: _Rename) -> Mark:
-    namespace = _STEP_NAMESPACES.get(mark.subject.partition(": ")[0], "table")
+    namespace = STEP_NAMESPACES.get(mark.subject.partition(": ")[0], "table")
     target = mark.target and rename(mark.target, namespace)
     return replace(mark, subject=mark.subject.removesuffix(mark.target) + target, target=target)
 
