@@ -202,7 +202,8 @@ class Renames:
                         added.remove(key)
                         break
         # An external that keeps only some of its calls is replaced in the others.
-        dropped += Counter(old.repeated_externals) - Counter(new.repeated_externals)
+        lost_calls = Counter(old.repeated_externals) - Counter(new.repeated_externals)
+        dropped += (key for key in lost_calls if key in new.targets)
         # What is left over may have been merged into any new declaration.
         for key in new.targets[1:]:
             self.replaced_keys[key].update(k for k in dropped if self._can_replace(k, key))
