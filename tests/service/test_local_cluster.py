@@ -1,11 +1,13 @@
 """`cluster up`: restarts, resumption and `cluster.json`."""
 
+import contextlib
 import json
 import os
 import shutil
 import signal
 import stat
 import tempfile
+import urllib.request
 from pathlib import Path
 
 import psutil
@@ -15,6 +17,7 @@ from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.local_cluster.directory import DataDirectory
 from tests.support.cluster import (
     LocalCluster,
+    get_metric,
     is_running,
     kill_process_tree,
     run_command,
@@ -152,16 +155,25 @@ ports.reserve_port = lambda stack, port, is_required: port or reserve_port(stack
             pass
 
 
-def test_workers_follow_their_server_after_an_upgrade_in_place(tmp_path):
+@pytest.mark.parametrize("role", ["server", "worker"])
+def test_all_nodes_follow_the_first_that_restarts_after_an_upgrade_in_place(tmp_path, role):
     (version_path := tmp_path / "version").write_text("old")
     code = f"""
 import functools, pathlib
 from retrycheck.checker import version
 version.get_checker_version = functools.cache(pathlib.Path({str(version_path)!r}).read_text)
 """
-    cluster = LocalCluster(tmp_path / "cluster", write_prelude(tmp_path, code))
+    cluster = LocalCluster(tmp_path / "cluster", write_prelude(tmp_path, code), servers=2)
     with cluster, cluster.create_client() as client:
         version_path.write_text("new")
-        kill_process_tree(*cluster.get_pids("server"))
+        pid = cluster.get_pids(role)[0]
+        kill_process_tree(psutil.Process(pid).ppid() if role == "worker" else pid)
+
+        def is_upgraded(url):
+            with contextlib.suppress(OSError), urllib.request.urlopen(f"{url}/healthz") as reply:
+                is_new = json.load(reply)["checker_version"] == "new"
+                return is_new and get_metric(url, "retrycheck_pool_workers") > 0
+
+        wait_until(lambda: all(map(is_upgraded, cluster.urls)))
         report = json.loads(client.wait_for_report(client.submit_run(create_unique_files()).id))
         assert (report["checker_version"], report["summary"]["proven"]) == ("new", 2)

@@ -93,7 +93,8 @@ class _Supervisor:
         # What the start waits for, and the role of the nodes whose logs say why.
         self._pending_step: tuple[str, Role] = ("the store does not answer", "store")
         self._description: ClusterDescription | None = None
-        self._server_exit_count, self._checker_version = 0, get_checker_version()
+        self._node_pids: set[int | None] = set()
+        self._checker_version = get_checker_version()
         self._saved: SavedSettings = self._directory.load_settings(settings.store)
         self._saved.api_ports = [self._reserve_api_port(i) for i in range(settings.server_count)]
         self._urls = [f"http://{HOST}:{port}" for port in self._saved.api_ports]
@@ -139,16 +140,17 @@ class _Supervisor:
                 raise ConfigurationError(f"{node.name} does not start. {node.describe_log()}")
         if is_starting:
             self._report_pending_step()
-        self._restart_outdated_workers()
+        self._restart_outdated_nodes()
 
-    def _restart_outdated_workers(self) -> None:
-        """A server that restarts after an upgrade in place refuses the running workers."""
-        exit_count = sum(node.exit_count for node in self._nodes if node.command.role == "server")
-        if exit_count == self._server_exit_count:
+    def _restart_outdated_nodes(self) -> None:
+        """A node that restarts after an upgrade in place refuses the others, so all restart."""
+        nodes = [node for node in self._nodes if node.command.role != "store"]
+        if (pids := {node.pid for node in nodes}) == self._node_pids:
             return
-        self._server_exit_count, version = exit_count, get_checker_version.__wrapped__()
-        for node in self._nodes:
-            if node.command.role == "worker" and node.pid and version != self._checker_version:
+        earlier_pids, self._node_pids = self._node_pids, pids
+        version = get_checker_version.__wrapped__()
+        for node in nodes if version != self._checker_version else ():
+            if node.pid and node.pid in earlier_pids:
                 os.kill(node.pid, signal.SIGTERM)
         self._checker_version = version
 
