@@ -5,13 +5,14 @@ import contextlib
 import json
 import logging
 import time
+from collections import Counter
 
 import aiohttp
 import psutil
 import pytest
 
 from retrycheck.service import logs, peers
-from retrycheck.service.errors import RequestError
+from retrycheck.service.errors import RequestError, UnavailableError
 from retrycheck.service.http import throttle
 from retrycheck.service.storage.servers import ServerActivity, ServerIdentity, ServerRecord
 from tests.support.cluster import get_metric
@@ -119,6 +120,26 @@ def test_throttle_bounds_submissions_in_progress_but_not_reads():
             requests.enter_context(limiter.admit_request("alice", 0, is_write=True))
         requests.enter_context(limiter.admit_request("alice", 0, is_write=False))
         requests.enter_context(limiter.admit_request("bob", 0, is_write=True))
+
+
+def test_hints_spread_the_retries_of_a_flood_and_spare_other_submitters(monkeypatch):
+    now = 0.0
+    monkeypatch.setattr(time, "monotonic", lambda: now)
+    schedule, remembered = throttle.RetrySchedule(), UnavailableError("the store is unavailable")
+
+    def get_hint(submitter):
+        with pytest.raises(RequestError) as refusal, schedule.spread_refusal(submitter):
+            raise remembered
+        return refusal.value.reply.retry_after_seconds
+
+    counts = Counter(get_hint("alice") for _ in range(40_000))
+    assert counts[1] >= throttle.RETRIES_PER_SECOND * throttle.RETRY_BURST_SECONDS
+    assert set(counts) == set(range(1, throttle.MAX_RETRY_AFTER_SECONDS + 1))
+    later_counts = [counts[hint] for hint in range(2, throttle.MAX_RETRY_AFTER_SECONDS)]
+    assert max(later_counts) <= throttle.RETRIES_PER_SECOND + 1
+    assert get_hint("bob") == 1
+    now = 11.0
+    assert get_hint("alice") == 1
 
 
 @pytest.mark.parametrize(("rate", "expected_capacity"), [(0, 200), (5, 300), (100, 2000)])

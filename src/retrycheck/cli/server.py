@@ -98,6 +98,8 @@ def _create_tls_context(certificate: Path | None, key: Path | None) -> ssl.SSLCo
     if certificate is None:
         raise CommandError("--tls-key needs --tls-certificate", ExitCode.INVALID)
     context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    # No client resumes a session, and the tickets cost a part of each handshake.
+    context.num_tickets = 0
     try:
         context.load_cert_chain(certificate, key)
     except OSError as error:

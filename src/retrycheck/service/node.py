@@ -24,6 +24,7 @@ from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.http.application import create_application
 from retrycheck.service.http.authentication import Authenticator
 from retrycheck.service.http.handlers import Handlers
+from retrycheck.service.http.listener import Listener
 from retrycheck.service.maintenance import MAINTENANCE_INTERVAL_SECONDS, clean_store
 from retrycheck.service.metrics import Metrics
 from retrycheck.service.planner.backend import PlannerBackend
@@ -46,9 +47,7 @@ _STORE_THREAD_COUNT = 4
 _GAUGE_INTERVAL_SECONDS = 1.0
 _PLANNER_INTERVAL_SECONDS = 0.5
 _REQUEST_SHUTDOWN_SECONDS = 5.0
-_KEEPALIVE_SECONDS = 75.0
 _PARENT_POLL_SECONDS = 0.2
-_LISTEN_BACKLOG = 2048
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -104,21 +103,18 @@ async def _start_server(settings: ServerSettings, stack: contextlib.AsyncExitSta
         identity, database, heartbeat_database, planners, workers, metrics, settings.queue_capacity
     )
     handlers = Handlers(coordinator, database, planners, workers, metrics)
+    listener = Listener(api_socket, settings.tls_context)
     runner = web.AppRunner(
-        create_application(handlers, Authenticator(database), metrics),
-        access_log=None,
-        auto_decompress=False,
-        keepalive_timeout=_KEEPALIVE_SECONDS,
+        create_application(handlers, Authenticator(database), metrics, listener),
         shutdown_timeout=_REQUEST_SHUTDOWN_SECONDS,
     )
     await runner.setup()
     stack.push_async_callback(runner.cleanup)
+    stack.push_async_callback(listener.close)
     stack.push_async_callback(coordinator.drain, settings.drain_seconds)
     # Until it has started, the server answers 503, so that clients keep trying.
-    site = web.SockSite(
-        runner, api_socket, ssl_context=settings.tls_context, backlog=_LISTEN_BACKLOG
-    )
-    await site.start()
+    assert runner.server is not None
+    listener.start(runner.server)
     await planners.start()
     await _migrate_store(settings.store_url)
     await coordinator.start()
@@ -130,7 +126,8 @@ async def _start_server(settings: ServerSettings, stack: contextlib.AsyncExitSta
     tasks.start_loop(functools.partial(_update_gauges, database, metrics), _GAUGE_INTERVAL_SECONDS)
     maintain = functools.partial(_maintain_planners, database, planners, coordinator)
     tasks.start_loop(maintain, _PLANNER_INTERVAL_SECONDS)
-    members = {"url": site.name, "worker_address": worker_address}
+    url = f"{'https' if settings.tls_context else 'http'}://{api_address}"
+    members = {"url": url, "worker_address": worker_address}
     _LOGGER.info("listening", extra=members | {"checker_version": checker_version})
 
 

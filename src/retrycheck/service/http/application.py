@@ -2,6 +2,7 @@
 
 import logging
 import traceback
+from contextlib import nullcontext
 from http import HTTPStatus
 
 from aiohttp import hdrs, web
@@ -12,25 +13,31 @@ from retrycheck.service.errors import RequestError, UnavailableError
 from retrycheck.service.http.authentication import Authenticator
 from retrycheck.service.http.bodies import create_json_response, get_body_size
 from retrycheck.service.http.handlers import Handlers
+from retrycheck.service.http.listener import Listener
 from retrycheck.service.http.openapi import ROUTES, Route
 from retrycheck.service.http.pages import render_error
 from retrycheck.service.http.parameters import TOKEN
-from retrycheck.service.http.throttle import Throttle
+from retrycheck.service.http.throttle import RetrySchedule, Throttle
 from retrycheck.service.metrics import Metrics
 from retrycheck.service.storage.transactions import DamagedDataError, StoreError
 
+# A client that waits this long would lose its idle connection to the clients that arrive meanwhile.
+_MIN_CLOSING_HINT_SECONDS = 2
 _LOGGER = logging.getLogger(__name__)
 
 
 def create_application(
-    handlers: Handlers, authenticator: Authenticator, metrics: Metrics
+    handlers: Handlers, authenticator: Authenticator, metrics: Metrics, listener: Listener
 ) -> web.Application:
-    throttle = Throttle()
+    throttle, retries = Throttle(), RetrySchedule()
 
     def guard_handler(route: Route, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
             token = request[TOKEN] = await authenticator.authenticate_request(request)
-            with throttle.admit_request(token.submitter, get_body_size(request), route.is_write):
+            with (
+                retries.spread_refusal(token.submitter) if route.is_write else nullcontext(),
+                throttle.admit_request(token.submitter, get_body_size(request), route.is_write),
+            ):
                 return await handler(request)
 
         return handle_request
@@ -39,7 +46,8 @@ def create_application(
     async def report_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
         try:
             handlers.check_started()
-            response = await handler(request)
+            with listener.track_request(request):
+                response = await handler(request)
         except Exception as error:
             response = _create_error_response(_convert_error(error), _is_page_request(request))
             # An exception that crossed a future is in a reference cycle with the request's body.
@@ -89,6 +97,8 @@ def _create_error_response(error: RequestError, is_page: bool) -> web.Response:
     response = render_error(error) if is_page else create_json_response(error.reply, error.status)
     if error.reply.retry_after_seconds is not None:
         response.headers[hdrs.RETRY_AFTER] = str(error.reply.retry_after_seconds)
+        if error.reply.retry_after_seconds >= _MIN_CLOSING_HINT_SECONDS:
+            response.force_close()
     if error.status == HTTPStatus.UNAUTHORIZED:
         # Chromium reads only one challenge from each header.
         response.headers.add(hdrs.WWW_AUTHENTICATE, 'Basic realm="retrycheck"')

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 
 import msgspec
 from aiohttp import hdrs, web
@@ -15,6 +15,8 @@ from retrycheck.service.storage.manifests import StoredFile
 
 # Each write is a system call, and the event loop serves other requests between two writes.
 _WRITE_BYTES = 2**18
+# A client that stops reading must not hold its share of the server's memory for ever.
+_WRITE_TIMEOUT_SECONDS = 120.0
 
 
 async def send_frames(
@@ -31,11 +33,10 @@ async def send_frames(
     with contextlib.suppress(ConnectionError):
         await response.prepare(request)
         for block in map(b"".join, iter_sized_batches(frames, len, _WRITE_BYTES)):
-            await response.write(
-                block if is_compressed else await asyncio.to_thread(decompress_frames, block)
-            )
+            content = block if is_compressed else await asyncio.to_thread(decompress_frames, block)
+            await _wait_for_write(request, response.write(content))
             await asyncio.sleep(0)
-        await response.write_eof()
+        await _wait_for_write(request, response.write_eof())
     return response
 
 
@@ -54,10 +55,22 @@ async def send_files(
         await response.prepare(request)
         separator = b'{"files":{'
         for names in iter_sized_batches(files, lambda name: files[name].size, _WRITE_BYTES):
-            await response.write(separator + await asyncio.to_thread(encode_members, names))
+            members = await asyncio.to_thread(encode_members, names)
+            await _wait_for_write(request, response.write(separator + members))
             separator = b","
-        await response.write_eof(b"}}\n")
+        await _wait_for_write(request, response.write_eof(b"}}\n"))
     return response
+
+
+async def _wait_for_write(request: web.Request, write: Awaitable[None]) -> None:
+    try:
+        async with asyncio.timeout(_WRITE_TIMEOUT_SECONDS):
+            await write
+    except TimeoutError:
+        if request.transport is not None:
+            request.transport.abort()
+        message = f"the client did not read a block within {_WRITE_TIMEOUT_SECONDS:g} s"
+        raise ConnectionResetError(message) from None
 
 
 def accepts_encoding(request: web.Request, coding: str) -> bool:

@@ -6,6 +6,8 @@ from collections import Counter
 from collections.abc import Iterator
 from http import HTTPStatus
 
+from cachetools import TTLCache
+
 from retrycheck.service.errors import RequestError
 from retrycheck.service.shares import check_share
 
@@ -16,6 +18,50 @@ IN_PROGRESS_BYTES = 256 * 2**20
 REQUEST_OVERHEAD_BYTES = 2**16
 # The submissions, publications and uploads in progress. Each waits for the store.
 IN_PROGRESS_WRITE_COUNT = 512
+# The refused writes that one server invites back in a second, once a burst of them is exceeded.
+RETRIES_PER_SECOND = 100
+RETRY_BURST_SECONDS = 5
+MAX_RETRY_AFTER_SECONDS = 300
+
+# A submitter without a refusal for this long starts with an empty schedule.
+_SCHEDULE_RETENTION_SECONDS = 10
+_SCHEDULED_SUBMITTER_COUNT = 10_000
+
+
+class RetrySchedule:
+    """Lengthens the hints of a submitter who has many refused clients, so that they take turns.
+
+    With a constant hint, the rate of retries would grow with the number of waiting clients.
+    """
+
+    def __init__(self) -> None:
+        # The time at which the last refused client of each submitter returns, plus the burst.
+        self._end_times: TTLCache[str, float] = TTLCache(
+            _SCHEDULED_SUBMITTER_COUNT, _SCHEDULE_RETENTION_SECONDS, time.monotonic
+        )
+
+    @contextlib.contextmanager
+    def spread_refusal(self, submitter: str) -> Iterator[None]:
+        """Raise the hint of a `RequestError` that has one to the next free turn of `submitter`."""
+        try:
+            yield
+        except RequestError as error:
+            reply = error.reply
+            if reply.retry_after_seconds is None:
+                raise
+            seconds = max(
+                reply.retry_after_seconds, self._reserve_turn(submitter, time.monotonic())
+            )
+            # `SubmissionService` remembers `error`, so its hint must not change.
+            raise RequestError(error.status, reply.code, reply.message, seconds) from None
+
+    def _reserve_turn(self, submitter: str, now: float) -> int:
+        """Return the seconds until that turn. The submitters share the rate evenly."""
+        seconds = max(self._end_times.get(submitter, now) - now, 0.0)
+        seconds += max(len(self._end_times), 1) / RETRIES_PER_SECOND
+        seconds = min(seconds, RETRY_BURST_SECONDS + MAX_RETRY_AFTER_SECONDS)
+        self._end_times[submitter] = now + seconds
+        return int(seconds) - RETRY_BURST_SECONDS
 
 
 class Throttle:
