@@ -72,6 +72,7 @@ class Harness:
         self.scheduler.remove_checks(flow, [key])
 
     def execute_instructions(self):
+        cancelled_ids = []
         for instruction in self.scheduler.take_instructions():
             match instruction:
                 case instructions.DeliverResults(flow, results):
@@ -88,9 +89,12 @@ class Harness:
                     self.searches[lease_id] = task
                 case instructions.CancelPartitionedSearch(lease_id):
                     del self.searches[lease_id]
+                    cancelled_ids.append(lease_id)
                 case instructions.DeliverLeaseEvent(_, event):
                     self.lease_events.append(event)
-        return self.assignments
+        for lease_id in cancelled_ids:
+            self.scheduler.searches.finish_partitioned_search(lease_id, "a cancellation")
+        return self.execute_instructions() if cancelled_ids else self.assignments
 
     def answer_assignment(self, position=0, item_count=None, seconds=0.01):
         """Report the first `item_count` items, or all, and hand the rest back."""
@@ -682,10 +686,20 @@ def test_wrong_numbers_in_a_report_never_stop_the_scheduler(seed):
     assert scheduler.get_statistics().unfinished_check_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the lease closes first, so the workers keep the segments")
 def test_a_cancelled_search_can_still_tell_its_workers_to_remove_its_segments():
     harness = Harness(8)
     key, _ = start_partitioned_search(harness)
     harness.remove_check(key)
-    first_instruction = harness.scheduler.take_instructions()[0]
-    assert isinstance(first_instruction, instructions.CancelPartitionedSearch)
+    instruction = harness.scheduler.take_instructions()[-1]
+    assert isinstance(instruction, instructions.CancelPartitionedSearch)
+    assert harness.scheduler.leases.leases[instruction.lease_id].grants
+    harness.scheduler.searches.finish_partitioned_search(instruction.lease_id, "a cancellation")
+    assert not harness.scheduler.leases.leases
+
+
+def test_a_resumable_search_loses_its_workers_before_it_is_cancelled():
+    harness = Harness(8)
+    key, _ = start_partitioned_search(harness)
+    harness.scheduler.searches.mark_searches_resumable()
+    harness.remove_check(key)
+    assert not harness.scheduler.leases.leases

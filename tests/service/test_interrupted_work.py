@@ -1,9 +1,8 @@
 """Runs that pass their deadline, or whose execution is interrupted."""
 
-import signal
+import contextlib
+import sqlite3
 import time
-
-import pytest
 
 from retrycheck.schema.options import RunOptions
 from tests.support.cluster import get_metric, wait_until
@@ -14,18 +13,12 @@ FAIL_HEARTBEATS = """
 import os
 from retrycheck.service.storage import servers, transactions
 
-def record_heartbeat(*arguments, original=servers.record_heartbeat):
+def record_heartbeat(*arguments, original=servers.record_heartbeat, **keywords):
     if os.path.exists({path!r}):
         raise transactions.StoreError("the server is cut from the store")
-    return original(*arguments)
+    return original(*arguments, **keywords)
 
 servers.record_heartbeat = record_heartbeat
-"""
-DELAY_CHECKS = """
-import time
-from retrycheck.checker import local
-
-local.check_by_rule = lambda task, original=local.check_by_rule: time.sleep(25) or original(task)
 """
 
 
@@ -40,6 +33,23 @@ def wait_for_elapsed_seconds(client, run_id, seconds):
 
     wait_until(lambda: get_elapsed_seconds() > seconds)
     return get_elapsed_seconds()
+
+
+def query_store(store_url, sql, *parameters):
+    with contextlib.closing(sqlite3.connect(store_url.removeprefix("sqlite:"))) as connection:
+        return connection.execute(sql, parameters).fetchone()[0]
+
+
+def read_elapsed_seconds(store_url, run_id):
+    sql = "SELECT json_extract(progress, '$.elapsed_seconds') FROM runs WHERE id = ?"
+    return query_store(store_url, sql, run_id) or 0
+
+
+def wait_for_heartbeats(store_url, count):
+    """Return when the oldest server has committed `count` more heartbeats."""
+    sql = "SELECT max(heartbeat_count) FROM servers"
+    expected_count = query_store(store_url, sql) + count
+    wait_until(lambda: query_store(store_url, sql) >= expected_count)
 
 
 def test_each_project_with_many_overdue_checks_gets_a_long_run(sqlite_deployment):
@@ -65,36 +75,40 @@ def test_publication_that_shares_an_execution_gets_a_long_run(sqlite_deployment)
     wait_until(lambda: count_long_runs(client) == 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the equal run starts again")
-def test_cancellation_keeps_the_execution_of_an_equal_run(sqlite_deployment):
-    server, files = sqlite_deployment.start_server(), create_unique_files()
-    ann = sqlite_deployment.create_client(server)
-    bob = sqlite_deployment.create_client(server, token=sqlite_deployment.create_token("bob"))
+def test_cancellation_keeps_the_execution_of_an_equal_run(deployment):
+    servers, files = [deployment.start_server() for _ in range(2)], create_unique_files()
+    ann = deployment.create_client(servers[0])
+    bob = deployment.create_client(servers[1], token=deployment.create_token("bob"))
     first_id = submit_and_wait_for_checks(ann, files)
     second_id = bob.submit_run(files).id
     wait_for_elapsed_seconds(ann, first_id, 3)
     cancellation_time = time.monotonic()
     ann.cancel_run(first_id)
-    assert wait_for_elapsed_seconds(bob, second_id, 0) > time.monotonic() - cancellation_time
+    assert get_causes(ann.wait_for_report(first_id)) == ["cancelled"] * 2
+
+    def is_older_than_cancellation():
+        progress = bob.get_status(second_id).progress
+        return progress and progress.elapsed_seconds > time.monotonic() - cancellation_time
+
+    wait_until(is_older_than_cancellation, 30)
+    deployment.start_workers(*servers)
+    assert get_causes(bob.wait_for_report(second_id)) == ["proven"] * 2
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="lost work counts against the deadline"
-)
-def test_death_of_the_server_late_in_a_run_costs_no_verdict(sqlite_deployment):
+def test_successor_of_a_dead_server_gets_the_whole_deadline(sqlite_deployment):
     server = sqlite_deployment.start_server()
     client = sqlite_deployment.create_client(server)
-    run_id = client.submit_run(create_unique_files(), deadline_seconds=40).id
-    wait_for_elapsed_seconds(client, run_id, 33)
-    server.process.send_signal(signal.SIGKILL)
+    run_id = client.submit_run(create_unique_files(), deadline_seconds=20).id
+    store_url = sqlite_deployment.store_url
+    wait_until(lambda: read_elapsed_seconds(store_url, run_id) > 8)
+    server.process.kill()
     server.process.wait()
-    successor = sqlite_deployment.start_server()
-    sqlite_deployment.start_workers(successor, prelude=DELAY_CHECKS)
-    report = sqlite_deployment.create_client(successor).wait_for_report(run_id)
-    assert get_causes(report) == ["proven"] * 2
+    kill_time = time.monotonic()
+    sqlite_deployment.start_server(predecessor=server)
+    assert get_causes(client.wait_for_report(run_id)) == ["deadline"] * 2
+    assert time.monotonic() - kill_time >= 20
 
 
-@pytest.mark.xfail(strict=True, reason="only a committed heartbeat makes a server stop its runs")
 def test_server_without_heartbeats_releases_its_workers(sqlite_deployment, tmp_path):
     marker = tmp_path / "cut"
     server = sqlite_deployment.start_server(prelude=FAIL_HEARTBEATS.format(path=str(marker)))
@@ -103,12 +117,10 @@ def test_server_without_heartbeats_releases_its_workers(sqlite_deployment, tmp_p
     options = RunOptions(use_rules=False, use_solver=False, use_reductions=False)
     client = sqlite_deployment.create_client(server)
     client.submit_run(files, options=options, deadline_seconds=3600)
-    wait_until(lambda: get_metric(server.url, "retrycheck_busy_workers") > 0)
+    wait_until(lambda: get_metric(server.url, "retrycheck_pool_searches") > 0)
+    peer = sqlite_deployment.start_server()
+    wait_for_heartbeats(sqlite_deployment.store_url, 2)
     marker.touch()
-    wait_until(
-        lambda: (
-            get_metric(server.url, "retrycheck_busy_workers") == 0
-            and get_metric(server.url, "retrycheck_active_runs") == 0
-        ),
-        15,
-    )
+    wait_until(lambda: get_metric(peer.url, "retrycheck_takeovers_total") == 1)
+    wait_until(lambda: get_metric(server.url, "retrycheck_active_runs") == 0, 30)
+    wait_until(lambda: get_metric(server.url, "retrycheck_pool_busy_workers") == 0, 30)

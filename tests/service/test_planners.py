@@ -40,7 +40,7 @@ from retrycheck.service.planner import pool
 
 pool.MIN_MEMORY_LIMIT_BYTES, load, leaked = {MEMORY_LIMIT_BYTES}, ModelLoader.load, []
 ModelLoader.load = lambda self, files: (
-    leaked.append(b"x" * {MEMORY_LIMIT_BYTES} * ("leak.yaml" in files)) or load(self, files)
+    leaked.append(b"x" * ({MEMORY_LIMIT_BYTES} * ("leak.yaml" in files))) or load(self, files)
 )
 """
 LOG_MAINTENANCE = """

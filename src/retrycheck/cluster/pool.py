@@ -96,6 +96,13 @@ class WorkerPool:
     def get_statistics(self) -> PoolStatistics:
         return self._scheduler.get_statistics()
 
+    def mark_searches_resumable(self) -> None:
+        """Have the workers keep the segments of the running partitioned searches if they stop.
+
+        Call it before cancelling the checks of a run that will be executed again.
+        """
+        self._scheduler.searches.mark_searches_resumable()
+
     def count_workers(self) -> int:
         return len(self._connections)
 
@@ -187,6 +194,9 @@ class WorkerPool:
     def _start_search(self, lease_id: int, task: PartitionedTask) -> None:
         def remove_search(_: object) -> None:
             del self._searches[lease_id], self._leases[lease_id]
+            # This has no effect on a search that has reported its outcome.
+            self._scheduler.searches.finish_partitioned_search(lease_id, "a cancellation")
+            self._schedule_flush()
 
         if lease := self._scheduler.leases.leases.get(lease_id):
             self._leases[lease_id] = _PoolLease(self, lease)
@@ -194,15 +204,13 @@ class WorkerPool:
             self._searches[lease_id].add_done_callback(remove_search)
 
     async def _run_search(self, lease_id: int, task: PartitionedTask) -> None:
-        outcome: TaskResult | str = "a cancellation"
+        outcome: TaskResult | str
         try:
             outcome = await self._partitioned_search(task, self._leases[lease_id])
         except Exception as error:
             _LOGGER.exception("a partitioned search failed")
             outcome = describe_error(error)
-        finally:
-            self._scheduler.searches.finish_partitioned_search(lease_id, outcome)
-            self._schedule_flush()
+        self._scheduler.searches.finish_partitioned_search(lease_id, outcome)
 
 
 class CheckStream:

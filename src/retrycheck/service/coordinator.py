@@ -39,6 +39,8 @@ HEARTBEAT_INTERVAL_SECONDS = 1.0
 HEARTBEAT_TIMEOUT_SECONDS = 4.0
 SERVICE_SUBMITTER = "retrycheck"
 
+# After this long without a committed heartbeat, another server may have taken the runs over.
+_LEASE_TIMEOUT_SECONDS = 10.0
 _QUEUE_POLL_SECONDS = 0.1
 _LONG_DEADLINE_SECONDS = 3600.0
 _ACTIVE_RUNS_PER_PLANNER = 64
@@ -83,6 +85,8 @@ class Coordinator:
         self._queue_capacity = queue_capacity
         self._active: dict[str, _ActiveRun] = {}
         self._unknown_fences: set[Fence] = set()
+        self._cancelling_fences: set[Fence] = set()
+        self._heartbeat_time = time.monotonic()
         self._damaged_digests = frozenset[bytes]()
         # The report chunks that a planner remembers as stored, although the store has lost them.
         self._lost_chunk_digests: set[bytes] = set()
@@ -114,6 +118,7 @@ class Coordinator:
         self.is_draining = True
         if self._active:
             await asyncio.wait([run.task for run in self._active.values()], timeout=timeout_seconds)
+        self._workers.mark_searches_resumable()
         await self._tasks.close()
         self.watcher.close()
         if self.is_started:
@@ -145,12 +150,47 @@ class Coordinator:
     async def cancel_run(self, run_id: str, submitter: str) -> StoredRun | None:
         run = await self._database.run(Mode.WRITE, runs.cancel_run, run_id, submitter)
         if run is not None and run.status.is_cancelled and run_id in self._active:
-            self._tasks.start_task(self._active[run_id].execution.cancel())
+            self._tasks.start_task(self._cancel_execution(self._active[run_id].execution.lease))
         return run
 
     def get_progress(self, run_id: str) -> RunProgress | None:
         run = self._active.get(run_id)
         return run.execution.get_progress(self._workers) if run else None
+
+    def _find_active_run(self, fence: Fence) -> _ActiveRun | None:
+        run = self._active.get(fence.run_id)
+        return run if run and run.execution.lease.fence == fence else None
+
+    async def _cancel_execution(self, lease: Lease) -> None:
+        """An equal run continues the execution, and the cancelled one ends on what is cached."""
+        if lease.fence in self._cancelling_fences:
+            return
+        successor = None
+        if (run := self._find_active_run(lease.fence)) and run.execution.is_transferable:
+            self._cancelling_fences.add(lease.fence)
+            with contextlib.suppress(StoreError):
+                successor = await self._database.run(Mode.WRITE, leases.claim_equal_run, lease)
+            self._cancelling_fences.remove(lease.fence)
+        run = self._find_active_run(lease.fence)
+        if successor and run and run.execution.is_transferable and not run.task.cancelling():
+            self._stop_superseded_run(successor)
+            run.execution.transfer_to_run(successor)
+            self._active[successor.fence.run_id] = self._active.pop(lease.fence.run_id)
+            self._start_run(lease._replace(is_cancelled=True))
+            return
+        if successor:
+            self._start_run(successor)
+        if run:
+            await run.execution.cancel()
+
+    def _stop_run(self, run: _ActiveRun) -> None:
+        """Stop the execution of a run that some server will execute again."""
+        self._workers.mark_searches_resumable()
+        run.task.cancel()
+
+    def _stop_superseded_run(self, lease: Lease) -> None:
+        if superseded := self._active.get(lease.fence.run_id):
+            self._stop_run(superseded)
 
     def _count_offered_workers(self) -> int:
         return 0 if self.is_draining or self.is_preloading else self._workers.count_workers()
@@ -207,7 +247,7 @@ class Coordinator:
 
     async def _send_heartbeat(self) -> None:
         # A run that started after this point may be missing from what the heartbeat reads.
-        earlier_runs = {run.execution.lease.fence: run for run in self._active.values()}
+        earlier_fences = {run.execution.lease.fence for run in self._active.values()}
         try:
             heartbeat = await self._heartbeat_database.run(
                 Mode.WRITE,
@@ -220,18 +260,19 @@ class Coordinator:
         except StoreError:
             self.is_store_available = False
             self._database.reconnect_sessions()
+            self._stop_runs_with_expired_leases()
             raise
         if not self.is_store_available:
             # A transaction that has outlasted the outage probably waits for the previous leader.
             self._database.interrupt_calls(HEARTBEAT_INTERVAL_SECONDS)
         self._observe_heartbeat(heartbeat)
-        for fence, run in earlier_runs.items():
-            if heartbeat.owned_runs.get(fence):
-                self._tasks.start_task(run.execution.cancel())
+        for run in filter(None, map(self._find_active_run, earlier_fences)):
+            if heartbeat.owned_runs.get(fence := run.execution.lease.fence):
+                self._tasks.start_task(self._cancel_execution(run.execution.lease))
             elif fence not in heartbeat.owned_runs and not run.execution.is_computed:
                 _LOGGER.warning("lost the lease of a run", extra={"run_id": fence.run_id})
-                run.task.cancel()
-        fences = self._find_unknown_leases(heartbeat.owned_runs.keys() - earlier_runs.keys())
+                self._stop_run(run)
+        fences = self._find_unknown_leases(heartbeat.owned_runs.keys() - earlier_fences)
         if fences := fences | self._stop_runs_without_workers():
             await self._heartbeat_database.run(Mode.WRITE, leases.release_runs, fences, None)
 
@@ -243,6 +284,7 @@ class Coordinator:
             self.manifests.forget_files()
             self.watcher.forget_runs()
         self.is_store_available, self._heartbeat_count = True, count
+        self._heartbeat_time = time.monotonic()
         self._peers.observe_servers(heartbeat.servers, time.monotonic())
         if heartbeat.damaged_digests - self._damaged_digests:
             self.manifests.forget_files()
@@ -272,20 +314,30 @@ class Coordinator:
         stopped_runs = [run for run in self._active.values() if not run.execution.is_computed]
         for run in stopped_runs:
             _LOGGER.warning("handing runs over, because this server has too few workers")
-            run.task.cancel()
+            self._stop_run(run)
         return {run.execution.lease.fence for run in stopped_runs}
+
+    def _stop_runs_with_expired_leases(self) -> None:
+        """Free the workers for the server that has taken the runs over.
+
+        If none has, because the store is down for all, later heartbeats queue the runs again.
+        """
+        is_expired = time.monotonic() - self._heartbeat_time > _LEASE_TIMEOUT_SECONDS
+        for run_id, run in self._active.items() if is_expired and self._peers.has_peers else ():
+            if not run.execution.is_computed:
+                _LOGGER.warning("cannot renew the lease of a run", extra={"run_id": run_id})
+                self._stop_run(run)
 
     def _start_run(self, lease: Lease) -> None:
         run_id = lease.fence.run_id
 
         def remove_run(_: object) -> None:
-            if self._active.get(run_id) is run:
-                del self._active[run_id]
+            if self._active.get(current_id := execution.lease.fence.run_id) is run:
+                del self._active[current_id]
             self._request_claim()
 
-        if superseded := self._active.get(run_id):
-            superseded.task.cancel()
-        if lease.interruption_count:
+        self._stop_superseded_run(lease)
+        if lease.interruption_count and not lease.is_cancelled:
             self._metrics.takeovers.inc()
         frames = self._frames.pop(run_id, {})
         execution = RunExecution(lease, frames, self._request_claim, self._peers.has_peers)
@@ -294,10 +346,11 @@ class Coordinator:
         task.add_done_callback(remove_run)
 
     async def _execute_run(self, execution: RunExecution) -> None:
-        lease, database = execution.lease, self._database
+        database = self._database
         try:
             absent_digests = self._damaged_digests | self._lost_chunk_digests
             outcome = await execution.compute_outcome(self._planners, absent_digests)
+            lease = execution.lease
             if outcome.state == "failed":
                 # If a file is damaged, the next submission must upload it again.
                 self.manifests.forget_files()
@@ -306,6 +359,7 @@ class Coordinator:
                 lambda: database.write_in_batch(leases.END_RUN, completion, weight)
             )
         except Exception as error:
+            lease = execution.lease
             # Whatever the cause, it must be counted, or the run would be retried forever.
             _LOGGER.error("a run failed: %r", error, extra={"run_id": lease.fence.run_id})
             self._metrics.planner_failures.inc()

@@ -6,6 +6,7 @@ run keeps failing, or keeps losing its server, its report lists every obligation
 unknown. Only a model that is damaged or cannot be loaded ends as `failed`, without a report.
 """
 
+import secrets
 import time
 from collections.abc import Callable, Mapping
 
@@ -31,7 +32,7 @@ FAULT_REPORT_CRASH_COUNT = 3
 FAULT_REPORT_INTERRUPTION_COUNT = 5
 FAILED_CRASH_COUNT = 6
 
-# After a takeover late in a run, the new owner still gets time to collect cached results.
+# After repeated takeovers, the new owner still gets time to collect cached results.
 _MIN_REMAINING_SECONDS = 10.0
 
 
@@ -52,11 +53,13 @@ class RunExecution:
         self.lease = lease
         self.is_planning = not self._is_isolated()
         self.is_computed = False
+        # Whether the outcome is still open, and not that of a cancellation.
+        self.is_transferable = not lease.is_cancelled
         self._frames = frames
         self._has_peer_servers = has_peer_servers
         self._examined_task_keys: set[bytes] = set()
         self._report_planned = report_planned
-        self._run_key = f"{lease.fence.run_id}/{lease.fence.fencing_token}"
+        self._run_key = secrets.token_hex(16)
         self._is_cancelled = lease.is_cancelled
         self._start_time: float | None = None
         self._planner: Planner | None = None
@@ -79,11 +82,17 @@ class RunExecution:
             else:
                 outcome = await self._execute_on_planner(planners, lease.options, damaged_digests)
         finally:
+            self.is_transferable = False
             self._finish_planning()
         self.is_computed = True
         return outcome
 
+    def transfer_to_run(self, lease: Lease) -> None:
+        """Continue for `lease`, of an equal run, with the progress so far."""
+        self.lease = lease._replace(progress=self.lease.progress)
+
     async def cancel(self) -> None:
+        self.is_transferable = False
         if not self._is_cancelled:
             self._is_cancelled = True
             if self._planner is not None:
@@ -189,6 +198,8 @@ class RunExecution:
         self, options: RunOptions, start_time: float, damaged_digests: frozenset[bytes]
     ) -> ExecuteRun:
         lease = self.lease
+        # An interruption discards the unfinished searches, so their time is granted again, once.
+        spent_seconds = max(lease.progress.elapsed_seconds - lease.deadline_seconds, 0.0)
         maximum_spent_seconds = max(lease.deadline_seconds - _MIN_REMAINING_SECONDS, 0.0)
         return ExecuteRun(
             self._run_key,
@@ -196,7 +207,7 @@ class RunExecution:
             lease.manifest,
             options,
             lease.deadline_seconds,
-            start_time - min(lease.progress.elapsed_seconds, maximum_spent_seconds),
+            start_time - min(spent_seconds, maximum_spent_seconds),
             self._is_cancelled,
             self._get_fault_reason(),
             dict(self._frames),

@@ -89,9 +89,12 @@ class TaskQueue:
 
 @dataclass(slots=True)
 class PartitionedJob:
+    """The workers keep the segments of an `is_resumable` search when it is cancelled."""
+
     task: SearchTask
     lease: Lease
     flow: Flow
+    is_resumable: bool = False
 
 
 class SearchJob:

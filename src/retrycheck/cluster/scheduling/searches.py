@@ -28,7 +28,7 @@ from retrycheck.cluster.scheduling.jobs import (
     TaskBatch,
     are_results_of,
 )
-from retrycheck.cluster.scheduling.leases import LeaseTable
+from retrycheck.cluster.scheduling.leases import Lease, LeaseTable
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.scheduling.slots import SlotTable, Worker
 from retrycheck.plan.engines import TaskResult, create_task_result
@@ -77,6 +77,8 @@ class SearchTable:
         self._old_queue = FairQueue[SearchJob](long_usage)
         self._lease_queue = FairQueue[SearchJob](SlotUsage())
         self._leased_jobs: dict[int, SearchJob] = {}
+        # The leases of the cancelled searches that are still removing their segments.
+        self._closing_leases: dict[int, Lease] = {}
 
     def attach_check(self, check: CheckJob, pending: CheckSuspended) -> None:
         if pending.key not in self.jobs:
@@ -170,11 +172,21 @@ class SearchTable:
         else:
             self.update_job(job)
 
+    def mark_searches_resumable(self) -> None:
+        for job in self._leased_jobs.values():
+            assert job.partitioned is not None
+            job.partitioned.is_resumable = True
+
     def finish_partitioned_search(self, lease_id: int, outcome: TaskResult | str) -> None:
+        """The adapter calls this for a cancelled search too."""
+        if lease := self._closing_leases.pop(lease_id, None):
+            self._leases.close_lease(lease)
         job = self._leased_jobs.get(lease_id)
         if job is None:
             return
-        task = self._close_lease(job).task
+        partitioned = self._detach_lease(job)
+        self._leases.close_lease(partitioned.lease)
+        task = partitioned.task
         if isinstance(outcome, str):
             self._end_job(job, f"a partitioned search failed with {outcome}")
         elif not are_results_of([outcome], [task]):
@@ -321,12 +333,11 @@ class SearchTable:
         self._instructions.append(StartPartitionedSearch(lease.lease_id, task))
         self.update_job(job)
 
-    def _close_lease(self, job: SearchJob) -> PartitionedJob:
+    def _detach_lease(self, job: SearchJob) -> PartitionedJob:
         partitioned, job.partitioned = job.partitioned, None
         assert partitioned is not None
         del self._leased_jobs[partitioned.lease.lease_id]
         self._lease_queue.usage.add_slots(partitioned.flow, -1)
-        self._leases.close_lease(partitioned.lease)
         return partitioned
 
     def _add_results(self, job: SearchJob, results: list[TaskResult]) -> None:
@@ -356,7 +367,13 @@ class SearchTable:
             if has_ended or not job.tree.is_needed(batch.tasks[0].position):
                 self._stop_batch(batch)
         if job.partitioned and (has_ended or not job.tree.is_needed(job.partitioned.task.position)):
-            partitioned = self._close_lease(job)
+            partitioned = self._detach_lease(job)
+            if partitioned.is_resumable:
+                # Without workers, the search cannot have its segments removed.
+                self._leases.close_lease(partitioned.lease)
+            else:
+                partitioned.lease.requested_count = 0
+                self._closing_leases[partitioned.lease.lease_id] = partitioned.lease
             job.oversized.add_tasks([partitioned.task])
             self._instructions.append(CancelPartitionedSearch(partitioned.lease.lease_id))
 

@@ -83,6 +83,7 @@ class CheckRelay:
 
     def close(self) -> None:
         while self._streams:
+            self._workers.mark_searches_resumable()
             self._streams.popitem()[1].close()
 
     def _deliver_results(self, stream_id: int, results: list[EncodedResult]) -> None:

@@ -2,7 +2,8 @@
 
 Each claim increments the run's fencing token, and every write of an owner is conditional on that
 token. Unfinished runs with equal files, options and deadline form one *job*: while one of them is
-running, the others stay queued, and they end with its outcome unless it was cancelled.
+running, the others stay queued, and they end with its outcome unless it was cancelled. The
+owner of a cancelled run claims one of the others, which continues its execution.
 """
 
 import time
@@ -30,16 +31,16 @@ _LEASE_COLUMNS = (
 )
 _IS_LEASED = f"id = ? AND fencing_token = ? AND owner = ? AND {IS_RUNNING}"
 _IS_QUEUED = "finished_at IS NULL AND state = 'queued'"
-_IS_SAME_JOB = (
-    "job_key = runs.job_key AND checker_version = runs.checker_version "
-    "AND is_cancelled = 0 AND runs.is_cancelled = 0"
+_HAS_EQUAL_JOB_KEY = (
+    "job_key = runs.job_key AND checker_version = runs.checker_version AND runs.is_cancelled = 0"
 )
+_IS_SAME_JOB = f"{_HAS_EQUAL_JOB_KEY} AND is_cancelled = 0"
 # A run of another checker version is left to the servers of that version, while there are any.
 # One of a later release always is.
 _IS_CLAIMABLE = (
     f"{_IS_QUEUED} AND "
     f"(checker_version = ? OR checker_version NOT IN ({RESERVED_VERSIONS})) "
-    f"AND NOT EXISTS (SELECT 1 FROM runs AS other WHERE {IS_RUNNING} AND {_IS_SAME_JOB})"
+    f"AND NOT EXISTS (SELECT 1 FROM runs AS other WHERE {IS_RUNNING} AND {_HAS_EQUAL_JOB_KEY})"
 )
 _END_COLUMNS = (
     *runs.OUTCOME_COLUMNS,
@@ -140,17 +141,34 @@ def _claim_runs(transaction: Transaction, claims: Sequence[Claim]) -> list[list[
         run_ids: dict[object, str] = {}
         for run_id, key in _list_claimable_runs(transaction, claim, transaction.skip_locked_clause):
             run_ids.setdefault(key or run_id, run_id)
-        rows = transaction.query_keys(
-            "UPDATE runs SET state = 'running', owner = ?, checker_version = ?, "
-            f"fencing_token = fencing_token + 1 WHERE id IN {{keys}} RETURNING {_LEASE_COLUMNS}",
-            list(run_ids.values()),
-            claim.server_id,
-            claim.checker_version,
-        )
-        claimed = {row[0]: _decode_lease(row) for row in rows}
-        # No row matches a damaged identifier.
-        results.append([claimed[run_id] for run_id in run_ids.values() if run_id in claimed])
+        results.append(_lease_runs(transaction, claim, list(run_ids.values())))
     return results
+
+
+def claim_equal_run(transaction: Transaction, cancelled: Lease) -> Lease | None:
+    """Lease the first queued run of the job of `cancelled`, if that lease still holds."""
+    rows = transaction.query(
+        f"SELECT id FROM runs WHERE {_IS_QUEUED} AND is_cancelled = 0 AND checker_version = ? "
+        f"AND job_key = (SELECT job_key FROM runs AS other WHERE {_IS_LEASED}) "
+        f"ORDER BY queue_rank, submitted_at LIMIT 1 {transaction.skip_locked_clause}",
+        cancelled.checker_version,
+        *cancelled.fence,
+    )
+    claim = Claim(cancelled.fence.server_id, cancelled.checker_version, run_count=1)
+    return next(iter(_lease_runs(transaction, claim, [run_id for (run_id,) in rows])), None)
+
+
+def _lease_runs(transaction: Transaction, claim: Claim, run_ids: list[str]) -> list[Lease]:
+    rows = transaction.query_keys(
+        "UPDATE runs SET state = 'running', owner = ?, checker_version = ?, "
+        f"fencing_token = fencing_token + 1 WHERE id IN {{keys}} RETURNING {_LEASE_COLUMNS}",
+        run_ids,
+        claim.server_id,
+        claim.checker_version,
+    )
+    claimed = {row[0]: _decode_lease(row) for row in rows}
+    # No row matches a damaged identifier.
+    return [claimed[run_id] for run_id in run_ids if run_id in claimed]
 
 
 def _decode_lease(row: Row) -> Lease:
