@@ -59,6 +59,9 @@ def test_seeded_fault_is_detected(name):
         pytest.param("lags", 33_849, id="a read misses the creation of a later row"),
         pytest.param("lags", 30_205, id="a read misses that creation under must"),
         pytest.param("lags", 49_404, id="a crash between a condition and the return"),
+        pytest.param("calls", 6_000_485, id="relaxation resends a call without a retry"),
+        pytest.param("locks", 7_000_329, id="relaxation resends a call under must"),
+        pytest.param("errors", 5_000_211, id="relaxation reaches a step of larger bounds"),
         *(pytest.param("providers", seed, id=f"late {seed}") for seed in range(500_084, 500_090)),
     ],
 )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import io
+import time
 
 import pytest
 
@@ -162,6 +163,19 @@ def test_damaged_backup_restores_nothing(store, tmp_path):
         with pytest.raises(StoreError, match="backup"):
             store.write(restore_backup, io.BytesIO(damaged))
         assert store.count_rows("blobs") == 0
+
+
+def test_restore_from_a_slow_disk_outlasts_the_idle_timeout(store, postgres):
+    class SlowFile(io.BytesIO):
+        def read(self, size=-1):
+            time.sleep(6 if self.tell() == 0 else 0)
+            return super().read(size)
+
+    run_id = store.finish_run([b"report"])
+    url = postgres.get_url(postgres.create_database())
+    with contextlib.closing(Store(url, timeout_seconds=None)) as copy:
+        copy.write(restore_backup, SlowFile(create_backup(store)))
+        assert copy.read_report(run_id) == b"report"
 
 
 def test_backup_that_cannot_be_written_does_not_blame_the_store(store):

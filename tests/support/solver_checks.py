@@ -33,6 +33,7 @@ from retrycheck.schema.traces import (
 )
 from retrycheck.search.engine import lower_search
 from retrycheck.search.features import KERNEL_FEATURES
+from retrycheck.search.kernel.tables import Reduction
 from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.execution.actions import FAULT_KINDS, REDELIVER, STOP_FAULTS
@@ -203,16 +204,25 @@ def compare_with_interpreter(slice_, semantics, list_index, summary, rng, contex
                 raise DisagreementError(f"{context}: the formula lacks an execution\n{trace}")
 
 
-def compare_with_kernel(slice_, semantics, list_index, summary, context):
+def compare_with_kernel(slice_, semantics, list_index, summary, context, reductions=Reduction):
     """Return whether the kernel has covered every value of the list."""
     if list_missing_features(slice_, KERNEL_FEATURES):
         return False
-    engine = lower_search(ScenarioSearch(slice_, semantics, True, "kernel", KERNEL_LIMITS))
+    engine = lower_search(
+        ScenarioSearch(slice_, semantics, True, "kernel", KERNEL_LIMITS), reductions
+    )
     tasks, summaries = [SearchTask(list_index)], []
     for task in islice(tasks, KERNEL_TASK_COUNT):
         result = engine.search_task(task, BUDGET, threading.Event())
         summaries.append(result.records[0].summary)
-        check_covered(slice_, summary, summaries[-1], context)
+        try:
+            check_covered(slice_, summary, summaries[-1], context)
+        except DisagreementError:
+            if summaries[-1].violation is not None or Reduction.RELAXATION not in set(reductions):
+                raise
+            # A relaxed search can add the steps and repeats of larger bounds.
+            exact = set(reductions) - {Reduction.RELAXATION}
+            return compare_with_kernel(slice_, semantics, list_index, summary, context, exact)
         tasks += result.subtasks
     expected = merge_summaries(summaries)
     is_covered = len(summaries) == len(tasks) and expected.limit is None

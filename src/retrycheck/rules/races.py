@@ -58,7 +58,7 @@ def prove_current_reads(context: GoalContext) -> Argument | Gap:
     A blind overwrite needs a change by another input between two commits that assign one cell. No
     such input exists, a mutex spans both commits, or the second reads the row again.
 
-    A late claim needs work before a write, and an input with work on the same target that outdates
+    A late claim needs work before a write, and an input with competing work that outdates
     a read of that work. Each such read holds until the write, whether or not that succeeds.
     """
     checker = _RaceChecker(context)
@@ -245,10 +245,11 @@ class _RaceChecker:
 
     def _can_repeat_work(self, paths: Paths, work: Executable, write: Statement) -> bool:
         targets = map(get_step_target, list_working_steps(self._slice, paths.operation))
-        rival = build_checks(self._slice).races[paths.operation.name]
+        checks = build_checks(self._slice)
+        rival = checks.races[paths.operation.name]
         sources = (rival.steps[use.step_index] for r in rival.reliance.values() for use, _ in r)
         return (
-            get_step_target(work) in targets
+            not checks.rival_targets[work.index].isdisjoint(targets)
             and any(getattr(source, "table", None) == write.table for source in sources)
             and self._can_touch(paths, write)
         )

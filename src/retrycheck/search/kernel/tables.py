@@ -117,6 +117,7 @@ class RaceStep(Record):
     | `source_steps` | the steps of which a call sends a copy |
     | `earlier_calls` | pairs of a call that copies this later write, and a position |
     | `unclaimed_work` | the earlier steps whose work is judged again at this write |
+    | `rival_targets` | for such work, the targets on which another input's work competes with it |
     | `dependencies` | the steps on which its work depends |
 
     `committing_step` is the transaction around the step, or else the step itself.
@@ -136,6 +137,7 @@ class RaceStep(Record):
     source_steps: int
     earlier_calls: int
     unclaimed_work: int
+    rival_targets: int
     dependencies: int
     committing_step: int
     skip_scope: int

@@ -37,12 +37,10 @@ class RaceLowering:
                 members |= self._lower_executable(step)
             if isinstance(step, syntax.Write):
                 members |= self._lower_write(step)
-            if isinstance(step, syntax.TableStatement):
-                members["key_nodes"] = self._lower_nodes(step, step.key)
+            members["key_nodes"] = self._lower_nodes(step, self._analysis.get_arguments(step))
             if isinstance(step, syntax.PrefixRead):
                 number = self._context.names.get_number(repr((step.where, step.summand)))
                 members["aggregate_number"], members["condition_nodes"] = 1 + number, 0
-                members["key_nodes"] = self._lower_nodes(step, step.prefix)
             self._context.race_steps.add_row(**members)
 
     def _get_row(self, step_index: int | None) -> int:
@@ -118,6 +116,11 @@ class RaceLowering:
             "has_raced_target": target in context.checks.raced_targets,
             "dependencies": context.lists.add_list(map(self._get_row, sorted(dependencies))),
         }
+        if self._expressions.operation is context.slice.operation:
+            targets = sorted(context.checks.rival_targets.get(step.index, ()))
+            members["rival_targets"] = context.lists.add_list(
+                map(context.names.get_number, targets)
+            )
         if not isinstance(step, syntax.Write):
             members["value_nodes"] = self._lower_nodes(step, syntax.get_expressions(step))
         return members

@@ -126,11 +126,11 @@ class FailureNote(NamedTuple):
 
 
 class LateClaimNote(NamedTuple):
-    """The attempt reached `step` after it and another input had done work on `target`."""
+    """The attempt reached `step` after it and another input had done work on `targets`."""
 
     step: TableStatement
     row_id: RowId
-    target: str
+    targets: tuple[str, ...]
 
 
 Note = (

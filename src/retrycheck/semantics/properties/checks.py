@@ -33,6 +33,7 @@ from retrycheck.semantics.properties.findings import Executable, get_step_target
 from retrycheck.semantics.properties.followers import find_followers
 from retrycheck.semantics.properties.labels import Label, create_outcome_label, create_work_label
 from retrycheck.semantics.properties.provider_keys import CallPair, KeyRelation, relate_calls
+from retrycheck.semantics.races.alternatives import map_rival_targets
 from retrycheck.semantics.races.analysis import RaceAnalysis
 from retrycheck.semantics.races.copies import Copies, find_copies
 
@@ -71,7 +72,8 @@ class Checks(Value, frozen=True):
     tells whether the peers outside `Goal.joined` take part. For race freedom, `races` has the
     analysis of each operation, and `copies` is that of the checked one. `raced_cells` holds each
     table and position that it can assign, and `raced_targets` the targets of its work, if it can
-    ignore a miss or claim late.
+    ignore a miss or claim late. It includes `rival_targets`, on which another input's work competes
+    with the unclaimed work that has a step index.
 
     With `has_recovery`, faults can stop. `consumers` holds the operations whose inputs can arise.
     With any, `required_labels` holds the labels of the `required` steps. `compensations` and
@@ -97,6 +99,7 @@ class Checks(Value, frozen=True):
     races: dict[str, RaceAnalysis] = {}
     raced_cells: frozenset[tuple[str, int]] = frozenset()
     raced_targets: frozenset[str] = frozenset()
+    rival_targets: dict[int, frozenset[str]] = {}
     copies: Copies = Copies()
     has_recovery: bool = False
     consumers: dict[str, Consumer] = {}
@@ -230,9 +233,11 @@ def _add_race_checks(slice_: Slice, checks: Checks) -> Checks:
     own = races[slice_.operation.name]
     writes = [step for step in own.steps if isinstance(step, Write)]
     can_ignore_miss = any(step.index not in own.noticed_steps for step in writes)
+    rival_targets = map_rival_targets(own, races)
     return replace(
         checks,
         races=races,
+        rival_targets=rival_targets,
         copies=find_copies(slice_),
         raced_cells=frozenset(
             (step.table, position)
@@ -243,7 +248,7 @@ def _add_race_checks(slice_: Slice, checks: Checks) -> Checks:
             get_step_target(s)
             for s in list_working_steps(slice_, slice_.operation)
             if can_ignore_miss or own.unclaimed_work
-        ),
+        ).union(*rival_targets.values()),
     )
 
 

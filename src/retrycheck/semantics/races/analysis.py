@@ -25,11 +25,13 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import (
+    Call,
     Delete,
     If,
     Insert,
     Let,
     Lock,
+    Lookup,
     PrefixRead,
     Read,
     Return,
@@ -91,6 +93,7 @@ class RaceAnalysis:
         }
         self._is_poller = operation.poll is not None
         selection = _create_selection(slice_, operation)
+        self.operation_steps = operation.steps
         self.steps = (*iter_steps(operation.steps), *selection)
         self.working_steps = list_working_steps(slice_, operation)
         working = {step.index for step in self.working_steps}
@@ -155,6 +158,15 @@ class RaceAnalysis:
     def is_volatile(self, step: Step) -> bool:
         """Return whether an expression of `step` uses a read that another input can outdate."""
         return any(use.step_index in self.used_positions for use in self._uses[step.index])
+
+    def get_arguments(self, step: Step) -> tuple[Expression, ...]:
+        """Return the expressions that select what `step` binds, for the work that depends on it."""
+        if isinstance(step, TableStatement):
+            return step.key
+        if isinstance(step, PrefixRead):
+            return step.prefix
+        is_query = isinstance(step, Call | Lookup) and step not in self.working_steps
+        return get_expressions(step) if is_query else ()
 
     def list_assignments(self, step: Write, is_new_row: bool) -> dict[int, str]:
         """Return the kind of assignment for each position. `is_new_row` is for an insert."""

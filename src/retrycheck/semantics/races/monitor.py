@@ -97,14 +97,20 @@ class RaceMonitor(CopyMonitor):
         staleness = Staleness(transition, analysis)
         for work in analysis.unclaimed_work[step.index] if rivals else ():
             visit, target = staleness.visits.get(work.index), get_step_target(work)
+            rival_targets = [
+                each
+                for each in sorted(self.context.checks.rival_targets[work.index])
+                if any((rival, each) in worked for rival in rivals)
+            ]
             if (
                 visit is not None
                 and (visit.is_true or not isinstance(work, Write))
                 and (transition.attempt.input_index, target) in worked
-                and any((rival, target) in worked for rival in rivals)
+                and rival_targets
                 and (staleness.has_stale_values(work) or staleness.has_stale_conditions(work))
             ):
-                transition.notes.append(LateClaimNote(step, row_id, target))
+                targets = (target,) if target in rival_targets else (target, rival_targets[0])
+                transition.notes.append(LateClaimNote(step, row_id, targets))
                 self.report_step(transition, get_claim_violation(self.context.slice, step), step)
                 return
 

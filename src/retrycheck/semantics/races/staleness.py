@@ -9,7 +9,6 @@ from retrycheck.model.steps import (
     PrefixRead,
     Read,
     Step,
-    TableStatement,
     Write,
     get_expressions,
 )
@@ -70,14 +69,8 @@ class Staleness:
         indexes = self.analysis.dependencies.work_dependencies[step.index] | {step.index}
         kept = self._find_retested_cells(indexes, None if isinstance(step, Insert) else step.index)
         for source in (self.analysis.steps[index] for index in indexes):
-            key = (
-                source.key
-                if isinstance(source, TableStatement)
-                else source.prefix
-                if isinstance(source, PrefixRead)
-                else ()
-            )
-            if self._differs(source, key, kept) or self._decides_otherwise(source, kept):
+            arguments = self.analysis.get_arguments(source)
+            if self._differs(source, arguments, kept) or self._decides_otherwise(source, kept):
                 return True
         return False
 

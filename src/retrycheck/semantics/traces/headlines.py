@@ -183,8 +183,9 @@ class HeadlineWriter:
         last, phrases = self._transitions[-1], self._phrases
         for note in last.notes:
             if isinstance(note, LateClaimNote) and note.step == step:
+                targets = " and ".join(note.targets)
                 return (
-                    f"two inputs did work on {note.target}, although the change by one outdates "
+                    f"two inputs did work on {targets}, although the change by one outdates "
                     f"what the other had read: the write to {phrases.format_row_id(note.row_id)} "
                     "comes after that work, too late to stop it"
                 )

@@ -87,10 +87,12 @@ def _write_records(transaction: Transaction, file: IO[bytes]) -> int:
 
 def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
     """Add the rows of a backup to a store without runs, and return their number."""
+    transaction.disable_idle_timeout()
+    # The file is read before the schema is locked, which a starting server would wait for.
+    _verify_frame(file)
     migrate_schema(transaction)
     if transaction.query("SELECT 1 FROM runs LIMIT 1"):
         raise StoreError("the store already has runs; restore into an empty store")
-    _verify_frame(file)
     file.seek(0)
     row_count = 0
     last_record = None

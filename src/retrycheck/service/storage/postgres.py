@@ -54,13 +54,11 @@ _TERMINATE_STALLED_SESSIONS = """
     AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - interval '5s'
 """
 _WRITE_WAL = "SELECT pg_logical_emit_message(true, 'retrycheck', '')"
+_DISABLE_IDLE_TIMEOUT = "SET LOCAL idle_in_transaction_session_timeout = 0"
 _BEGIN = {
     Mode.WRITE: f"BEGIN; {_WRITE_WAL}",
     Mode.READ: f"BEGIN; {_WRITE_WAL}",
-    Mode.SNAPSHOT: (
-        "BEGIN ISOLATION LEVEL REPEATABLE READ; "
-        f"SET LOCAL idle_in_transaction_session_timeout = 0; {_WRITE_WAL}"
-    ),
+    Mode.SNAPSHOT: f"BEGIN ISOLATION LEVEL REPEATABLE READ; {_DISABLE_IDLE_TIMEOUT}; {_WRITE_WAL}",
 }
 _TRANSIENT_ERRORS = (
     psycopg.OperationalError,
@@ -117,6 +115,9 @@ class PostgresTransaction:
 
     def get_time(self) -> float:
         return float(self.query("SELECT date_part('epoch', clock_timestamp())")[0][0])
+
+    def disable_idle_timeout(self) -> None:
+        self.query(_DISABLE_IDLE_TIMEOUT)
 
     def lock_schema(self) -> None:
         self.query("SELECT pg_advisory_xact_lock(?)", _SCHEMA_LOCK_ID)

@@ -85,6 +85,9 @@ class SqliteTransaction:
     def get_time(self) -> float:
         return time.time()
 
+    def disable_idle_timeout(self) -> None:
+        """SQLite has none."""
+
     def lock_schema(self) -> None:
         """A write transaction already excludes every other writer."""
 

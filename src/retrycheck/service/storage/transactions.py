@@ -68,6 +68,9 @@ class Transaction(Protocol):
     def get_time(self) -> float:
         """Return the seconds since the Unix epoch, by the clock of the store."""
 
+    def disable_idle_timeout(self) -> None:
+        """Let this transaction wait for a file between its statements."""
+
     def lock_schema(self) -> None:
         """Exclude other migrations until this transaction ends."""
 

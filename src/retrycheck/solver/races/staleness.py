@@ -386,10 +386,7 @@ class Staleness:
         guard = None if isinstance(step, syntax.Insert) else step.index
         view, cases = self._create_view(judge_at(event), indexes, guard), []
         for source in (self.analysis.steps[index] for index in sorted(indexes)):
-            key = (
-                self._statements[source.index].step.key if source.index in self._statements else ()
-            )
-            cases.append(self._differs(source, key, view))
+            cases.append(self._differs(source, self.analysis.get_arguments(source), view))
             cases.append(self._differs(source, list_conditions(source), view, is_condition=True))
         return self._terms.disjoin(*cases)
 

@@ -173,14 +173,16 @@ class _Races:
         return terms.disjoin(*cases)
 
     def _is_stale_shared_work(self, work: Executable, rival: Touches, event: Event) -> Term:
-        """Return whether `work` is stale at `event`, and both inputs have worked on its target."""
+        """Return whether `work` is stale at `event`, and the work of `rival` competes with it."""
         terms, staleness, target = self._terms, self._staleness, get_step_target(work)
         if (visit := self._activity.run.visits.get(work.index)) is None:
             return FALSE
+        rival_targets = sorted(self._problem.checks.rival_targets[work.index])
         return terms.conjoin(
             visit.is_reached,
             *[write.is_match for step, write in self._writes if step.index == work.index],
-            *[self._has_worked(each, target, event) for each in (self._own, rival)],
+            self._has_worked(self._own, target, event),
+            terms.disjoin(*[self._has_worked(rival, each, event) for each in rival_targets]),
             terms.disjoin(
                 staleness.has_stale_values(work, event), staleness.has_stale_conditions(work, event)
             ),

@@ -314,10 +314,19 @@ def _read_worked_targets(machine: Machine, input_index: int) -> int:
 
 
 @compiled
+def _has_rival_work(machine: Machine, work_index: int, other_input: int) -> bool:
+    worked = _read_worked_targets(machine, other_input)
+    targets = get_list(machine.model, machine.model.race_steps[work_index].rival_targets)
+    has_worked = False
+    for item in range(len(targets)):
+        has_worked |= has_member(machine.terms, worked, make_number(targets[item]))
+    return has_worked
+
+
+@compiled
 def _has_stale_shared_work(machine: Machine, step_index: int, other_input: int) -> bool:
-    """Return whether work before the write is stale, on a target at which both inputs worked."""
-    store, own_targets = machine.terms, _read_worked_targets(machine, machine.actor.input_index)
-    targets = intersect_sets(store, own_targets, _read_worked_targets(machine, other_input))
+    """Return whether work before the write is stale, and the other input's competes with it."""
+    store, targets = machine.terms, _read_worked_targets(machine, machine.actor.input_index)
     work = get_list(machine.model, machine.model.race_steps[step_index].unclaimed_work)
     for item in range(len(work)):
         index, visit = work[item], find_visit(machine, work[item])
@@ -328,6 +337,7 @@ def _has_stale_shared_work(machine: Machine, step_index: int, other_input: int) 
                 or not machine.model.steps[index].is_write
             )
             and has_member(store, targets, make_number(machine.model.race_steps[index].target))
+            and _has_rival_work(machine, index, other_input)
             and (has_stale_values(machine, index) or has_stale_conditions(machine, index))
         ):
             return True
