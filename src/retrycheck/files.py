@@ -1,5 +1,6 @@
 """Read model files from disk. The submit client imports this, so it imports nothing heavy."""
 
+import json
 import os
 import stat
 from collections.abc import Iterator
@@ -87,3 +88,9 @@ def _read_file(path: str) -> bytes:
             if size > MAX_FILE_BYTES:
                 raise ModelFilesError(f"{path} exceeds the limit of {MAX_FILE_BYTES:,} bytes")
     return b"".join(chunks)
+
+
+def convert_to_utf8(content: bytes) -> bytes:
+    """Return JSON `content` without the byte order mark or the UTF-16 that a shell may add."""
+    encoding = json.detect_encoding(content)
+    return content if encoding == "utf-8" else content.decode(encoding, "replace").encode()

@@ -3,6 +3,7 @@
 So have the reported bugs of the gate, in tests/bugs.
 """
 
+import json
 import re
 from pathlib import Path
 
@@ -80,3 +81,26 @@ def test_output_never_replaces_the_base(tmp_path):
     content = path.read_bytes()
     result = run_command("check", "edit.yaml", "--base", path, "--output", path, cwd=directory)
     assert (result.returncode, path.read_bytes()) == (2, content)
+
+
+@pytest.mark.parametrize(
+    ("convert_report", "expected_code"),
+    [
+        (lambda text: text.encode("utf-8-sig"), 3),
+        (lambda text: text.replace("\n", "\r\n").encode("utf-16"), 3),
+        (lambda text: json.dumps(json.loads(text), indent=2, sort_keys=True)[:-99].encode(), 2),
+        (lambda text: text[:15].encode(), 2),
+        (lambda _: b"", 2),
+    ],
+    ids=["byte order mark", "UTF-16", "sorted and truncated", "start", "empty"],
+)
+def test_converted_or_damaged_base_report_hides_no_weakening(
+    tmp_path, convert_report, expected_code
+):
+    directory, path = CASE_DIRECTORIES[0].with_name("requirement_opted_out"), tmp_path / "base.json"
+    run_command("check", "base.yaml", "--jobs=1", "--output", path, cwd=directory)
+    path.write_bytes(convert_report(path.read_text()))
+    result = run_command("check", "edit.yaml", "--base", path, "--jobs=1", cwd=directory)
+    assert (result.returncode, "base.json is invalid" in result.stderr) == (expected_code, False)
+    replayed = run_command("replay", path, "base.yaml", cwd=directory)
+    assert replayed.returncode == expected_code % 3

@@ -1,4 +1,7 @@
-"""Release 0.1.0 wrote each report of released_reports, from the model beside it."""
+"""Release 0.1.0 wrote each report of released_reports, from the model beside it.
+
+Commit 34d13c1 wrote those of released_reports/with_findings.
+"""
 
 import json
 from pathlib import Path
@@ -95,28 +98,15 @@ def test_members_of_a_later_release_are_ignored(tmp_path):
         assert get_exit_code(report_json, later_json, "--format", name) == 0
 
 
-def convert_to_earlier_release(report_json):
-    """Return the report without the members that the release with findings lacked."""
-    document = json.loads(report_json)
-    document["model_hash"] = document.pop("earlier_model_hash", document["model_hash"])
-    document["checker_version"] = "earlier"
-    for obligation in document["obligations"]:
-        for finding in obligation.get("findings", ()):
-            del finding["steps"], finding["step_signatures"]
-            obligation["check_digest"] = "earlier"
-    return json.dumps(document).encode()
-
-
-def test_unchanged_model_matches_its_report_with_an_earlier_hash_and_without_steps(tmp_path):
-    text = (DIRECTORY.with_name("gate_cases") / "second_unkeyed_call" / "edit.yaml").read_text()
-    other = "{subscribe: orders, steps: {call: psp}, requires: {idempotency: false}}"
-    text += f"---\nservices: {{other: {{operations: {{pay: {other}}}}}}}"
-    report_json = render_model_text(text)
-    base_json = convert_to_earlier_release(report_json)
-    assert decode_report(base_json).model_hash != decode_report(report_json).model_hash
-    assert get_exit_code(report_json, base_json) == 0
-    (tmp_path / "model.yaml").write_text(text)
-    (tmp_path / "base.json").write_bytes(base_json)
-    assert run_command("replay", "base.json", "model.yaml", cwd=tmp_path).returncode == 0
-    (tmp_path / "other.json").write_bytes(render_model_text(text.replace("idempotency: false", "")))
-    assert run_command("replay", "other.json", "model.yaml", cwd=tmp_path).returncode == 2
+@pytest.mark.parametrize(
+    "path", sorted(DIRECTORY.glob("with_findings/*.json")), ids=lambda p: p.stem
+)
+def test_report_with_findings_of_an_earlier_release_matches_its_model(path):
+    model_path = path.with_suffix(".yaml")
+    for arguments in (
+        ("replay", path, model_path),
+        ("audit", path, model_path, "--jobs=1"),
+        ("check", model_path, "--base", path, "--jobs=1"),
+    ):
+        result = run_command(*arguments)
+        assert result.returncode == 0, result.stdout + result.stderr

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+import re
 import sys
 from pathlib import Path
 from typing import NamedTuple
@@ -10,10 +11,11 @@ from typing import NamedTuple
 from retrycheck.cli.destinations import protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.client.names import is_run_id
-from retrycheck.files import ModelFilesError
+from retrycheck.files import ModelFilesError, convert_to_utf8
 from retrycheck.paths import ModelSource, read_model_source
 
 _START_OF_REPORT = b'{"format":1,"model_hash":'
+_MEMBER_OF_REPORT = re.compile(rb'\s*\{.*?"(model_hash|checker_version)"\s*:', re.DOTALL)
 _MISSING_BASE_HINT = (
     "--base takes a model or a JSON report, or with `submit` a run. For a git revision, run "
     "`git worktree add --detach ../base REVISION`, and name the model in ../base"
@@ -41,7 +43,7 @@ def read_base(arguments: argparse.Namespace, *, accepts_run: bool) -> Base:
     if len(paths) == 1 and not paths[0].is_dir():
         # A report may exceed the limits of a model file, and a pipe can be read only once.
         source = ModelSource(paths[0].parent, {paths[0].name: _read_file(paths[0])})
-        if _is_report(content := source.files[paths[0].name]):
+        if _is_report(paths[0], content := convert_to_utf8(source.files[paths[0].name])):
             protect_sources(arguments, [source])
             return Base(report_json=content)
         if not paths[0].is_file():
@@ -64,12 +66,16 @@ def _read_file(path: Path) -> bytes:
         raise CommandError(f"cannot read {path}: {error.strerror}", ExitCode.INVALID) from error
 
 
-def _is_report(content: bytes) -> bool:
+def _is_report(path: Path, content: bytes) -> bool:
     """Damage must not make a report pass for an invalid model, so its start is enough."""
     import msgspec
 
     # No valid model has this key.
-    header_type = msgspec.defstruct("Header", [("model_hash", str)])
+    header_type = msgspec.defstruct("Header", [("model_hash", object, None)])
     with contextlib.suppress(ValueError, RecursionError):
-        return bool(msgspec.json.decode(content, type=header_type))
-    return content.startswith(_START_OF_REPORT)
+        return msgspec.json.decode(content, type=header_type) != header_type()
+    if not content.strip():
+        # A failed `retrycheck report > base.json` leaves such a file.
+        return path.suffix.lower() == ".json"
+    is_truncated = _START_OF_REPORT.startswith(b"".join(content.split()))
+    return is_truncated or bool(_MEMBER_OF_REPORT.match(content))

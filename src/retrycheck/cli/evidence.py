@@ -7,6 +7,7 @@ from pathlib import Path
 from retrycheck.checker.version import get_checker_version
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import add_model_argument, read_source
+from retrycheck.files import convert_to_utf8
 from retrycheck.local.cache import create_cache_directory
 from retrycheck.local.models import is_worth_caching, load_models
 from retrycheck.model.declarations import Model
@@ -24,7 +25,7 @@ def add_evidence_arguments(parser: argparse.ArgumentParser) -> None:
 
 def load_evidence(arguments: argparse.Namespace) -> tuple[Report, ModelIndex]:
     try:
-        report = decode_report(arguments.report.read_bytes())
+        report = decode_report(convert_to_utf8(arguments.report.read_bytes()))
     except (OSError, InvalidReportError) as error:
         cause = error.strerror if isinstance(error, OSError) else error
         hint = "the first argument is a file from `--format json`, and the second is the model"

@@ -10,9 +10,11 @@ from retrycheck.files import MAX_FILE_BYTES, MAX_FILE_COUNT, MAX_MODEL_BYTES
 from retrycheck.model.compiler.services import CompiledService
 from retrycheck.model.declarations import Model
 from retrycheck.model.errors import build_limit_error
+from retrycheck.model.hashing import compute_frozen_digest
 from retrycheck.model.linking.linker import Linker, LinkState
 from retrycheck.model.linking.memo import LoaderCaches, pause_garbage_collection
 from retrycheck.model.linking.parallel_jobs import ParallelMap
+from retrycheck.model.lists import resize_lists
 from retrycheck.model.locations import OperationLocations
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import get_service_name
@@ -114,21 +116,16 @@ def _count_unshared_names(state: LinkState, files: Mapping[str, bytes]) -> int:
 def _assemble_model(state: LinkState) -> Model:
     digest = compute_digest(
         (
-            list(state.topics.digests.items()),
+            [(name, _digest_declared_topic(state, name)) for name in state.topics.digests],
             list(state.externals.digests.items()),
             list(state.frozen_digests.values()),
             state.facts.digest,
             state.bounds,
         )
     )
-    opt_outs = sorted(
-        name
-        for service in state.services.values.values()
-        for name, operation in service.operations.items()
-        if "idempotency" in operation.opt_outs
-    )
-    earlier_hash = f"sha256:{digest.hex()}" if opt_outs else None
-    digest = compute_digest((digest, opt_outs)) if opt_outs else digest
+    members = list(_iter_later_members(state))
+    earlier_hash = f"sha256:{digest.hex()}" if members else None
+    digest = compute_digest((digest, members)) if members else digest
     return Model(
         state.topics.values,
         state.externals.values,
@@ -138,6 +135,24 @@ def _assemble_model(state: LinkState) -> Model:
         f"sha256:{digest.hex()}",
         earlier_hash,
     )
+
+
+def _digest_declared_topic(state: LinkState, name: str) -> bytes:
+    """The `bounds.items` of a subscriber is hashed with its operation, and not with the topic."""
+    topic = state.topics.values[name]
+    if not topic.lists:
+        return state.topics.digests[name]
+    return compute_frozen_digest(resize_lists(topic, state.item_count))
+
+
+def _iter_later_members(state: LinkState) -> Iterator[object]:
+    """Yield what the frozen form omits, because earlier releases did not hash it."""
+    for service in state.services.values.values():
+        for name, operation in service.operations.items():
+            if "idempotency" in operation.opt_outs:
+                yield name
+        for name, acceptances in service.acceptances.items():
+            yield from ((name, entry) for entry in acceptances if entry.namespace)
 
 
 def _check_file_limits(files: Mapping[str, bytes]) -> None:

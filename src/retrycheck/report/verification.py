@@ -2,6 +2,7 @@
 
 from msgspec.structs import replace
 
+from retrycheck.checker.version import get_checker_version
 from retrycheck.model.declarations import Model
 from retrycheck.plan.footprints import get_input_channel, get_output_channel
 from retrycheck.plan.index import ModelIndex
@@ -54,6 +55,13 @@ def replay_finding(
     *senders, last = finding.segments
     if senders and goal.property != "idempotency":
         raise ReplayError("only idempotency has counterexamples across operations")
+    # Another release words its executions differently, and so do the facts under which an
+    # execution of the may semantics was described.
+    is_comparable = (
+        bool(obligation.findings)
+        and finding.semantics == "must"
+        and report.checker_version == get_checker_version()
+    )
     keys = []
     for segment, receiver in zip(senders, finding.segments[1:], strict=True):
         slice_ = build_goal_slice(
@@ -61,15 +69,15 @@ def replay_finding(
         )
         goal, channel_name = _create_receiver_goal(index.model, slice_, receiver.goal.operation)
         keys.append(FindingKey(CHAIN_KIND, channel_name))
-        _replay_segment(slice_, segment, finding.semantics, obligation)
+        _replay_segment(slice_, segment, finding.semantics, is_comparable)
     slice_ = build_goal_slice(index, goal, bounds)
-    keys.append(_replay_segment(slice_, last, finding.semantics, obligation))
+    keys.append(_replay_segment(slice_, last, finding.semantics, is_comparable))
     if obligation.findings and (keys[0].kind, keys[0].target) != (finding.kind, finding.target):
         raise ReplayError(f"its execution ends in {keys[0].kind} on {keys[0].target}")
 
 
 def _replay_segment(
-    slice_: Slice, segment: Segment, semantics: Semantics, obligation: ObligationReport
+    slice_: Slice, segment: Segment, semantics: Semantics, is_comparable: bool
 ) -> FindingKey:
     """Closing findings and fixing inputs only selects among the violations of a goal."""
     goal = replace(
@@ -79,26 +87,13 @@ def _replay_segment(
     )
     slice_ = replace(slice_, goal=goal)
     replayed = replay_trace(slice_, semantics, extend_trace(slice_, segment.trace))
-    replayed = _adopt_qualifiers(replayed, segment)
-    # A release without findings worded its executions differently, and so do the facts under
-    # which an execution of the may semantics was described.
-    is_comparable = bool(obligation.findings) and semantics == "must"
     if is_comparable and replayed != segment:
         # A check describes only what its reduced slice holds.
-        reduced = _adopt_qualifiers(
-            replay_trace(reduce_slice(slice_), semantics, segment.trace), segment
-        )
+        reduced = replay_trace(reduce_slice(slice_), semantics, segment.trace)
         replayed = reduced if reduced.violation.step == replayed.violation.step else replayed
     if replayed != segment if is_comparable else replayed.violation.step != segment.violation.step:
         raise ReplayError(f"the description of {slice_.goal.operation} differs from its trace")
     return replayed.violation.finding_key
-
-
-def _adopt_qualifiers(replayed: Segment, stored: Segment) -> Segment:
-    """The findings of an earlier release have neither a namespace nor a part."""
-    if stored.violation.namespace or stored.violation.part:
-        return replayed
-    return replace(replayed, violation=replace(replayed.violation, namespace="", part=""))
 
 
 def _create_receiver_goal(model: Model, sender: Slice, receiver_name: str) -> tuple[Goal, str]:

@@ -99,9 +99,9 @@ def compile_service(
         key: compute_digest(freeze_operation(item.operation)) for key, item in declared.items()
     }
     acceptances = {key: item.acceptances for key, item in declared.items() if item.acceptances}
-    frozen_digest = compute_frozen_digest(
-        (name, tables, frozen_digests, *([acceptances] if acceptances else []))
-    )
+    # `Model.earlier_hash` ignores the namespaces, and the loader adds them to `content_hash`.
+    bare = {key: [replace(a, namespace="") for a in items] for key, items in acceptances.items()}
+    frozen_digest = compute_frozen_digest((name, tables, frozen_digests, *([bare] if bare else [])))
     operations = add_default_requirements(
         context, {key: item.operation for key, item in declared.items()}, tables
     )
@@ -111,7 +111,13 @@ def compile_service(
     }
     return CompiledService(
         cache_key,
-        Service(name, tables, operations, compute_digest((frozen_digest, digests)), acceptances),
+        Service(
+            name,
+            tables,
+            operations,
+            compute_digest((frozen_digest, digests, acceptances)),
+            acceptances,
+        ),
         frozen_digest,
         digests,
         {key: _locate_operation(declared[key], operation) for key, operation in operations.items()},
