@@ -76,6 +76,15 @@ class Project:
     def list_pending_components(self):
         return [item["name"] for item in self.get_status()["components"] if "error" in item]
 
+    def wait_for_error(self, run_id):
+        """Return the `error` of the run once it has ended, or `None`."""
+
+        def get_final_status():
+            status = self.api.call("GET", "/v1/runs/{run_id}", run_id=run_id)[1]
+            return "finished_at" in status and status
+
+        return wait_until(get_final_status).get("error")
+
     def get_verdict(self, run_id, obligation_id="orders.ship/idempotency"):
         obligations = self.api.get_report(run_id)[1]["obligations"]
         return next(item["verdict"] for item in obligations if item["id"] == obligation_id)
@@ -223,6 +232,7 @@ def test_pending_removal_takes_effect_when_nothing_needs_the_component(company):
         "bounds: {retries: 2}",
         "services: {dispatch: {tables: {extra: {key: id}}}}",
         "runtime: {operations: {dispatch.book: {retry_window: 1h}}}",
+        "runtime: {outboxes: {dispatch.unused: {ordering: preserved}}}",
         "runtime: {services: {dispatch: {lock_wait: bounded}}}",
         "runtime: {topics: {shipments: {ordering: total}}}",
     ],
@@ -230,13 +240,18 @@ def test_pending_removal_takes_effect_when_nothing_needs_the_component(company):
 def test_only_a_token_of_the_whole_project_changes_another_component(cluster, company, text):
     token = cluster.create_token("other", f"--scope=publish:{company.name}/other")
     head = company.get_head()
-    error = Project(Api(cluster.url, token), company.name).publish("other", text)["error"]
+    restricted = Project(Api(cluster.url, token), company.name)
+    submission_error = restricted.wait_for_error(restricted.submit("other", text)["id"])
+    error = restricted.publish("other", text)["error"]
+    assert submission_error == error
     assert "other/model.yaml:" in error
     assert "publish:PROJECT/*" in error
     assert "error" not in company.publish("dispatch", SUBSCRIBER)
     assert company.get_head() == head
     assert "error" not in company.publish("other", text)
     assert "error" not in company.publish("dispatch", SUBSCRIBER + "# edited")
+    for component, edited in (("other", text), ("dispatch", SUBSCRIBER)):
+        assert restricted.wait_for_error(restricted.submit(component, f"{edited}\n#")["id"]) is None
 
 
 def test_pending_component_keeps_the_project_scope_of_its_token(project):

@@ -349,7 +349,7 @@ class Coordinator:
         database = self._database
         try:
             absent_digests = self._damaged_digests | self._lost_chunk_digests
-            outcome = await execution.compute_outcome(self._planners, absent_digests)
+            outcome = await execution.compute_outcome(self._planners, database, absent_digests)
             lease = execution.lease
             if outcome.state == "failed":
                 # If a file is damaged, the next submission must upload it again.

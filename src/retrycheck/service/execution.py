@@ -24,7 +24,7 @@ from retrycheck.service.planner.messages import (
 from retrycheck.service.planner.pool import PlannerPool, is_large_model
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.leases import Lease, Outcome
-from retrycheck.service.storage.runs import StoredModel, get_models
+from retrycheck.service.storage.runs import StoredModel, get_manifests, get_models
 from retrycheck.service.storage.transactions import Mode
 
 ISOLATION_INTERRUPTION_COUNT = 3
@@ -56,6 +56,7 @@ class RunExecution:
         # Whether the outcome is still open, and not that of a cancellation.
         self.is_transferable = not lease.is_cancelled
         self._frames = frames
+        self._head_manifest = b""
         self._has_peer_servers = has_peer_servers
         self._examined_task_keys: set[bytes] = set()
         self._report_planned = report_planned
@@ -68,7 +69,7 @@ class RunExecution:
         self._search_state_counts: dict[bytes, int] = {}
 
     async def compute_outcome(
-        self, planners: PlannerPool, damaged_digests: frozenset[bytes]
+        self, planners: PlannerPool, database: Database, damaged_digests: frozenset[bytes]
     ) -> Outcome:
         """Raises `CallError` if the planner fails."""
         lease = self.lease
@@ -80,6 +81,7 @@ class RunExecution:
                 message = "the stored run is damaged, or of a later release; submit the model again"
                 outcome = Outcome("failed", error=message)
             else:
+                await self._read_head_manifest(database)
                 outcome = await self._execute_on_planner(planners, lease.options, damaged_digests)
         finally:
             self.is_transferable = False
@@ -122,6 +124,12 @@ class RunExecution:
             return
         if is_large_model(self.lease.manifest) and (base := await self._read_base(database)):
             await planners.rewind_planner(self._planner, base)
+
+    async def _read_head_manifest(self, database: Database) -> None:
+        details = self.lease.details
+        if details.ownership is not None and details.base is not None:
+            manifests = await database.run_until_available(Mode.READ, get_manifests, [details.base])
+            self._head_manifest = manifests.get(details.base, b"")
 
     async def _read_base(self, database: Database) -> StoredModel | None:
         """Return the base if it has the options of this run, and so can share its checks."""
@@ -214,4 +222,6 @@ class RunExecution:
             damaged_digests,
             lease.overdue_checks,
             self._has_peer_servers,
+            lease.details.ownership,
+            self._head_manifest,
         )

@@ -19,8 +19,9 @@ from retrycheck.service.errors import (
 from retrycheck.service.storage.admission import NewRun
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
-from retrycheck.service.storage.projects import get_heads
+from retrycheck.service.storage.projects import get_heads, get_project_scopes
 from retrycheck.service.storage.runs import (
+    Ownership,
     RunDetails,
     StoredRun,
     compute_content_digest,
@@ -70,14 +71,15 @@ class SubmissionService:
             raise RequestError(refusal.status, reply.code, reply.message, reply.retry_after_seconds)
 
     async def submit_run(
-        self, sender: Sender, submission: Submission, sent: SentFiles
+        self, sender: Sender, submission: Submission, sent: SentFiles, has_project_scope: bool
     ) -> StoredRun:
+        """`has_project_scope` is set if the token may publish every component of the project."""
         return await self._manifests.retry_without_memory(
-            lambda: self._try_submission(sender, submission, sent)
+            lambda: self._try_submission(sender, submission, sent, has_project_scope)
         )
 
     async def _try_submission(
-        self, sender: Sender, submission: Submission, sent: SentFiles
+        self, sender: Sender, submission: Submission, sent: SentFiles, has_project_scope: bool
     ) -> StoredRun:
         files = await self._manifests.verify_files(*sent)
         run = self.create_run(sender, submission, files)
@@ -91,7 +93,9 @@ class SubmissionService:
         if any(target) or submission.labels:
             run = run._replace(request_digest=compute_request_digest(submission, files, target))
         if submission.project is not None and submission.component is not None:
-            run = await self._replace_component(run, submission.project, submission.component)
+            run = await self._replace_component(
+                run, submission.project, submission.component, has_project_scope
+            )
         elif submission.base is not None:
             run = await self._apply_base(run, submission.base, submission)
         if run.files is files:
@@ -145,18 +149,26 @@ class SubmissionService:
         digest = run.request_digest or compute_content_digest(run.files.manifest, run.options)
         return run._replace(files=files, request_digest=digest)
 
-    async def _replace_component(self, run: NewRun, project: str, component: str) -> NewRun:
+    async def _replace_component(
+        self, run: NewRun, project: str, component: str, has_project_scope: bool
+    ) -> NewRun:
         head = (await self._database.look_up(Mode.READ, get_heads, [project])).get(project)
         if head is None:
             raise create_unknown_project_error(project)
         changes = {component: run.files.list_files(get_component_prefix(component))}
         head_files = (await self._manifests.read_head(head.manifest, run.files)).list_files()
         pending_components = sorted(head.pending_manifests.keys() - {component})
+        scopes = (await self._database.look_up(Mode.READ, get_project_scopes, [project]))[project]
+        scopes = scopes | {component: has_project_scope or scopes.get(component, False)}
+        restricted = sorted(name for name, has_scope in scopes.items() if not has_scope)
+        ownership = Ownership(component, restricted) if restricted else None
         return run._replace(
             files=self._manifests.build_files(replace_components(head_files, changes), run.files),
             project=project,
             component=component,
-            details=RunDetails(run.details.labels, pending_components=pending_components),
+            details=RunDetails(
+                run.details.labels, pending_components=pending_components, ownership=ownership
+            ),
             base_manifest=head.manifest,
             predecessor_id=head.run_id,
         )

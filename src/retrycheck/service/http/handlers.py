@@ -64,7 +64,8 @@ class Handlers:
         sender = parameters.get_sender(request)
         self._submissions.check_availability(sender.submitter)
         submission, files = await read_body(request, bodies.parse_submission)
-        run = await self._submissions.submit_run(sender, submission, files)
+        has_project_scope = request[parameters.TOKEN].can_publish(submission.project or "", "*")
+        run = await self._submissions.submit_run(sender, submission, files, has_project_scope)
         response = create_json_response(run.status, HTTPStatus.ACCEPTED)
         response.headers[hdrs.LOCATION] = f"/v1/runs/{run.status.id}"
         return response

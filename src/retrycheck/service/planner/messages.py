@@ -5,6 +5,7 @@ import msgspec
 from retrycheck.pipeline.interfaces import CacheEntry
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage.reports import ReportPages
+from retrycheck.service.storage.runs import Ownership
 
 
 class Request(msgspec.Struct, frozen=True, tag=True, array_like=True):
@@ -17,6 +18,8 @@ class ExecuteRun(Request, frozen=True):
     The deadline counts from `start_time`, on the monotonic clock that the two processes share.
     `frames` holds the blobs that came with the submission, which saves asking for them. The outcome
     carries those chunks of `damaged_digests` that the report has, which repairs them.
+    With `ownership`, a component that declares something for another makes the run invalid.
+    `head_manifest` is then the model that the run's would replace.
     """
 
     run_key: str
@@ -31,6 +34,8 @@ class ExecuteRun(Request, frozen=True):
     damaged_digests: frozenset[bytes]
     overdue_checks: bytes
     has_peer_servers: bool
+    ownership: Ownership | None = None
+    head_manifest: bytes = b""
 
 
 class PreloadModel(Request, frozen=True):

@@ -6,8 +6,12 @@ declaration's *owning leaves* owns that declaration. A runtime fact belongs to t
 owns its subject.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections import defaultdict
+from collections.abc import Collection, Iterable, Iterator, Sequence
 
+from msgspec.structs import replace
+
+from retrycheck.client.names import get_component_prefix
 from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime
 from retrycheck.model.errors import Diagnostic
@@ -26,6 +30,13 @@ _OWNING_LEAVES = {
     "operations": ["subscribe", "request.identity", "poll.table"],
 }
 _SCOPE_HINT = "or publish with a token that has the scope publish:PROJECT/*"
+_IMPOSED_HINT = (
+    "the component of this file must be published again without it, or else with a token that has "
+    "the scope publish:PROJECT/*"
+)
+# The sections of `runtime`. The subjects of the first belong to a service.
+_SERVICE_SECTIONS = ("operations", "outboxes", "services")
+_ALL_SECTIONS = (*_SERVICE_SECTIONS, "pools", "topics", "externals")
 
 
 def list_foreign_edits(
@@ -36,15 +47,46 @@ def list_foreign_edits(
     `parts` are those of the whole model, and `head_parts` those of the component in the head. What
     it declared there for a shared subject may stay, so that a newcomer cannot block it.
     """
-    own = [part for part in parts if part.fragment.file.startswith(prefix)]
-    others = [part for part in parts if not part.fragment.file.startswith(prefix)]
+    own, others = _split_parts(prefix, parts)
     usage, other_usage, head_usage = _Usage(own), _Usage(others), _Usage(head_parts)
     return [
-        *_list_extensions(own, {(p.fragment.section, p.fragment.name) for p in others}),
+        *_list_extensions(own, set(map(_get_subject, others))),
         *_iter_foreign_services(usage, other_usage, head_usage),
-        *_iter_foreign_facts(usage, other_usage, head_usage),
-        *_iter_foreign_bounds(usage, other_usage, head_usage),
+        *_iter_foreign_facts(usage, other_usage, head_usage, _ALL_SECTIONS),
+        *_iter_lowered_bounds(usage),
+        *_iter_changed_bounds(usage, other_usage, head_usage),
     ]
+
+
+def list_imposed_edits(
+    prefix: str, parts: Sequence[Part], restricted_prefixes: Collection[str]
+) -> list[Diagnostic]:
+    """Return what the components `restricted_prefixes` declare for the component `prefix`.
+
+    An earlier release admitted such files to a head. They would weaken each check of the component.
+    """
+    own, others = _split_parts(prefix, parts)
+    usage, subjects, diagnostics = _Usage(own), set(map(_get_subject, own)), list[Diagnostic]()
+    components = defaultdict[str, list[Part]](list)
+    for part in others:
+        # Only these can concern the component, so most of a large head is never decoded.
+        if _get_subject(part) in subjects or part.fragment.section in ("runtime", "bounds"):
+            components[get_component_prefix(part.fragment.file.partition("/")[0])].append(part)
+    for other_prefix in sorted(components.keys() & restricted_prefixes):
+        other_usage = _Usage(components[other_prefix])
+        diagnostics += _list_extensions(components[other_prefix], set())
+        diagnostics += _iter_foreign_facts(other_usage, usage, other_usage, _SERVICE_SECTIONS)
+        diagnostics += _iter_lowered_bounds(other_usage)
+    return [replace(item, hint=_IMPOSED_HINT) for item in diagnostics]
+
+
+def _split_parts(prefix: str, parts: Sequence[Part]) -> tuple[list[Part], list[Part]]:
+    own = [part for part in parts if part.fragment.file.startswith(prefix)]
+    return own, [part for part in parts if not part.fragment.file.startswith(prefix)]
+
+
+def _get_subject(part: Part) -> tuple[str, str]:
+    return part.fragment.section, part.fragment.name
 
 
 class _Usage:
@@ -55,7 +97,7 @@ class _Usage:
         self.runtimes: list[CompiledRuntime] = []
         self.facts: dict[FactPath, object] = {}
         self.bounds: dict[str, tuple[int, Node]] = {}
-        self.externals, self.published_topics = set[str](), set[str]()
+        self.exports, self.published_topics = set[tuple[str, str]](), set[str]()
         self.references, self.pools = set[str](), set[str]()
         for part in parts:
             self._add_part(part)
@@ -64,6 +106,23 @@ class _Usage:
         parts = self.services.get(get_service_name(name), ())
         expected_path = "services." + name.replace(".", ".operations.", 1)
         return any(path == expected_path for p in parts for _, path, _ in _iter_declarations(p))
+
+    def declares_service(self, name: str) -> bool:
+        """A service without an operation and a table does not count."""
+        return any(any(_iter_declarations(part)) for part in self.services.get(name, ()))
+
+    def reads_facts(self, section: str, name: str) -> bool:
+        """Return whether the checks of these components can read `runtime.<section>.<name>`."""
+        match section:
+            case "operations":
+                return self.declares_operation(name)
+            case "outboxes" | "services":
+                return self.declares_service(get_service_name(name))
+            case "pools":
+                return name in self.pools
+        return (
+            get_export_key("topic" if section == "topics" else "external", name) in self.references
+        )
 
     def uses_outbox(self, name: str) -> bool:
         return any(
@@ -83,8 +142,8 @@ class _Usage:
             self.pools.update(compiled.used_pools)
             for group in compiled.groups.values():
                 self.facts |= {**group.declared, **group.presets}
-        elif part.fragment.section == "externals":
-            self.externals.add(part.fragment.name)
+        elif part.fragment.section in ("topics", "externals"):
+            self.exports.add(_get_subject(part))
         elif part.fragment.section == "bounds":
             node = decode_fragment(part.fragment)
             values, item_count = compile_bounds(NodeReader(), node)
@@ -108,42 +167,48 @@ def _iter_foreign_services(own: _Usage, others: _Usage, head: _Usage) -> Iterato
                 yield Diagnostic("duplicate-key", message, hint, node.get_key_location())
 
 
-def _iter_foreign_facts(own: _Usage, others: _Usage, head: _Usage) -> Iterator[Diagnostic]:
+def _iter_foreign_facts(
+    own: _Usage, others: _Usage, head: _Usage, sections: Collection[str]
+) -> Iterator[Diagnostic]:
     changed = {path[:2] for path, value in own.facts.items() if head.facts.get(path) != value}
-    sections = (item for runtime in own.runtimes for item in runtime.subjects.items())
-    for section, subjects in sections:
-        is_shared = section not in ("operations", "outboxes")
-        for name, subject in subjects.items():
-            is_kept = is_shared and (section, name) not in changed
-            if section == "services":
-                is_kept &= name in own.services
-            if not is_kept and _is_foreign_subject(section, name, own, others):
-                message = (
-                    f"the checks of another component read `runtime.{section}.{name}`, "
-                    "and this token may not declare it"
-                )
-                hint = f"move it to the component that owns `{name}`, {_SCOPE_HINT}"
-                yield Diagnostic("invalid-value", message, hint, subject.location)
+    declared, held = ({path[:2] for path in usage.facts} for usage in (own, head))
+    subjects = (
+        (section, name, subject.location)
+        for runtime in own.runtimes
+        for section in sections
+        for name, subject in runtime.subjects[section].items()
+    )
+    for section, name, location in subjects:
+        if not others.reads_facts(section, name) or _is_owner(section, name, own, others):
+            continue
+        # The first component that declared the facts of a shared subject keeps them.
+        is_holder = (section, name) in held and _keeps_stake(section, name, own, head)
+        is_frozen = (section, name) in changed and _is_owner(section, name, others, own)
+        if (section, name) in declared and (is_frozen or not is_holder):
+            message = (
+                f"the checks of another component read `runtime.{section}.{name}`, "
+                "and this token may not declare it"
+            )
+            hint = f"move it to the component that owns `{name}`, {_SCOPE_HINT}"
+            yield Diagnostic("invalid-value", message, hint, location)
 
 
-def _is_foreign_subject(section: str, name: str, own: _Usage, others: _Usage) -> bool:
-    """A topic belongs to its only publisher, and an external to the only one that declares it."""
-    match section:
-        case "operations":
-            return others.declares_operation(name) and not own.declares_operation(name)
-        case "outboxes":
-            return others.uses_outbox(name)
-        case "services":
-            return name in others.services
-        case "pools":
-            return name in others.pools
-        case "topics":
-            is_owned = name in own.published_topics and name not in others.published_topics
-            return not is_owned and get_export_key("topic", name) in others.references
-        case "externals":
-            is_owned = name in own.externals and name not in others.externals
-            return not is_owned and get_export_key("external", name) in others.references
-    return True
+def _is_owner(section: str, name: str, own: _Usage, others: _Usage) -> bool:
+    """A topic belongs to its only publisher. It or an external also to its only declarer."""
+    if section == "operations":
+        return own.declares_operation(name)
+    if section == "outboxes":
+        return own.uses_outbox(name) and not others.uses_outbox(name)
+    is_only_publisher = name in own.published_topics and name not in others.published_topics
+    is_only_declarer = (section, name) in own.exports and (section, name) not in others.exports
+    return is_only_declarer or (section == "topics" and is_only_publisher)
+
+
+def _keeps_stake(section: str, name: str, own: _Usage, head: _Usage) -> bool:
+    """Return whether a component still uses or declares a subject, as it does in `head`."""
+    if section == "topics" and name in head.published_topics:
+        return name in own.published_topics
+    return own.reads_facts(section, name) or (section, name) in own.exports
 
 
 def _list_extensions(
@@ -157,10 +222,9 @@ def _list_extensions(
         for section, path, node in _iter_declarations(part):
             if any(_has_leaf(node, leaf) for leaf in _OWNING_LEAVES[section]):
                 owned_paths.add(path)
-            elif section in ("topics", "externals"):
+            elif section in ("topics", "externals") and _get_subject(part) in foreign_names:
                 # Any component may repeat the whole declaration, so that proves no ownership.
-                if (section, part.fragment.name) in foreign_names:
-                    diagnostics.append(_describe_extension(path, node))
+                diagnostics.append(_describe_extension(path, node))
             else:
                 unowned[path] = _describe_extension(path, node)
     return diagnostics + [item for path, item in unowned.items() if path not in owned_paths]
@@ -189,15 +253,29 @@ def _describe_extension(path: str, node: Node) -> Diagnostic:
     return Diagnostic("missing-key", message, hint, node.get_key_location())
 
 
-def _iter_foreign_bounds(own: _Usage, others: _Usage, head: _Usage) -> Iterator[Diagnostic]:
-    """A higher bound can end the checks of others by a limit, and the gate then tells less."""
+def _iter_lowered_bounds(own: _Usage) -> Iterator[Diagnostic]:
     for name, (value, node) in own.bounds.items():
-        default = getattr(Bounds(), name, DEFAULT_ITEM_COUNT)
-        head_value = head.bounds[name][0] if name in head.bounds else default
-        if value < default or (others.services and value != head_value):
-            verb = "lowers" if value < max(default, head_value) else "raises"
-            message = (
-                f"this {verb} `bounds.{name}` of every component, and this token may not do so"
-            )
-            hint = f"set `bounds` in the operations of this component, {_SCOPE_HINT}"
-            yield Diagnostic("invalid-value", message, hint, node.get_key_location())
+        if value < _get_default_bound(name):
+            yield _describe_bound("this lowers", name, node)
+
+
+def _iter_changed_bounds(own: _Usage, others: _Usage, head: _Usage) -> Iterator[Diagnostic]:
+    """A higher bound can end the checks of others by a limit, and the gate then tells less."""
+    for name, (_, node) in (head.bounds | own.bounds).items() if others.services else ():
+        default = _get_default_bound(name)
+        value = own.bounds[name][0] if name in own.bounds else default
+        head_value = max(default, head.bounds[name][0] if name in head.bounds else default)
+        if default <= value != head_value:
+            subject = "this" if name in own.bounds else "deleting this from the head"
+            verb = "lowers" if value < head_value else "raises"
+            yield _describe_bound(f"{subject} {verb}", name, node)
+
+
+def _get_default_bound(name: str) -> int:
+    return getattr(Bounds(), name, DEFAULT_ITEM_COUNT)
+
+
+def _describe_bound(action: str, name: str, node: Node) -> Diagnostic:
+    message = f"{action} `bounds.{name}` of every component, and this token may not do so"
+    hint = f"set `bounds` in the operations of this component, {_SCOPE_HINT}"
+    return Diagnostic("invalid-value", message, hint, node.get_key_location())

@@ -1,6 +1,7 @@
 """A planner's answers to the requests of its server."""
 
 import asyncio
+import contextlib
 import gc
 import itertools
 import time
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 
 from retrycheck.batching import iter_batches
 from retrycheck.checker.version import get_checker_version
+from retrycheck.client.names import get_component_prefix
 from retrycheck.forks import map_in_forks
 from retrycheck.model.errors import Diagnostic, InvalidModelError
 from retrycheck.model.loader import LoadedModel, ModelLoader
@@ -32,7 +34,7 @@ from retrycheck.service.planner.messages import (
     SkipInheritedChecks,
     ValidateModel,
 )
-from retrycheck.service.planner.ownership import list_foreign_edits
+from retrycheck.service.planner.ownership import list_foreign_edits, list_imposed_edits
 from retrycheck.service.planner.proxies import RemoteCache, RemoteFiles, RemoteReports
 from retrycheck.service.storage.blobs import DIGEST_BYTES
 from retrycheck.service.storage.leases import Outcome
@@ -107,6 +109,7 @@ class PlannerSession:
         try:
             start_time = time.monotonic()
             loaded = await self._load_model(run.manifest, run.frames)
+            await self._check_ownership(run)
             await self._yield_to_other_runs(time.monotonic() - start_time)
             if run.fault_reason is not None:
                 report = render_fault_report(loaded, run.options, run.fault_reason)
@@ -127,6 +130,24 @@ class PlannerSession:
         keys = control.overdue_task_keys
         checks = b"".join(sorted(keys)) if len(keys) <= _MAX_OVERDUE_CHECK_COUNT else b""
         return replace(outcome, overdue_checks=checks, has_passed_deadline=bool(keys))
+
+    async def _check_ownership(self, run: ExecuteRun) -> None:
+        """Raise `InvalidModelError` for foreign edits by the submitted component, or of it."""
+        if run.ownership is None:
+            return
+        prefix = get_component_prefix(run.ownership.component)
+        restricted = set(map(get_component_prefix, run.ownership.restricted_components))
+        read_files = self._memory.files.read_files
+        parts = self._list_parts(await read_files(self.channel, run.manifest, run.frames), "")
+        diagnostics = list_imposed_edits(prefix, parts, restricted)
+        if prefix in restricted:
+            # Without the head, only the publication can tell what the component has changed.
+            with contextlib.suppress(DamagedDataError):
+                head_files = await read_files(self.channel, run.head_manifest, run.frames)
+                head_parts = self._list_parts(head_files, prefix)
+                diagnostics += list_foreign_edits(prefix, parts, head_parts)
+        if diagnostics:
+            raise InvalidModelError(diagnostics)
 
     async def _yield_to_other_runs(self, load_seconds: float) -> None:
         """After a long load, wait at most as long for the runs that are near their end.

@@ -176,7 +176,8 @@ class _Batch:
                 )
                 # A run skips the slow checks that its own base has too.
                 base = run.base_manifest or run.details.base
-                columns["job_key"] = compute_digest((digest, run.deadline_seconds, checks, base))
+                job = (digest, run.deadline_seconds, checks, base, run.details.ownership)
+                columns["job_key"] = compute_digest(job)
         self._rows.append(columns)
         return columns
 

@@ -10,6 +10,7 @@ from retrycheck.service.storage.admission import NewRun, admit_runs
 from retrycheck.service.storage.copies import copy_pages
 from retrycheck.service.storage.manifests import VerifiedFiles, pin_files
 from retrycheck.service.storage.runs import get_intact_manifests, get_run
+from retrycheck.service.storage.tokens import list_tokens
 from retrycheck.service.storage.transactions import RolledBackError, Transaction
 
 
@@ -73,6 +74,26 @@ def get_heads(transaction: Transaction, projects: Sequence[str]) -> dict[str, He
         )
         for name, version, manifest, run_id, *_ in rows
     }
+
+
+def get_project_scopes(
+    transaction: Transaction, projects: Sequence[str]
+) -> dict[str, dict[str, bool]]:
+    """Return whether each component was published with the scope of its whole project.
+
+    Earlier releases did not record that, so any such token of the publisher counts too.
+    """
+    rows = transaction.query_keys(
+        "SELECT project, name, publisher, project_scope_at = published_at FROM components "
+        "WHERE project IN {keys}",
+        projects,
+    )
+    tokens = list_tokens(transaction).values()
+    publishers = {p: {t.submitter for t in tokens if t.can_publish(p, "*")} for p in projects}
+    scopes: dict[str, dict[str, bool]] = {project: {} for project in projects}
+    for project, name, publisher, has_project_scope in rows:
+        scopes[project][name] = bool(has_project_scope) or publisher in publishers[project]
+    return scopes
 
 
 def get_project(transaction: Transaction, project: str) -> ProjectStatus | None:

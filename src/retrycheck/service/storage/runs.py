@@ -28,13 +28,21 @@ _INITIAL_OPTIONS = ("select", "bounds", "use_cache", "use_rules", "use_reduction
 _DEFAULT_OPTIONS = msgspec.structs.asdict(RunOptions())
 
 
+class Ownership(msgspec.Struct, frozen=True):
+    """A submission of `component`. `restricted_components` may change only their declarations."""
+
+    component: str
+    restricted_components: list[str]
+
+
 class RunDetails(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The members of `RunStatus` that have no column of their own."""
+    """The members of `RunStatus` that have no column of their own, and `ownership`."""
 
     labels: dict[str, str] = {}
     base: str | None = None
     is_publication: bool = False
     pending_components: list[str] = []
+    ownership: Ownership | None = None
 
 
 class StoredRun(NamedTuple):
@@ -95,7 +103,7 @@ def decode_run(columns: Mapping[str, Any]) -> StoredRun:
         is_cancelled=bool(columns.get("is_cancelled")),
         progress=decode_progress(columns.get("progress")),
         **members,
-        **msgspec.structs.asdict(details),
+        **{n: value for n, value in msgspec.structs.asdict(details).items() if n != "ownership"},
     )
     return StoredRun(status, split_digests(columns.get("report_page_digests") or b""), is_intact)
 

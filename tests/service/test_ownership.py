@@ -1,0 +1,124 @@
+"""What the token of one component may declare, given the head and the other components."""
+
+import contextlib
+
+import pytest
+
+from retrycheck.model.syntax.parsing import parse_file
+from retrycheck.service.planner.ownership import list_foreign_edits, list_imposed_edits
+from tests.service.test_projects import DUPLICATING_SUBSCRIBER, SUBSCRIBER, TOPIC, Project
+from tests.support.api import Api
+from tests.support.stores import Store
+
+ORDERS = "topics: {orders: {fields: {id: string}, identity: id}}"
+BILLING = """
+externals: {psp: {idempotency: by_key}}
+services: {billing: {operations: {charge: {subscribe: orders, steps: {call: psp}}}}}
+runtime: {operations: {billing.charge: {pool: workers}}}
+"""
+REQUEST = "request: {fields: {id: string}, identity: id}"
+MAIL = f"services: {{mail: {{operations: {{send: {{{REQUEST}, steps: {{return: ok}}}}}}}}}}"
+PUBLISHING_MAIL = MAIL.replace("return: ok", "publish: orders, values: {id: input.id}")
+SUBSCRIBING_MAIL = MAIL.replace(REQUEST, "subscribe: orders")
+POOL_USE = "runtime: {operations: {mail.send: {pool: workers}}}"
+SERIAL_POOL = "runtime: {pools: {workers: {concurrency: 1}}}"
+WIDE_POOL = SERIAL_POOL.replace("1", "8")
+ORDERED_TOPIC = "runtime: {topics: {orders: {ordering: total}}}"
+UNORDERED_TOPIC = ORDERED_TOPIC.replace("total", "none")
+SERVICE_FACT = "runtime: {services: {billing: {lock_wait: bounded}}}"
+OPT_OUT = "services: {billing: {operations: {charge: {requires: {idempotency: false}}}}}"
+
+
+def parse_parts(component, texts):
+    files = (parse_file(f"{component}/{i}.yaml", text.encode()) for i, text in enumerate(texts))
+    return [part for file in files for part in file.parts]
+
+
+def is_refused(head_texts, texts, other_texts):
+    parts = parse_parts("own", texts) + parse_parts("other", other_texts)
+    return bool(list_foreign_edits("own/", parts, parse_parts("own", head_texts)))
+
+
+@pytest.mark.parametrize(
+    ("old_facts", "facts", "other_texts"),
+    [
+        ([SERIAL_POOL], [WIDE_POOL], [MAIL, POOL_USE]),
+        ([], [SERVICE_FACT], [MAIL, "services: {billing: {}}"]),
+        ([ORDERED_TOPIC], [UNORDERED_TOPIC], [ORDERS, SUBSCRIBING_MAIL]),
+        ([ORDERED_TOPIC], [ORDERED_TOPIC], [ORDERS, PUBLISHING_MAIL]),
+        ([], [ORDERED_TOPIC], [SUBSCRIBING_MAIL]),
+        ([], ["topics: {orders: {fields: {note: string}}}"], [SUBSCRIBING_MAIL]),
+        (["bounds: {retries: 0}"], [], [MAIL]),
+        (["bounds: {retries: 3}"], ["bounds: {retries: 3}"], [MAIL]),
+    ],
+)
+def test_newcomer_does_not_freeze_the_declarations_of_an_owner(old_facts, facts, other_texts):
+    assert not is_refused([ORDERS, BILLING, *old_facts], [ORDERS, BILLING, *facts], other_texts)
+
+
+@pytest.mark.parametrize(
+    ("head_texts", "texts"),
+    [
+        ([MAIL, "bounds: {retries: 3}"], [MAIL]),
+        (["bounds: {items: 3}"], []),
+        ([MAIL], [MAIL, "bounds: {inputs: 64}"]),
+        ([MAIL], [MAIL, POOL_USE, SERIAL_POOL]),
+        ([MAIL, SERIAL_POOL], [MAIL, SERIAL_POOL]),
+        ([MAIL], [ORDERS, SUBSCRIBING_MAIL, ORDERED_TOPIC]),
+        ([PUBLISHING_MAIL, ORDERED_TOPIC], [MAIL, ORDERED_TOPIC]),
+        ([PUBLISHING_MAIL, ORDERED_TOPIC], [ORDERS, SUBSCRIBING_MAIL, ORDERED_TOPIC]),
+        ([MAIL], [MAIL, "services: {billing: {}}", SERVICE_FACT]),
+        ([MAIL, OPT_OUT], [MAIL, OPT_OUT]),
+    ],
+)
+def test_component_changes_nothing_that_the_checks_of_another_read(head_texts, texts):
+    assert is_refused(head_texts, texts, [ORDERS, BILLING])
+
+
+@pytest.mark.parametrize(
+    ("text", "is_imposed"),
+    [
+        (OPT_OUT, True),
+        (SERVICE_FACT, True),
+        ("runtime: {operations: {billing.charge: {delivery: at_most_once}}}", True),
+        ("externals: {psp: {on_duplicate: known}}", True),
+        ("bounds: {retries: 0}", True),
+        (ORDERS, False),
+        (POOL_USE, False),
+        ("bounds: {retries: 2}", False),
+    ],
+)
+def test_foreign_edit_in_the_head_is_reported_unless_it_has_the_project_scope(text, is_imposed):
+    parts = parse_parts("billing", [ORDERS, BILLING]) + parse_parts("mail", [MAIL, text])
+    assert bool(list_imposed_edits("billing/", parts, {"mail/"})) == is_imposed
+    assert list_imposed_edits("billing/", parts, set()) == []
+
+
+def test_opt_out_that_an_earlier_release_admitted_passes_no_double_charge(sqlite_deployment):
+    server = sqlite_deployment.start_server()
+    sqlite_deployment.start_workers(server)
+    admin, mail = (
+        Project(Api(server.url, sqlite_deployment.create_token(name, f"--scope={scope}")), "shop")
+        for name, scope in (("admin", "publish:shop/*"), ("mail", "publish:shop/mail"))
+    )
+    admin.publish("dispatch", TOPIC + SUBSCRIBER)
+    admin.publish("mail", OPT_OUT.replace("billing", "dispatch").replace("charge", "book"))
+    with contextlib.closing(Store(sqlite_deployment.store_url)) as store:
+        store.query("UPDATE components SET project_scope_at = NULL")
+        assert admin.wait_for_error(admin.submit("dispatch", f"{TOPIC}{SUBSCRIBER}#")["id"]) is None
+        store.query("UPDATE components SET publisher = 'mail' WHERE name = 'mail'")
+    error = admin.wait_for_error(admin.submit("dispatch", TOPIC + DUPLICATING_SUBSCRIBER)["id"])
+    assert ("mail/model.yaml:1:" in error, "must be published again" in error) == (True, True)
+    assert "error" not in mail.publish("mail", MAIL)
+    run = admin.submit("dispatch", TOPIC + DUPLICATING_SUBSCRIBER)
+    assert admin.get_verdict(run["id"], "dispatch.book/idempotency") != "proven"
+
+
+def test_component_cannot_lower_the_bounds_of_others_by_its_removal(cluster):
+    project = Project(Api(cluster.url, cluster.token))
+    project.publish("dispatch", TOPIC + SUBSCRIBER)
+    project.publish("mail", "bounds: {retries: 2}")
+    token = cluster.create_token("mail", f"--scope=publish:{project.name}/mail")
+    error = Project(Api(cluster.url, token), project.name).publish("mail", None)["error"]
+    assert "deleting this from the head lowers `bounds.retries`" in error
+    assert sorted(project.get_head()) == ["dispatch", "mail"]
