@@ -4,9 +4,11 @@ import msgspec
 import pytest
 
 from retrycheck.model.error_catalog import ERROR_CATALOG
-from retrycheck.model.errors import Diagnostic, ErrorCode, format_diagnostic
+from retrycheck.model.errors import Diagnostic, ErrorCode, InvalidModelError, format_diagnostic
+from retrycheck.model.loader import ModelLoader
 from retrycheck.model.steps import iter_steps
 from retrycheck.schema.requirements import Requirement
+from tests.support.bug_cases import BUG_DIRECTORY
 from tests.support.model_texts import (
     build_text,
     compile_steps,
@@ -388,3 +390,11 @@ def test_catalog_and_documentation_have_every_code():
 def test_a_common_mistake_gets_one_error_with_its_own_hint(sections, expected_hint):
     (diagnostic,) = get_diagnostics(build_text(RETURN, sections=sections))
     assert expected_hint in diagnostic.hint
+
+
+def test_error_in_one_service_hides_no_blocked_call_of_another():
+    path = BUG_DIRECTORY / "runtime/callee_on_callers_member/callee_on_callers_member_bug.yaml"
+    other = b"services: {other: {operations: {run: {subscribe: missing, steps: []}}}}"
+    with pytest.raises(InvalidModelError) as error:
+        ModelLoader().load({"shop.yaml": path.read_bytes(), "other.yaml": other})
+    assert {each.location.file for each in error.value.diagnostics} == {"shop.yaml", "other.yaml"}

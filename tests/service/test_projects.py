@@ -185,6 +185,16 @@ def test_pending_components_enter_with_the_publication_that_they_need(project):
     )
 
 
+def test_third_component_in_a_conflict_keeps_no_valid_pair_out(project):
+    third = json.loads(create_linked_component("third", "packing"))
+    third["topics"]["labels"] = {"fields": {"id": "int"}, "identity": "id"}
+    third["services"]["third"]["operations"]["on_packing"]["steps"] = [{"call": "labels"}]
+    assert "error" in project.publish("third", json.dumps(third))
+    assert "error" in project.publish("labels", create_linked_component("labels", "packing"))
+    assert "error" not in project.publish("packing", create_linked_component("packing", "labels"))
+    assert project.list_pending_components() == ["third"]
+
+
 def create_linked_component(name, *needed_names):
     """Return a component that declares the topic `name`, and subscribes to `needed_names`."""
     operations = {f"on_{n}": {"subscribe": n, "steps": [{"call": name}]} for n in needed_names}

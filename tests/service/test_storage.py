@@ -178,6 +178,31 @@ def test_restore_from_a_slow_disk_outlasts_the_idle_timeout(store, postgres):
         assert copy.read_report(run_id) == b"report"
 
 
+def test_restore_replaces_no_publication(store, postgres):
+    def publish_component(target, component):
+        run = create_run(project="p")
+        request = projects.PublicationRequest("alice", component, b"", "p", component, run.files)
+        change = projects.HeadChange(projects.Head(), {component: "an error"}, None)
+        return target.write(projects.save_publication, request, change)
+
+    class PublishingFile(io.BytesIO):
+        def seek(self, offset):
+            # The second pass over the file follows the test for an empty store.
+            if self.tell():
+                with pytest.raises(StoreError, match="lock timeout"):
+                    publish_component(copy, "concurrent")
+            return super().seek(offset)
+
+    publish_component(store, "saved")
+    content, url = create_backup(store), postgres.get_url(postgres.create_database())
+    with contextlib.closing(Store(url, timeout_seconds=None)) as copy:
+        copy.write(migrations.migrate_schema)
+        copy.write(restore_backup, PublishingFile(content))
+        assert copy.read(projects.get_project, "p") == store.read(projects.get_project, "p")
+        with pytest.raises(StoreError, match="already has projects"):
+            copy.write(restore_backup, io.BytesIO(content))
+
+
 def test_backup_that_cannot_be_written_does_not_blame_the_store(store):
     with open("/dev/full", "wb", buffering=0) as file, pytest.raises(StoreError) as error:
         asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, file))

@@ -41,16 +41,20 @@ def overwrite_header(content):
     return random.Random(1).randbytes(512) + content[512:]
 
 
-def query_node(store, index, statement):
+def connect_to_node(store, index):
     member, directory = store.members[index], NodeDirectory(store.get_path(index))
-    with psycopg.connect(
+    return psycopg.connect(
         host=member.host,
         port=member.first_port,
         user=SUPERUSER,
         dbname=APPLICATION_DATABASE,
         autocommit=True,
         **build_tls_parameters(directory),
-    ) as connection:
+    )
+
+
+def query_node(store, index, statement):
+    with connect_to_node(store, index) as connection:
         cursor = connection.execute(statement)
         return cursor.fetchone()[0] if cursor.description else None
 
@@ -143,6 +147,22 @@ def test_leader_that_is_damaged_while_it_runs_resigns(store):
     path.write_bytes(truncate_file(path.read_bytes()))
     store.wait_for_statuses(lambda nodes: any(nodes[i].is_primary for i in nodes.keys() - {leader}))
     assert_each_node_has_all_rows(store)
+
+
+def test_verification_does_not_look_like_a_server(store):
+    """A standby counts new sessions, and deposes a leader that has none at the same time."""
+    index = (store.wait_until_caught_up() + 1) % len(INDEXES)
+    sessions = f"SELECT sessions FROM pg_stat_database WHERE datname = '{APPLICATION_DATABASE}'"
+    scans = "SELECT seq_scan FROM pg_stat_user_tables WHERE relname = 'numbers'"
+    with connect_to_node(store, index) as connection:
+
+        def count_sessions_after_a_pass():
+            scan_count = connection.execute(scans).fetchone()
+            wait_until(lambda: connection.execute(scans).fetchone() != scan_count, 300)
+            return connection.execute(sessions).fetchone()
+
+        counts = [count_sessions_after_a_pass() for _ in range(4)]
+    assert counts[1] == counts[3]
 
 
 def test_leader_with_a_hung_postmaster_is_replaced(store):

@@ -234,6 +234,9 @@ async def _find_causes(
     # The components conflict with each other. One that can enter alone is left out last.
     ranks = {name: (not await find_errors({name}), name == published, name) for name in names}
     order = sorted(names, key=ranks.__getitem__)
+    for name in (each for each in order if not ranks[each][0]):
+        if not await find_errors(names - {name}):
+            return {name: errors}
     for name in order:
         if _get_error_key(errors[0]) not in map(_get_error_key, await find_errors(names - {name})):
             return {name: errors}

@@ -136,13 +136,13 @@ class Linker:
         if not (self._reader.diagnostics or new.exports or new.interfaces):
             hint = "check the path, or create a model with `retrycheck init`"
             raise InvalidModelError([Diagnostic("empty-model", "the model declares nothing", hint)])
-        if not self._reader.diagnostics:
-            self._check_member_calls()
+        self._check_member_calls()
         if self._reader.diagnostics:
             raise InvalidModelError(self._reader.diagnostics)
         return new
 
     def _check_member_calls(self) -> None:
+        """Other errors must not hide these, or an invalid head would admit a component with one."""
         new = self._new
         for caller, callee in iter_blocked_calls(new.services.values, new.facts.facts):
             message = (
@@ -150,7 +150,7 @@ class Linker:
                 "member with `concurrency: 1` and `handoff: exclusive`"
             )
             hint = f"give `{callee}` another `pool`, or raise `concurrency`"
-            for section in new.runtime_users[get_service_key(get_service_name(caller))]:
+            for section in new.runtime_users.get(get_service_key(get_service_name(caller)), ()):
                 subject = section.subjects["operations"].get(caller)
                 if subject and (location := subject.attributes.get("pool")):
                     self._reader.report(location, "contradictory-facts", message, hint)

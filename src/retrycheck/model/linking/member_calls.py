@@ -26,10 +26,17 @@ def iter_blocked_calls(
         and facts.get(("pools", str(pool), "handoff")) == "exclusive"
     ]
     for name in sorted(callers):
-        caller = services[get_service_name(name)].operations[name]
+        if (caller := _find_operation(services, name)) is None:
+            continue
         origins: _Origins = {InputField(each): each for each in caller.input.fields}
         if callee := _CallWalker(services, facts, caller).find_callee(caller.steps, origins, 0):
             yield name, callee
+
+
+def _find_operation(services: Mapping[str, Service], name: str) -> Operation | None:
+    """Return `None` for an operation that another error has kept out of the model."""
+    service = services.get(get_service_name(name))
+    return None if service is None else service.operations.get(name)
 
 
 @dataclass
@@ -65,9 +72,9 @@ class _CallWalker:
         if self._shares_member(call.target, sent):
             return call.target
         key = (call.target, frozenset(sent.items()))
-        if key not in self.results and depth < _MAX_CALL_DEPTH:
+        callee = _find_operation(self.services, call.target)
+        if callee is not None and key not in self.results and depth < _MAX_CALL_DEPTH:
             self.results[key] = None  # Ends a cycle of calls.
-            callee = self.services[get_service_name(call.target)].operations[call.target]
             self.results[key] = self.find_callee(callee.steps, sent, depth + 1)
         return self.results.get(key)
 

@@ -101,6 +101,7 @@ class DatabaseMonitor:
             **build_tls_parameters(directory),
         )
         self._connection: _Connection | None = None
+        self._verification_connections: dict[str, _Connection] = {}
         self._executor = ThreadPoolExecutor(1)
 
     async def read_state(self) -> DatabaseState | None:
@@ -112,9 +113,12 @@ class DatabaseMonitor:
 
     async def verify_data(self) -> bool | None:
         """Return whether the data is intact. This has its own thread and connections."""
-        return await asyncio.to_thread(verify_data, self._conninfo)
+        return await asyncio.to_thread(verify_data, self._conninfo, self._verification_connections)
 
     async def disconnect(self) -> None:
+        """Close all connections. No verification may be running."""
+        while self._verification_connections:
+            self._verification_connections.popitem()[1].close()
         await asyncio.get_running_loop().run_in_executor(self._executor, self._disconnect)
 
     def close(self) -> None:

@@ -92,6 +92,15 @@ class EtcdClient:
                 await self._post("cluster/member/remove", {"ID": entry["ID"]})
         await self._post("cluster/member/add", {"peerURLs": urls})
 
+    async def transfer_leadership(self, member: Member) -> None:
+        """If this client's etcd leads the cluster, make that of `member` lead it."""
+        status = await self._post("maintenance/status", {})
+        if status.get("leader") != status["header"]["member_id"]:
+            return
+        for entry in (await self._post("cluster/member/list", {}))["members"]:
+            if entry["peerURLs"] == [member.get_url(Port.ETCD_PEER)]:
+                await self._post("maintenance/transfer-leadership", {"targetID": entry["ID"]})
+
     async def _run_as_leader(self, leader_name: str, operation: Mapping[str, object]) -> bool:
         condition = _build_entry("leader", leader_name) | {"target": "VALUE"}
         reply = await self._post("kv/txn", {"compare": [condition], "success": [operation]})

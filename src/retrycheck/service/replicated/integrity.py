@@ -68,12 +68,16 @@ class _DamageError(Exception):
     pass
 
 
-def verify_data(conninfo: str) -> bool | None:
-    """Return whether the data is intact, or None if PostgreSQL did not let the check finish."""
+def verify_data(conninfo: str, connections: dict[str, _Connection]) -> bool | None:
+    """Return whether the data is intact, or None if PostgreSQL did not let the check finish.
+
+    `connections` keeps one connection to each database between calls, because a standby takes a
+    new session for a server that looks for the leader. The caller closes them.
+    """
     # A concurrent change of the schema can fail one attempt.
     for _ in range(2):
         try:
-            _verify_databases(conninfo)
+            _verify_databases(conninfo, connections)
         except (_DamageError, psycopg.Error) as error:
             if isinstance(error, psycopg.Error) and not _is_damage(error):
                 _LOGGER.info("cannot verify the data: %s", error)
@@ -91,19 +95,33 @@ def _is_damage(error: psycopg.Error) -> bool:
     return not error.sqlstate.startswith(_TRANSIENT_STATE_CLASSES)
 
 
-def _verify_databases(conninfo: str) -> None:
+def _verify_databases(conninfo: str, connections: dict[str, _Connection]) -> None:
     def connect(name: str) -> _Connection:
         options = "-c synchronous_commit=local -c search_path=pg_catalog -c jit=off"
         return psycopg.connect(
-            conninfo, dbname=name, replication="false", options=options, autocommit=True
+            conninfo,
+            dbname=name,
+            replication="false",
+            options=options,
+            autocommit=True,
+            prepare_threshold=None,
         )
 
     with connect("postgres") as connection:
         query = "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate"
         names = connection.execute(query).fetchall()
     for (name,) in names:
-        with connect(name) as connection:
-            _verify_relations(connection)
+        kept = connections.pop(name, None)
+        connection = kept if kept is not None and _is_open(kept) else connect(name)
+        connections[name] = connection
+        _verify_relations(connection)
+
+
+def _is_open(connection: _Connection) -> bool:
+    """PostgreSQL may have restarted since the last statement."""
+    with contextlib.suppress(psycopg.Error):
+        connection.execute("SELECT")
+    return not connection.closed
 
 
 def _verify_relations(connection: _Connection) -> None:

@@ -30,6 +30,7 @@ from retrycheck.service.replicated.settings import NodeSettings
 
 _POLL_SECONDS = 0.2
 _VOTE_POLL_SECONDS = 0.05
+_ALIGNMENT_SECONDS = 5.0
 # These timeouts affect only how soon the store recovers, and never what it keeps.
 _SUSPICION_SECONDS = 4.0
 _VOTE_TIMEOUT_SECONDS = 10.0
@@ -124,10 +125,21 @@ class Membership:
         """Serve until `RestartNeededError`."""
         etcd_process = await self._enter_generation()
         verification = asyncio.create_task(self._verify_data_forever())
+        alignment = asyncio.create_task(self._align_etcd_forever())
         try:
             await self._serve_generation(etcd_process)
         finally:
             verification.cancel()
+            alignment.cancel()
+
+    async def _align_etcd_forever(self) -> None:
+        """Keep the leadership of etcd on the leader, which then needs only one of its two links."""
+        while True:
+            await asyncio.sleep(_ALIGNMENT_SECONDS)
+            for peer in await self._peers.fetch_statuses(self._settings.peers):
+                if peer.is_primary and self._status.suspected_leader is None:
+                    with contextlib.suppress(EtcdUnavailableError):
+                        await self._etcd.transfer_leadership(self._settings.members[peer.index])
 
     async def _verify_data_forever(self) -> None:
         while not self._status.is_damaged:

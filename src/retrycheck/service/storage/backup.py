@@ -86,13 +86,17 @@ def _write_records(transaction: Transaction, file: IO[bytes]) -> int:
 
 
 def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
-    """Add the rows of a backup to a store without runs, and return their number."""
+    """Add the rows of a backup to a store without runs and projects, and return their number."""
     transaction.disable_idle_timeout()
     # The file is read before the schema is locked, which a starting server would wait for.
     _verify_frame(file)
     migrate_schema(transaction)
-    if transaction.query("SELECT 1 FROM runs LIMIT 1"):
-        raise StoreError("the store already has runs; restore into an empty store")
+    # A server must not confirm a publication that a row of the backup then replaces.
+    tables = _EARLIER_TABLE_KEYS.get(get_schema_version(transaction), _TABLE_KEYS)
+    transaction.lock_tables(tables)
+    for table in ("runs", "projects"):
+        if table in tables and transaction.query(f"SELECT 1 FROM {table} LIMIT 1"):
+            raise StoreError(f"the store already has {table}; restore into an empty store")
     file.seek(0)
     row_count = 0
     last_record = None

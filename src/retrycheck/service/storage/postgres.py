@@ -119,6 +119,9 @@ class PostgresTransaction:
     def disable_idle_timeout(self) -> None:
         self.query(_DISABLE_IDLE_TIMEOUT)
 
+    def lock_tables(self, tables: Iterable[str]) -> None:
+        self.query(f"LOCK TABLE {', '.join(tables)} IN EXCLUSIVE MODE")
+
     def lock_schema(self) -> None:
         self.query("SELECT pg_advisory_xact_lock(?)", _SCHEMA_LOCK_ID)
 

@@ -88,6 +88,9 @@ class SqliteTransaction:
     def disable_idle_timeout(self) -> None:
         """SQLite has none."""
 
+    def lock_tables(self, tables: Iterable[str]) -> None:
+        """A write transaction already excludes every other writer."""
+
     def lock_schema(self) -> None:
         """A write transaction already excludes every other writer."""
 

@@ -71,6 +71,9 @@ class Transaction(Protocol):
     def disable_idle_timeout(self) -> None:
         """Let this transaction wait for a file between its statements."""
 
+    def lock_tables(self, tables: Iterable[str]) -> None:
+        """Exclude other writers of `tables` until this transaction ends."""
+
     def lock_schema(self) -> None:
         """Exclude other migrations until this transaction ends."""
 
