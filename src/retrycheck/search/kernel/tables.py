@@ -408,7 +408,7 @@ class Model(Record):
     | Member | Meaning |
     |---|---|
     | `closed_violations` | the kinds that are closed for the operation |
-    | `closed_label_violations` | for each label, the kinds that are closed for its target |
+    | `closed_label_violations` | for each label and then for rejections, the closed kinds |
     | `label_followers` | for each label, the list of its `Checks.followers` |
     | `arisen_capacity` | the sum of the capacities of the consumers |
     | `fallbacks` | a list of pairs: a call, and the list of the entries that are its faults |

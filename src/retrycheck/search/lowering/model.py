@@ -125,7 +125,7 @@ class LoweredSteps:
             "baseline_loses_connections": create_baseline_environment(slice_).loses_connections,
             "fallbacks": context.lists.add_list(context.fallbacks),
             "closed_label_violations": Vector.from_values(
-                map(context.lower_closed_violations, labels)
+                map(context.lower_closed_violations, [*labels, Label("rejected", 0)])
             ),
             "label_followers": self._lower_followers(labels),
             "nodes": context.nodes.build_table(),

@@ -88,9 +88,7 @@ def collect_total(machine: Machine) -> None:
 def _is_open(machine: Machine, kind: Violation, label: int) -> bool:
     """Return whether the test of `kind` compares `label`. A rejection follows the other labels."""
     model = machine.model
-    if label >= model.label_count:
-        return not has_bit(model.closed_violations, kind)
-    return not has_bit(model.closed_label_violations[label], kind)
+    return not has_bit(model.closed_label_violations[min(label, model.label_count)], kind)
 
 
 @compiled
