@@ -8,6 +8,7 @@ from retrycheck.schema.facts import FactPath, FactValue, KeyFields
 
 OperationKind = Literal["subscriber", "request", "poller"]
 Mode = Literal["may", "must"]
+SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 
 
 @dataclass(frozen=True)
@@ -244,6 +245,10 @@ def resolve_delivery(facts: Mapping[FactPath, FactValue], operation: str, mode: 
     return Delivery(redelivers, redelivers, redelivers, drops)
 
 
-def format_fact_value(value: FactValue) -> str:
-    """Return `value` as YAML. A duration is its number of seconds."""
+def format_fact_value(value: FactValue, path: FactPath | None = None) -> str:
+    """Return `value` as YAML. Without the fact's `path`, a duration is its number of seconds."""
+    definition = path and FACTS.get((path[0], path[2]))
+    if definition and definition.argument == "duration" and isinstance(value, int):
+        unit = next(u for u, seconds in reversed(SECONDS_BY_UNIT.items()) if not value % seconds)
+        return f"{value // SECONDS_BY_UNIT[unit]}{unit}"
     return f"{{key: [{', '.join(value.key)}]}}" if isinstance(value, KeyFields) else str(value)

@@ -31,7 +31,7 @@ _PLAIN_NAME = re.compile(r"(?!(true|false|null|yes|no|on|off)\Z)[a-z_][\w.-]*", 
 
 
 def format_fact(fact: Fact) -> str:
-    return f"{format_fact_path(fact.path)}: {format_fact_value(fact.value)}"
+    return f"{format_fact_path(fact.path)}: {format_fact_value(fact.value, fact.path)}"
 
 
 def format_names(names: Iterable[str]) -> str:

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import OperationLocations
@@ -130,9 +131,27 @@ def _build_chain_finding(
         if not any(_build_blocker(blocker, matcher, False).findings for blocker in disproven):
             last_key = segments[-1].violation.finding_key
             acceptance = matcher.find_entry(chain[-1].check.goal_id, last_key)
-    return FindingReport(
+    finding = FindingReport(
         key.kind, key.target, "must", describe_chain(chain), segments, (), acceptance
     )
+    return finding if acceptance else _replace_accepted_segment(finding, chain, matcher)
+
+
+def _replace_accepted_segment(
+    finding: FindingReport, chain: _Chain, matcher: AcceptanceMatcher
+) -> FindingReport:
+    """End `finding` in a violation that is not accepted, if the same inputs have one."""
+    receiver, last = chain[-1], finding.segments[-1]
+    if not matcher.find_entry(receiver.check.goal_id, last.violation.finding_key):
+        return finding
+    for other in receiver.result.findings:
+        has_same_inputs = other.segment.trace.scenario.inputs == last.trace.scenario.inputs
+        is_accepted = matcher.find_entry(receiver.check.goal_id, other.key)
+        if other.semantics == "must" and has_same_inputs and not is_accepted:
+            reason = f"{describe_chain(chain[:-1])} {other.reason}"
+            return replace(finding, reason=reason, segments=(*finding.segments[:-1], other.segment))
+    suffix = "That is accepted, but another duplicate that the repeat causes is not."
+    return replace(finding, reason=f"{finding.reason} {suffix}")
 
 
 def _build_blocker(

@@ -62,7 +62,7 @@ def format_summary(header: ReportHeader) -> str:
     counts = (f"{header.summary[verdict]:,} {verdict}" for verdict in VERDICTS_BY_SEVERITY)
     line = f"{format_count(sum(header.summary.values()), 'obligation')}: {', '.join(counts)}"
     accepted_count = header.counts.get("accepted")
-    return f"{line} ({accepted_count:,} accepted)" if accepted_count else line
+    return f"{line}; {accepted_count:,} not proven but accepted" if accepted_count else line
 
 
 def format_count(count: int, noun: str) -> str:

@@ -83,11 +83,10 @@ def list_obligation_items(obligation: ObligationReport, change: Change | None) -
         change = None
     has_new_reason = change is not None and (change.is_regression or change.kind == "incomplete")
     is_explained = bool(items) and items[0].label == obligation.effective_verdict
-    if has_new_reason or not is_explained or obligation.check_cause is not None:
-        items.insert(
-            0 if has_new_reason or not is_explained else len(items),
-            _create_verdict_item(obligation),
-        )
+    if has_new_reason or not is_explained:
+        items.insert(0, _create_verdict_item(obligation, obligation.effective_verdict))
+    elif obligation.check_cause is not None:
+        items.append(_create_verdict_item(obligation, "unknown"))
     return [replace(items[0], change=change), *items[1:]] if change else items
 
 
@@ -114,10 +113,11 @@ def _attach_change(item: Item, change: Change) -> Item:
     return replace(item, change=change) if is_new else item
 
 
-def _create_verdict_item(obligation: ObligationReport) -> Item:
-    label, message = obligation.effective_verdict, obligation.reason
-    if obligation.findings:
-        label, message = "unknown", " ".join(_iter_open_sentences(obligation)) or message
+def _create_verdict_item(obligation: ObligationReport, label: str) -> Item:
+    sentences = list(_iter_open_sentences(obligation)) if obligation.findings else []
+    if label == "disproven" or not sentences:
+        sentences.insert(0, obligation.reason)
+    message = " ".join(sentences)
     return Item(obligation.id, label, obligation.location, message, obligation)
 
 

@@ -10,6 +10,7 @@ from collections.abc import Collection, Iterable, Sequence
 from typing import Any
 
 from retrycheck.model.errors import Diagnostic, ErrorCode, InvalidModelError, format_location
+from retrycheck.model.facts import SECONDS_BY_UNIT
 from retrycheck.model.grammar import DURATION_PATTERN, INTEGER, Choice, IntegerRange, Record
 from retrycheck.model.limits import MAX_DIAGNOSTICS, MAX_INTEGER, MAX_ITEM_COUNT, MAX_NAME_LENGTH
 from retrycheck.model.syntax.nodes import (
@@ -47,7 +48,6 @@ _CHOICE_HINTS = {
     "exactly_once": "a handler that crashes before it acknowledges runs again; write "
     "`at_least_once`, or `until_acknowledged` if an acknowledged message never returns",
 }
-_SECONDS_BY_UNIT = {"s": 1, "m": 60, "h": 3600, "d": 86400}
 _MAX_LISTED_NAMES = 12
 # The total number of candidates that one reader compares for hints, which bounds their cost.
 _SUGGESTION_BUDGET = 200_000
@@ -277,7 +277,7 @@ class NodeReader:
             hint = "write an integer and one of the units `s`, `m`, `h` and `d`, such as `24h`"
             self.report(node, "invalid-value", message, hint)
             return minimum
-        return int(match[1]) * _SECONDS_BY_UNIT[match[2]]
+        return int(match[1]) * SECONDS_BY_UNIT[match[2]]
 
     def read_integer(self, node: Node, allowed: IntegerRange) -> int:
         expected = f"an integer from {allowed.minimum:,} to {allowed.maximum:,}"

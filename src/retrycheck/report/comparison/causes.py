@@ -87,11 +87,11 @@ class CauseFinder:
         for path in sorted(old.keys() | new.keys()):
             name = format_fact_path(path)
             if path not in new:
-                yield f"{name} was removed (it was {format_fact_value(old[path])})"
+                yield f"{name} was removed (it was {format_fact_value(old[path], path)})"
             elif path not in old:
-                yield f"{name} was declared as {format_fact_value(new[path])}"
+                yield f"{name} was declared as {format_fact_value(new[path], path)}"
             elif old[path] != new[path]:
-                values = f"{format_fact_value(old[path])} to {format_fact_value(new[path])}"
+                values = " to ".join(format_fact_value(each[path], path) for each in (old, new))
                 yield f"{name} changed from {values}"
 
     def _describe_indirect_cause(self) -> str:

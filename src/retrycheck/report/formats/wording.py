@@ -9,6 +9,7 @@ from retrycheck.plan.violations import VIOLATION_KINDS
 from retrycheck.report.facts import format_fact, iter_declaration_lines, list_accept_lines
 from retrycheck.report.header import format_count
 from retrycheck.report.items import Item
+from retrycheck.report.reading import get_operation_name
 from retrycheck.report.view import ReportView
 from retrycheck.schema.changes import Change, FactChange
 from retrycheck.schema.facts import Fact
@@ -75,7 +76,7 @@ def iter_notes(view: ReportView, item: Item) -> Iterator[Note]:
 
 
 def iter_proof_notes(view: ReportView, obligation: ObligationReport) -> Iterator[Note]:
-    yield Note("proof", _describe_method(obligation))
+    yield Note("proof", _describe_method(view, obligation))
     if not obligation.consumed_facts:
         yield Note("consumes", "no runtime fact")
     yield from (Note("consumes", format_fact(fact)) for fact in obligation.consumed_facts)
@@ -166,10 +167,13 @@ def locate_step(item: Item, step: StepReference | None) -> Location | None:
     return item.obligation.step_locations.get(f"{step.operation}#{step.index}")
 
 
-def _describe_method(obligation: ObligationReport) -> str:
+def _describe_method(view: ReportView, obligation: ObligationReport) -> str:
     bounds = ", ".join(f"{name}={value}" for name, value in asdict(obligation.bounds).items())
     if obligation.method == "rule":
-        return f"rule {obligation.rule}, for all inputs, rows and bounds"
+        operation = view.report.get_operation(get_operation_name(obligation.id))
+        count = operation.item_count if operation else 0
+        exception = f" except items={count}" if count else ""
+        return f"rule {obligation.rule}, for all inputs, rows and bounds{exception}"
     if obligation.method != "search":
         return f"{obligation.method}, for all values, within the bounds {bounds}"
     states = format_count(obligation.coverage.state_count if obligation.coverage else 0, "state")
@@ -199,6 +203,10 @@ def _iter_finding_notes(view: ReportView, item: Item, finding: FindingReport) ->
     elif (kind := VIOLATION_KINDS.get(item.code)) is not None:
         yield Note("why", kind.explanation)
         yield Note("fix", kind.fix)
+    if len(finding.segments) > 1 and item.obligation is not None:
+        failing = [blocker for blocker in item.obligation.blockers if blocker.findings]
+        if failing and any(blocker.accepted_findings for blocker in item.obligation.blockers):
+            yield Note("blockers", _abridge_list(tuple(map(_describe_blocker, failing))))
     yield from (Note("hint", hint) for segment in item.segments for hint in segment.violation.hints)
     if view.is_failure(item) and item.change is not None and finding.target:
         lines = list_accept_lines(item.id.rpartition("/")[2], finding.key)

@@ -1,8 +1,10 @@
 // The views, the filters and the selection. The URL's fragment holds all of them.
 
 const PAGE_ROW_COUNT = 10;
+const LABELS = [...wording.labels, "better"];
 
-const changes = [...items.filter((item) => item.change), ...facts.filter((f) => f.factChange)];
+const changeKeys = new Set(wording.change_keys);
+const changes = [...items.filter((item) => changeKeys.has(item.key)), ...facts.filter((f) => f.factChange)];
 const views = new Map([
   ...(wording.base_model_hash ? [["Changes", changes]] : []),
   ["Obligations", items.filter((item) => item.obligation || item.label === "unmatched")],
@@ -17,6 +19,12 @@ const [listElement, details, query, groupFilter] = ["list", "details", "query", 
   (id) => document.getElementById(id),
 );
 const list = new EntryList(listElement, (entry) => changeState(() => selectEntry(entry)));
+
+// Among the changes, an improvement that is no proof must not look like a regression.
+function getLabel({ label, change }) {
+  const isImprovement = state.view === "Changes" && change?.kind === "better" && label !== "proven";
+  return isImprovement ? "better" : label;
+}
 
 function showDetails(content) {
   details.replaceChildren(createElement("article", content));
@@ -53,10 +61,10 @@ function showFilters(matches) {
     const count = name === "Obligations" ? report.obligations.length : entries.length;
     return createToggle("button", name === state.view, () => showView(name), name, count);
   });
-  const presentLabels = new Set(views.get(state.view).map((entry) => entry.label));
-  const labels = wording.labels.filter((x) => presentLabels.has(x) || state.labels.has(x));
+  const presentLabels = new Set(views.get(state.view).map(getLabel));
+  const labels = LABELS.filter((x) => presentLabels.has(x) || state.labels.has(x));
   const chips = labels.map((label) => {
-    const count = matches.filter((entry) => entry.label === label).length;
+    const count = matches.filter((entry) => getLabel(entry) === label).length;
     const isPressed = state.labels.has(label);
     return createToggle(`button.${label}`, isPressed, () => toggleLabel(label), label, count);
   });
@@ -68,10 +76,12 @@ function showFilters(matches) {
 
 function applyFilters(preferredEntry = null) {
   const matches = filterEntries(state.group?.items ?? views.get(state.view), query.value);
-  state.entries = matches.filter((entry) => !state.labels.size || state.labels.has(entry.label));
+  state.entries = matches.filter((entry) => !state.labels.size || state.labels.has(getLabel(entry)));
   showFilters(matches);
   const counts = [state.entries, views.get(state.view)].map((x) => x.length.toLocaleString("en"));
-  document.getElementById("count").textContent = `Showing ${counts.join(" of ")}`;
+  const hasOtherUnit = state.view === "Obligations" && views.get(state.view).length !== report.obligations.length;
+  const unit = hasOtherUnit ? " rows. A row is one finding or proof, and the buttons above count rows." : "";
+  document.getElementById("count").textContent = `Showing ${counts.join(" of ")}${unit}`;
   list.setEntries(state.entries);
   selectEntry(state.entries.includes(preferredEntry) ? preferredEntry : state.entries[0]);
 }
@@ -112,7 +122,7 @@ function readFragment() {
   const entry = entriesByParameter[kind]?.get(parameters.get(kind));
   const groups = kinds.map((name) => entriesByParameter[name].get(parameters.get(`with-${name}`)));
   state.view = views.has(parameters.get("view")) ? parameters.get("view") : DEFAULT_VIEW;
-  state.labels = new Set(parameters.getAll("label").filter((x) => wording.labels.includes(x)));
+  state.labels = new Set(parameters.getAll("label").filter((x) => LABELS.includes(x)));
   state.group = groups.find((group) => group?.items) ?? null;
   query.value = parameters.get("filter") ?? "";
   applyFilters(entry);

@@ -17,7 +17,12 @@ function formatFactPath(path) {
   return ["runtime", ...path].join(".");
 }
 
-function formatFactValue(value) {
+function formatFactValue(value, path) {
+  if (typeof value === "number" && wording.duration_attributes.includes(path[2])) {
+    const units = Object.entries(wording.seconds_by_unit);
+    const [unit, seconds] = units.findLast(([, seconds]) => value % seconds === 0) ?? units[0];
+    return `${value / seconds}${unit}`;
+  }
   return value.key ? `{key: [${value.key.join(", ")}]}` : String(value);
 }
 
@@ -82,6 +87,12 @@ function listMissingFacts({ finding, obligation }) {
   return (finding ?? obligation)?.missing_facts ?? [];
 }
 
+// Returns the number of proofs of a group, or of the unknown obligations that lack its fact.
+function countObligations({ items, isMissing }) {
+  const counted = items.filter((x) => !isMissing || (x.label === "unknown" && x.obligation?.verdict === "unknown"));
+  return new Set(counted.map((item) => item.id)).size;
+}
+
 // Returns each declared or missing fact; the changed ones first, then the most used.
 function listFacts() {
   const facts = new Map();
@@ -89,7 +100,7 @@ function listFacts() {
     const key = formatFactPath(path);
     if (!facts.has(key)) {
       const isMissing = value === undefined;
-      const message = isMissing ? "not declared" : formatFactValue(value);
+      const message = isMissing ? "not declared" : formatFactValue(value, path);
       facts.set(key, { parameter: "fact", key, id: path[1], message, isMissing, items: [] });
     }
     return facts.get(key);
@@ -102,8 +113,9 @@ function listFacts() {
       getFact(fact).items.push(item);
     }
   }
-  const getRank = (fact) => (fact.factChange ? allItems.length : 0) + fact.items.length;
-  return [...facts.values()].sort((a, b) => getRank(b) - getRank(a));
+  const getRank = (fact) => (fact.factChange ? allItems.length : 0) + countObligations(fact);
+  const ranks = new Map([...facts.values()].map((fact) => [fact, getRank(fact)]));
+  return [...facts.values()].sort((a, b) => ranks.get(b) - ranks.get(a));
 }
 
 function listAssumptions() {

@@ -56,10 +56,12 @@ function listTrustedMarks({ id, requirement }) {
 
 function listProofSections(obligation) {
   const bounds = Object.entries(obligation.bounds).map((entry) => entry.join("="));
+  const itemCount = operations.get(getOperationName(obligation.id)).item_count;
+  const scope = `, for all bounds${itemCount ? ` except items=${itemCount}` : ""}.`;
   const proof =
     obligation.method === "rule"
       ? [
-          createElement("p", "Rule ", createElement("code", obligation.rule), ", for all bounds."),
+          createElement("p", "Rule ", createElement("code", obligation.rule), scope),
           createElement("p.muted", formatProse(wording.rules[obligation.rule] ?? "")),
         ]
       : createElement("p", `By ${obligation.method}, within the bounds ${bounds.join(", ")}.`);
@@ -156,16 +158,16 @@ function listItemDetails(item) {
 }
 
 function listFactParagraphs({ message, isMissing, factChange, items }) {
-  const count = items.length;
+  const count = countObligations({ items, isMissing });
   const reason = isMissing
     ? `Declaring this fact could decide ${formatCount(count, "unknown")}.`
     : `${formatCount(count, "proof")} consumed this fact, directly or through a dependency.`;
   const baseValue = factChange?.base_value;
-  const baseText = baseValue == null ? "does not declare it" : `has ${formatFactValue(baseValue)}`;
+  const baseText = baseValue == null ? "does not declare it" : `has ${formatFactValue(baseValue, factChange.path)}`;
   return [
     isMissing ? null : createElement("p", "Declared as ", createElement("code", message)),
     factChange ? createElement("p.callout.renamed", `The base ${baseText}.`) : null,
-    createElement("p.reason", count ? reason : "No proof consumed this fact."),
+    createElement("p.reason", count || isMissing ? reason : "No proof consumed this fact."),
   ];
 }
 

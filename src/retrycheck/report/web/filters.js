@@ -2,6 +2,10 @@
 
 const serviceNames = new Set(Object.keys(report.services).map((name) => name.toLowerCase()));
 
+const namesWithSpaces = [...operations.keys(), ...serviceNames]
+  .map((name) => name.toLowerCase())
+  .filter((name) => /\s/.test(name));
+
 function getSearchText(entry) {
   const { key, message, obligation, change, finding } = entry;
   entry.searchText ??= [
@@ -45,7 +49,18 @@ function createMatcher(word) {
   return (entry) => `${getQualifiedName(entry)}.`.startsWith(prefix);
 }
 
+// A space within the name of a service or an operation does not end a word.
+function splitWords(query) {
+  const isProtected = new Array(query.length).fill(false);
+  for (const name of namesWithSpaces) {
+    const start = query.indexOf(name);
+    if (start >= 0) isProtected.fill(true, start, start + name.length);
+  }
+  const separated = query.replace(/\s/g, (space, index) => (isProtected[index] ? space : "\0"));
+  return separated.split("\0").filter(Boolean);
+}
+
 function filterEntries(entries, query) {
-  const matchers = query.toLowerCase().split(/\s+/).filter(Boolean).map(createMatcher);
+  const matchers = splitWords(query.toLowerCase()).map(createMatcher);
   return entries.filter((entry) => matchers.every((matches) => matches(entry)));
 }

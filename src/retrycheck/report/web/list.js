@@ -55,8 +55,8 @@ class EntryList {
 
   #createRow(entry, index) {
     const { items, isMissing, change, finding } = entry;
-    const usage = items && formatCount(items.length, isMissing ? "unknown" : "proof");
-    const label = entry.label ?? (isMissing ? "unknown" : "proven");
+    const usage = items && formatCount(countObligations(entry), isMissing ? "unknown" : "proof");
+    const label = getLabel(entry) ?? (isMissing ? "unknown" : "proven");
     const summary = change && !finding ? `${change.kind}: ${change.causes.join("; ")}` : entry.message;
     const row = createElement(
       "div.row",

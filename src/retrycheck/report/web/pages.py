@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 
+from retrycheck.model.facts import FACTS, SECONDS_BY_UNIT
 from retrycheck.plan.violations import VIOLATION_KINDS
 from retrycheck.report.diagnostics import ModelErrors
 from retrycheck.report.formats.wording import describe_change, iter_notes, list_executions
@@ -15,9 +16,11 @@ from retrycheck.report.web.documents import REPORT_SCRIPT, read_asset, render_do
 from retrycheck.rules.catalog import RULE_EXPLANATIONS
 
 
-def render_run_page(report_json: bytes, base_json: bytes | None = None) -> bytes:
+def render_run_page(
+    report_json: bytes, base_json: bytes | None = None, notices: tuple[str, ...] = ()
+) -> bytes:
     """Raise `InvalidReportError` if the report cannot be read, or compared with the base."""
-    return render_report(create_view(report_json, base_json))
+    return render_report(create_view(report_json, base_json, ViewSettings(notices=notices)))
 
 
 def render_report(view: ReportView) -> bytes:
@@ -58,7 +61,10 @@ def _collect_wording(view: ReportView) -> dict[str, object]:
         "settings": view.settings._asdict(),
         "base_model_hash": comparison and comparison.base_model_hash,
         "fact_changes": comparison.facts if comparison else (),
+        "change_keys": [item.key for item in view.items] if comparison else [],
         "labels": LABELS,
+        "duration_attributes": [a for (_, a), each in FACTS.items() if each.argument == "duration"],
+        "seconds_by_unit": SECONDS_BY_UNIT,
         "rules": RULE_EXPLANATIONS,
         "violations": VIOLATION_KINDS,
         "items": [_describe_item(view, item) for item in view.notable_items],

@@ -149,13 +149,15 @@ class Handlers:
         run = await self._find_run(request.match_info["run_id"], wait_seconds=0)
         base_id = request.query.get("base", run.status.base) or None
         shown = await self._wait_for_pair(request, base_id, end_time=0)
-        # A run that repairs an invalid head still has a page.
-        if "base" not in request.query and base_id and shown[1].status.error is not None:
+        notices = []
+        # A run that repairs an invalid base still has a page.
+        if base_id and (base := shown[1].status).error is not None:
+            notices.append(f"The base {base.id} is {base.state}, so this report has no comparison.")
             shown.pop()
-        for run in shown:
+        for index, run in enumerate(shown):
             if run.status.state != "finished":
-                return render_status(self._add_progress(run))
-        return await self._pages.render_report(request, shown)
+                return render_status(self._add_progress(run), is_base=index > 0)
+        return await self._pages.render_report(request, shown, tuple(notices))
 
     async def cancel_run(self, request: web.Request) -> web.StreamResponse:
         run_id, submitter = request.match_info["run_id"], parameters.get_submitter(request)

@@ -31,21 +31,24 @@ class PageRenderer:
         self._reports = reports
         self._render_slots = asyncio.Semaphore(_CONCURRENT_RENDER_COUNT)
 
-    async def render_report(self, request: web.Request, runs: list[StoredRun]) -> web.Response:
+    async def render_report(
+        self, request: web.Request, runs: list[StoredRun], notices: tuple[str, ...]
+    ) -> web.Response:
         """`runs` holds a finished run, and optionally its finished base."""
         is_compressed = accepts_encoding(request, "gzip")
         async with self._render_slots:
             reports = [await self._reports.read_pages(run.report_page_digests) for run in runs]
-            body = await asyncio.to_thread(_render_pages, reports, is_compressed)
+            body = await asyncio.to_thread(_render_pages, reports, notices, is_compressed)
         response = web.Response(body=body, headers=PAGE_HEADERS)
         if is_compressed:
             response.headers[hdrs.CONTENT_ENCODING] = "gzip"
         return response
 
 
-def render_status(status: RunStatus) -> web.Response:
+def render_status(status: RunStatus, *, is_base: bool) -> web.Response:
     progress = msgspec.structs.asdict(status.progress) if status.progress else None
-    body = render_status_page(status.id, status.state, progress, status.error)
+    name = f"The base {status.id}" if is_base else status.id
+    body = render_status_page(name, status.state, progress, status.error)
     return web.Response(body=body, headers=PAGE_HEADERS)
 
 
@@ -59,10 +62,12 @@ def render_error(error: RequestError) -> web.Response:
     return web.Response(body=body, status=error.status, headers=PAGE_HEADERS)
 
 
-def _render_pages(reports: list[list[Page]], is_compressed: bool) -> bytes:
+def _render_pages(
+    reports: list[list[Page]], notices: tuple[str, ...], is_compressed: bool
+) -> bytes:
     contents = [decompress_frames(b"".join(map(Page.join_frames, pages))) for pages in reports]
     try:
-        page = render_run_page(*contents)
+        page = render_run_page(contents[0], contents[1] if contents[1:] else None, notices)
     except InvalidReportError as error:
         raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "invalid_base", str(error)) from error
     return gzip.compress(page, compresslevel=1) if is_compressed else page
