@@ -106,7 +106,7 @@ def _iter_step_codes(slice_: Slice, step: Step) -> Iterator[AssumptionCode]:
         if step.key and is_key_stored(external):
             if external.retention is None:
                 yield "kept-keys"
-            if is_recoverability:
+            if is_recoverability or external.idempotency == "overwrite":
                 yield "distinct-provider-keys"
         if external.failed_outcomes and is_recoverability:
             yield "failures-end"

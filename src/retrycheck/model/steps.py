@@ -16,7 +16,7 @@ from typing import Any, Literal, TypeVar
 
 from msgspec.structs import replace
 
-from retrycheck.model.expressions import Expression
+from retrycheck.model.expressions import BindingMember, Expression, iter_nodes
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import Value
 
@@ -332,3 +332,11 @@ _EXPRESSION_GETTERS = _Getters[tuple[Expression, ...]](
 def get_expressions(step: Step) -> tuple[Expression, ...]:
     """Return the expressions of `step` itself, without those of nested steps."""
     return _EXPRESSION_GETTERS[type(step)](step)
+
+
+def ignores_rejection(steps: tuple[Step, ...], call: Call) -> bool:
+    """Tell whether `call` names an operation, lacks `reconciles`, and `steps` use no `outcome`."""
+    if not call.calls_operation or call.reconciles:
+        return False
+    expressions = (each for step in iter_steps(steps) for each in get_expressions(step))
+    return not call.binding or BindingMember(call.binding, "outcome") not in iter_nodes(expressions)

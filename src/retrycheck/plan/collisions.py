@@ -19,6 +19,7 @@ class SentMessage(NamedTuple):
     input_identity: tuple[str, ...]
     values: dict[str, Expression]
     origins: dict[str, Origins]
+    step_index: int
 
 
 class ProviderKey(NamedTuple):
@@ -28,6 +29,7 @@ class ProviderKey(NamedTuple):
     external: str
     pattern: KeyPattern
     is_lookup: bool
+    step_index: int
 
 
 class IdentityCollision(NamedTuple):
@@ -50,16 +52,20 @@ def list_unique_fields(message: Message) -> list[str]:
     ]
 
 
+def iter_determined_fields(message: Message) -> Iterator[tuple[str, tuple[str, ...], list[str]]]:
+    """Yield a `unique` field or "", the fields that identify a message, and those they imply."""
+    for unique_field in ("", *list_unique_fields(message)):
+        identity = (unique_field,) if unique_field else message.identity
+        names = message.identity if unique_field else message.fields
+        yield unique_field, identity, [name for name in names if name not in identity]
+
+
 def find_identity_collisions(
     message: Message, sends: Sequence[SentMessage]
 ) -> dict[IdentityCollision, str]:
     """Map each collision between two operations of `sends` to the first other operation."""
     collisions: dict[IdentityCollision, str] = {}
-    for unique_field in ("", *list_unique_fields(message)):
-        identity = (unique_field,) if unique_field else message.identity
-        fields = [
-            f for f in (message.identity if unique_field else message.fields) if f not in identity
-        ]
+    for unique_field, identity, fields in iter_determined_fields(message):
         # No other step has the value of this `fresh()`.
         comparable = [s for s in sends if not any(type(s.values[n]) is Fresh for n in identity)]
         patterns = [tuple(send.origins[name] for name in identity) for send in comparable]

@@ -136,11 +136,7 @@ def _iter_receivers(relations: Relations, channel: Channel) -> Iterator[Operatio
 
 
 def _iter_merged_sends(relations: Relations, profile: ServiceProfile) -> Iterator[Premise]:
-    def get_message(channel: Channel) -> Message:
-        if channel.is_topic:
-            return relations.topics[channel.name]
-        return next(_iter_receivers(relations, channel)).input
-
+    get_message = relations.get_message
     for name in {name for names in profile.senders.values() for name in names}:
         for send, field in iter_omitted_fields(profile.service.operations[name], get_message):
             channel = get_output_channel(send)

@@ -67,13 +67,17 @@ def list_feeding_steps(source: Operation, consumer: Operation) -> list[Step]:
         return [
             step for step in steps if isinstance(step, Publish) and step.topic == consumer.topic
         ]
-    nodes = iter_subexpressions(poll.where) if poll.where else ()
-    columns = {node.name for node in nodes if isinstance(node, RowColumn)}
-    columns.update(consumer.input.identity)
+    columns = collect_polled_columns(consumer)
     writes = [step for step in steps if isinstance(step, Write) and step.table == poll.table]
     if writes and does_same_job(source, consumer):
         return list(writes)
     return [s for s in writes if not isinstance(s, Update) or not columns.isdisjoint(s.assignments)]
+
+
+def collect_polled_columns(poller: Operation) -> set[str]:
+    """Return the columns whose change can start or end an input of `poller`."""
+    nodes = iter_subexpressions(poller.poll.where) if poller.poll and poller.poll.where else ()
+    return {node.name for node in nodes if isinstance(node, RowColumn)}.union(poller.input.identity)
 
 
 def does_same_job(operation: Operation, poller: Operation) -> bool:

@@ -17,6 +17,7 @@ class Contributions(NamedTuple):
 
     `outboxes` has `None` for a direct publish. `forwards` has the topics to which a subscriber
     publishes unconditionally, and `null_tests` each field and subscriber that expects `null`.
+    `provider_keys` is by the topic of the input, and `external_keys` has the calls by external.
     """
 
     senders: Mapping[Channel, dict[str, bool]]
@@ -27,6 +28,7 @@ class Contributions(NamedTuple):
     outboxes: Mapping[str, dict[str, list[str | None]]]
     sends: Mapping[Channel, dict[str, list[SentMessage]]]
     provider_keys: Mapping[str, dict[str, list[ProviderKey]]]
+    external_keys: Mapping[str, dict[str, list[ProviderKey]]]
     forwards: Mapping[str, dict[str, list[str]]]
     null_tests: Mapping[str, dict[str, list[tuple[str, str]]]]
 
@@ -66,6 +68,9 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
     for name, operation in profile.service.operations.items():
         footprint = profile.footprints[name]
         values["callees", name] = tuple(footprint.callees)
+        for key in profile.provider_keys[name]:
+            if not key.is_lookup and "." not in key.external:
+                values["external_keys", key.external].append(key)
         if (topic := operation.topic) is not None:
             values["subscribers", topic] = True
             values["provider_keys", topic] += profile.provider_keys[name]
@@ -85,6 +90,7 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
                         operation.input.identity,
                         step.values,
                         dict(zip(step.values, origins, strict=True)),
+                        step.index,
                     )
                 )
                 if isinstance(step, Publish) and step.outbox not in values["outboxes", step.topic]:

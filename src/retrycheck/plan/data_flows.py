@@ -47,6 +47,7 @@ class DataFlow:
     """`steps` is in index order."""
 
     def __init__(self, operation: Operation) -> None:
+        self.top_steps = operation.steps
         self.steps = tuple(iter_steps(operation.steps))
         analysis = StepDependencies(operation.steps, is_marked_as_work)
         self._dependencies, self._transactions = analysis.work_dependencies, analysis.transactions
@@ -117,11 +118,16 @@ class DataFlow:
     def collect_fields(self, expressions: Iterable[Expression]) -> set[str]:
         return {node.name for node in self.iter_nodes(expressions) if isinstance(node, InputField)}
 
-    def resolve_value(self, expression: Expression) -> Constant | InputField | None:
-        """Return the literal or the input field that `expression` is on every path, if any."""
+    def resolve_binding(self, expression: Expression) -> Expression:
+        """Follow `expression` through each binding that only one `let` defines."""
         followed = set()
         while isinstance(expression, Binding) and expression.name not in followed:
             followed.add(expression.name)
             if len(values := self._values[expression.name]) == 1:
                 expression = values[0]
+        return expression
+
+    def resolve_value(self, expression: Expression) -> Constant | InputField | None:
+        """Return the literal or the input field that `expression` is on every path, if any."""
+        expression = self.resolve_binding(expression)
         return expression if isinstance(expression, Constant | InputField) else None

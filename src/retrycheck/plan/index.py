@@ -9,13 +9,16 @@ from retrycheck.plan.collisions import (
     IdentityCollision,
     find_identity_collisions,
     find_key_collisions,
+    is_key_stored,
 )
 from retrycheck.plan.contributions import NO_CONTRIBUTIONS, Contributions, update_contributions
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.profiles import ServiceProfile as ServiceProfile
+from retrycheck.plan.route_collisions import SharedKey, find_forwarded_collisions, find_shared_keys
+from retrycheck.plan.routes import RouteFinder
 from retrycheck.plan.slices import UNNAMED_OUTBOXES, TopicSources
 from retrycheck.schema.facts import FactPath, FactValue
-from retrycheck.schema.requirements import Bounds
+from retrycheck.schema.requirements import Bounds, get_service_name
 
 _K = TypeVar("_K")
 _V = TypeVar("_V")
@@ -25,7 +28,8 @@ class Relations(NamedTuple):
     """All that the context of a service may read. An unchanged value is mostly the same object.
 
     `identity_collisions` is by channel and `key_collisions` by topic, and neither has empty values.
-    `compensating_services` is by callee. `callees` has each operation that calls another.
+    `shared_keys` is by external, and `compensating_services` by callee. `callees` has each
+    operation that calls another.
     `forwarded_topics` has, by topic, those to which a subscriber publishes unconditionally.
     `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
     """
@@ -38,12 +42,18 @@ class Relations(NamedTuple):
     topic_sources: Mapping[str, TopicSources]
     identity_collisions: Mapping[Channel, dict[IdentityCollision, str]]
     key_collisions: Mapping[str, dict[tuple[str, str], str]]
+    shared_keys: Mapping[str, list[SharedKey]]
     compensating_services: Mapping[str, Collection[str]]
     sending_services: Mapping[Channel, Collection[str]]
     subscribing_services: Mapping[str, Collection[str]]
     forwarded_topics: Mapping[str, frozenset[str]]
     null_tests: Mapping[str, dict[str, str]]
     callees: Mapping[str, tuple[str, ...]]
+
+    def get_message(self, channel: Channel) -> Message:
+        if channel.is_topic:
+            return self.topics[channel.name]
+        return self.profiles[get_service_name(channel.name)].callees[channel.name].input
 
 
 _NO_RELATIONS = Relations._make({} for _ in Relations._fields)
@@ -81,6 +91,13 @@ class ModelIndex:
         if model.facts is not old.facts:
             source_topics.update(self._iter_reordered_topics(old.facts))
         has_other_externals = bool(list_replaced_keys(old.externals, model.externals))
+        # The channels that the routes to a channel, or to the calls of an external, have passed.
+        self._route_channels: dict[Channel | str, set[Channel]] = (
+            dict(previous._route_channels) if previous else {}
+        )
+        edited = (each.get(name) for name in names for each in (old_profiles, self.profiles))
+        edited_channels = set[Channel]().union(*(each.channels for each in edited if each))
+        rerouted = [k for k, c in self._route_channels.items() if not c.isdisjoint(edited_channels)]
         self.topic_sources = _update_values(
             old.topic_sources,
             source_topics,
@@ -95,13 +112,26 @@ class ModelIndex:
             topic_sources=self.topic_sources,
             identity_collisions=_update_values(
                 old.identity_collisions,
-                {*changed["sends"], *changed["requests"], *(Channel(t, True) for t in topics)},
+                {
+                    *changed["sends"],
+                    *changed["requests"],
+                    *(Channel(topic, True) for topic in topics),
+                    *(key for key in rerouted if isinstance(key, Channel)),
+                },
                 self._find_identity_collisions,
             ),
             key_collisions=_update_values(
                 old.key_collisions,
                 changed["provider_keys"].union(parts.provider_keys if has_other_externals else ()),
                 self._find_key_collisions,
+            ),
+            shared_keys=_update_values(
+                old.shared_keys,
+                changed["external_keys"].union(
+                    parts.external_keys if has_other_externals else (),
+                    (key for key in rerouted if isinstance(key, str)),
+                ),
+                self._find_shared_keys,
             ),
             compensating_services=parts.compensators,
             sending_services=parts.senders,
@@ -134,13 +164,28 @@ class ModelIndex:
 
     def _find_identity_collisions(self, channel: Channel) -> dict[IdentityCollision, str] | None:
         sends = _join_values(self._parts.sends, channel)
-        if len(sends) < 2:
+        self._route_channels.pop(channel, None)
+        if not sends:
             return None
         if channel.is_topic:
             message = self.model.topics[channel.name]
         else:
             (message,) = self._parts.requests[channel].values()
-        return find_identity_collisions(message, sends) or None
+        finder = self._create_route_finder(channel)
+        forwarded = find_forwarded_collisions(finder, channel, message, sends)
+        return forwarded | find_identity_collisions(message, sends) or None
+
+    def _find_shared_keys(self, name: str) -> list[SharedKey] | None:
+        keys = _join_values(self._parts.external_keys, name)
+        self._route_channels.pop(name, None)
+        if len(keys) < 2 or not is_key_stored(external := self.model.externals[name]):
+            return None
+        return find_shared_keys(self._create_route_finder(name), external, keys) or None
+
+    def _create_route_finder(self, target: Channel | str) -> RouteFinder:
+        finder = RouteFinder(self.profiles, self.sending_services)
+        self._route_channels[target] = finder.visited_channels
+        return finder
 
     def _find_key_collisions(self, topic: str) -> dict[tuple[str, str], str] | None:
         keys = _join_values(self._parts.provider_keys, topic)

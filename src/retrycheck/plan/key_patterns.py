@@ -83,7 +83,7 @@ class KeyAnalysis:
             case InputField(name) if operation.poll is not None:
                 yield from self._iter_column_origins(operation.poll.table, name, visited)
             case InputField(name):
-                is_scoped = name in operation.input.identity and name.endswith(_IDENTIFIER_SUFFIXES)
+                is_scoped = is_scoped_field(name, operation.input.identity)
                 scope = f" of {get_input_channel(operation)}" if is_scoped else ""
                 yield Origin("source", f"field {remove_position(name)}{scope}")
             case RowColumn(name):
@@ -138,6 +138,10 @@ class KeyAnalysis:
                 yield Origin("source", f"cell {table_name}.{column}")
         for operation, value in self._assignments.get((table_name, column), ()):
             yield from self._iter_origins(operation, table_name, value, visited)
+
+
+def is_scoped_field(name: str, identity: tuple[str, ...]) -> bool:
+    return name in identity and name.endswith(_IDENTIFIER_SUFFIXES)
 
 
 def has_call_result(key: KeyPattern) -> bool:

@@ -2,7 +2,16 @@
 
 from collections.abc import Iterator
 
-from retrycheck.model.steps import Call, Lock, Read, Step, Transaction, Write, get_blocks
+from retrycheck.model.steps import (
+    Call,
+    Lock,
+    Read,
+    Step,
+    Transaction,
+    Write,
+    get_blocks,
+    iter_steps,
+)
 
 
 def describe_lock(step: Step) -> str | None:
@@ -12,6 +21,17 @@ def describe_lock(step: Step) -> str | None:
     if isinstance(step, Write) or (isinstance(step, Read) and step.for_update):
         return f"a row of {step.table}"
     return None
+
+
+def describe_lease(step: Lock) -> str:
+    return f"the lease of {step.name}"
+
+
+def needs_lock(step: Step, description: str) -> bool:
+    """A step that waits for a lease gets it in the end, and one with `on_busy` never does."""
+    return describe_lock(step) == description or (
+        isinstance(step, Lock) and step.on_busy is not None and describe_lease(step) == description
+    )
 
 
 def iter_held_locks(
@@ -33,7 +53,14 @@ def iter_held_locks(
 
 def list_locked_calls(steps: tuple[Step, ...]) -> list[tuple[Call, str]]:
     """Return each call of an operation with each lock that the caller can hold."""
-    return [
+    leased_calls = [
+        (step, describe_lease(lock))
+        for lock in iter_steps(steps)
+        if isinstance(lock, Lock) and lock.lifetime == "ttl"
+        for step in iter_steps(lock.steps)
+        if isinstance(step, Call) and step.calls_operation
+    ]
+    return leased_calls + [
         (step, lock)
         for step, holders in iter_held_locks(steps)
         if isinstance(step, Call) and step.calls_operation

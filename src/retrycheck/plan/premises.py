@@ -23,7 +23,7 @@ from retrycheck.plan.footprints import (
 )
 from retrycheck.plan.forwarding import collect_forwarded_fields
 from retrycheck.plan.hazards.values import HazardKind
-from retrycheck.plan.locks import describe_lock
+from retrycheck.plan.locks import needs_lock
 from retrycheck.plan.merged_sends import get_origin_name
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
@@ -33,7 +33,13 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Value
 
 SenderKind = Literal[
-    "keeps_identity", "keeps_unique", "keeps_type", "sends_value", "keeps_order", "retries_within"
+    "keeps_identity",
+    "keeps_unique",
+    "keeps_type",
+    "sends_value",
+    "keeps_order",
+    "retries_within",
+    "counts_by",
 ]
 ReceiverKind = Literal[
     "absorbs_duplicates",
@@ -64,6 +70,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `keeps_type` | | has values within its range, or those of a `sequence` |
     | `sends_value` | | is not `null` |
     | `keeps_order` | the topic's ordering key, joined by spaces | a `sequence`, sent in order |
+    | `counts_by` | fields, joined by spaces | a `sequence`, whose counter these determine |
     | `retries_within` | | the seconds within which all repeats of one input are sent |
     | `returns_value` | a status | a value of the result, which is not `null` |
     | `excludes_null` | a subscriber | a field in a key, which no subscriber tests for `null` |
@@ -73,6 +80,10 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `repeats_test` | a reader | the target of work that depends on the read |
     | `avoids_lock` | the service of a caller | a lock that the caller holds |
     | `separates_keys` | a subscriber | an external, whose keys no other service sends |
+    | `owns_keys` | a caller | an `overwrite` external, whose keys no other service sends |
+    | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
+    | `shares_job_key` | a writer of polled rows | a target, to which the poller sends its key |
+    | `scopes_sequence` | a receiver | a `sequence`, which no key has without the whole identity |
     | `invariants` | a writer of a table with an `invariant` | |
     """
 
@@ -122,6 +133,8 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "avoids_lock" | "separates_keys" | "ends_calls" | "orders_locks" | "repeats_test":
             return None
+        case "counts_by" | "owns_keys" | "commits_first" | "shares_job_key" | "scopes_sequence":
+            return None
         case _:
             assert_never(premise.kind)
 
@@ -157,6 +170,17 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"{senders} sends no null in {names}"
         case "keeps_order":
             return f"{senders} forwards {names} in order"
+        case "counts_by":
+            scope = premise.subject.replace(" ", ", ")
+            return f"{senders} counts {names} " + (f"per {scope}" if scope else "in one row")
+        case "scopes_sequence":
+            return f"each key with {names} tells its inputs apart"
+        case "owns_keys":
+            return f"no other service overwrites its keys of {names}"
+        case "commits_first":
+            return f"{names} needs no row that it commits after the call"
+        case "shares_job_key":
+            return f"each poller that finishes its job sends {names} the same key"
         case "retries_within":
             return f"{senders} repeats an input for at most {names} s"
         case "returns_value":
@@ -263,7 +287,7 @@ def _iter_continuation_premises(slice_: Slice) -> Iterator[Premise]:
 def iter_lock_premises(operation: Operation, footprints: dict[str, Footprint]) -> Iterator[Premise]:
     for call, lock in footprints[operation.name].locked_calls:
         requests = (each for each in footprints.values() if each.is_request)
-        if any(lock in map(describe_lock, each.steps) for each in requests):
+        if any(needs_lock(step, lock) for each in requests for step in each.steps):
             channel = get_output_channel(call)
             yield get_premise("avoids_lock", channel, lock, get_service_name(operation.name))
 

@@ -7,6 +7,7 @@ from collections.abc import Mapping
 from weakref import WeakKeyDictionary
 
 from retrycheck.model.declarations import External, Operation, Service
+from retrycheck.model.expressions import Expression
 from retrycheck.model.steps import Call, Let, Lookup, PrefixRead, Publish, Read, Step
 from retrycheck.plan.collisions import ProviderKey, is_key_stored
 from retrycheck.plan.continuations import find_continuations
@@ -24,6 +25,7 @@ from retrycheck.plan.hazards.cell_accesses import AccessAnalysis
 from retrycheck.plan.key_patterns import KeyAnalysis, relate_keys
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Callee
+from retrycheck.plan.terms import Guard, StepGuards, Term, create_term
 
 _DATA_FLOWS = WeakKeyDictionary[Footprint, DataFlow]()
 
@@ -65,6 +67,7 @@ class ServiceProfile:
         self._nullable_fields: dict[str, set[str]] = {}
         self._continuations: dict[str, tuple[str, ...]] = {}
         self._can_report: dict[str, bool] = {}
+        self._guards: dict[str, StepGuards] = {}
 
     @functools.cached_property
     def null_tested_columns(self) -> set[Column]:
@@ -84,6 +87,14 @@ class ServiceProfile:
         if footprint not in _DATA_FLOWS:
             _DATA_FLOWS[footprint] = DataFlow(self.service.operations[name])
         return _DATA_FLOWS[footprint]
+
+    def create_term(self, name: str, expression: Expression) -> Term:
+        return create_term(name, self.get_data_flow(name), self.service.tables, expression)
+
+    def get_guards(self, name: str, step_index: int) -> frozenset[Guard]:
+        if name not in self._guards:
+            self._guards[name] = StepGuards(self.service.operations[name], self.get_data_flow(name))
+        return self._guards[name].get_guards(step_index)
 
     def can_report_cells(self, name: str) -> bool:
         """Tell whether a result of the operation `name` can report a cell that it read itself."""
@@ -145,6 +156,7 @@ class ServiceProfile:
                 step.target,
                 self.keys.describe_key(operation, step.key),
                 isinstance(step, Lookup),
+                step.index,
             )
             for step in self.footprints[operation.name].steps
             if isinstance(step, Call | Lookup) and step.key

@@ -154,7 +154,7 @@ def compute_sent_values(
         previous = dict(analysis.columns)
         for name in pending:
             analysis.read_columns = read_columns[name] = set()
-            _OperationAnalysis(analysis, operations[name]).follow_steps(operations[name].steps, {})
+            _OperationAnalysis(analysis, operations[name]).follow_operation()
         changed = {
             column for column, values in analysis.columns.items() if values != previous[column]
         }
@@ -217,6 +217,16 @@ class _OperationAnalysis:
     @functools.cached_property
     def _nullable_fields(self) -> set[str]:
         return self._service.profile.collect_nullable_fields(self._operation.name)
+
+    def follow_operation(self) -> None:
+        """The input of a poller is a row that meets its `where`."""
+        known: _Known = {}
+        if (poll := self._operation.poll) and poll.where:
+            self._table = poll.table
+            known = self._assume(poll.where, True, known)
+        if known is not None:
+            known = {InputField(k.name): v for k, v in known.items() if isinstance(k, RowColumn)}
+        self.follow_steps(self._operation.steps, known)
 
     def follow_steps(self, steps: Iterable[Step], known: _Known) -> _Known:
         for step in steps:
@@ -330,7 +340,8 @@ class _OperationAnalysis:
     ) -> None:
         values = self._evaluate(value, known)
         if column in values.operands:
-            values = values._replace(is_increasing=True)
+            counter_tables = values.counter_tables | {column.table}
+            values = values._replace(is_increasing=True, counter_tables=counter_tables)
         columns = self._service.columns
         columns[column] = columns[column].join(values._replace(operands=frozenset()))
 

@@ -4,19 +4,33 @@ That is idempotent, but a caller's `ordering` needs a repeated request to do no 
 """
 
 from collections.abc import Mapping
+from typing import NamedTuple
 
 from retrycheck.model.declarations import External
 from retrycheck.model.expressions import (
     Binary,
+    Binding,
     BindingMember,
+    Constant,
     Exists,
     Expression,
     InputField,
     RowColumn,
     Unary,
 )
-from retrycheck.model.steps import Call, Delete, If, Insert, Read, Return, Step, Update, iter_steps
-from retrycheck.plan.data_flows import is_marked_as_work
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    If,
+    Insert,
+    Read,
+    Return,
+    Step,
+    Update,
+    Write,
+    iter_steps,
+)
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.divergence import (
     END_INDEX,
     can_bypass_step,
@@ -24,7 +38,10 @@ from retrycheck.plan.divergence import (
     is_condition_stable,
 )
 from retrycheck.plan.footprints import iter_assignments
+from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.reachability import collect_reached_steps, decide_condition
+from retrycheck.schema.values import Scalar
 
 
 def can_do_work(step: Step, externals: Mapping[str, External]) -> bool:
@@ -32,6 +49,14 @@ def can_do_work(step: Step, externals: Mapping[str, External]) -> bool:
     return is_marked_as_work(step) and not (
         is_external and externals[getattr(step, "target", "")].idempotency == "read_only"
     )
+
+
+class _Version(NamedTuple):
+    """An operation stores `field` of its input in `column` of `table`."""
+
+    table: str
+    column: str
+    field: InputField
 
 
 class SkippedWork:
@@ -50,17 +75,28 @@ class SkippedWork:
         self._stable_bindings = collect_replayed_bindings(flow.steps, externals)
         self._stable_bindings |= self._collect_row_bindings(self._records)
         self._inserted_bindings = self._collect_row_bindings(inserts)
-        self._stored_values = {
-            assignment
-            for step in flow.steps
-            if isinstance(step, Insert | Update)
-            for assignment in iter_assignments(step, profile.service.tables[step.table])
+        self._versions = {
+            version
+            for version in _collect_stored_fields(profile, name)
+            if _only_rises(profile, version.table, version.column)
         }
 
     def find_deferrable_step(self) -> Step | None:
         """Return work that a repeat can be the first to do, after an attempt has returned."""
-        skipped = (s for s in self._work if self._can_be_skipped(s) or self._can_miss(s))
+        skipped = (
+            step
+            for step in self._work
+            if self._can_be_skipped(step) or self._can_miss(step) or self._needs_later_version(step)
+        )
         return next((step for step in skipped if not self._is_recorded(step)), None)
+
+    def _needs_later_version(self, step: Step) -> bool:
+        """Tell whether `step` can be skipped now, and run once the stored version has risen."""
+        for version in self._versions:
+            runs = [_can_run(self._flow, step, version, lead) for lead in (-1, 0, 1)]
+            if runs != sorted(runs, reverse=True):
+                return True
+        return False
 
     def _collect_row_bindings(self, inserts: list[Insert]) -> set[str]:
         rows = {(step.table, step.key) for step in inserts}
@@ -118,7 +154,7 @@ class SkippedWork:
         return Insert in kinds and (Delete in kinds or not is_present)
 
     def _is_stable(self, condition: Expression) -> bool:
-        """A version that the operation compares and stores only rises, so its skip is final."""
+        """A comparison with a version counts as stable: `_needs_later_version` judges it."""
         match condition:
             case Unary("not", operand):
                 return self._is_stable(operand)
@@ -142,5 +178,52 @@ class SkippedWork:
     def _is_version(self, stored: Expression, sent: Expression) -> bool:
         match stored:
             case RowColumn(column) | BindingMember(_, column):
-                return isinstance(sent, InputField) and (column, sent) in self._stored_values
+                return any((each.column, each.field) == (column, sent) for each in self._versions)
         return False
+
+
+def _collect_stored_fields(profile: ServiceProfile, name: str) -> set[_Version]:
+    return {
+        _Version(step.table, column, value)
+        for step in profile.footprints[name].steps
+        if isinstance(step, Insert | Update)
+        for column, value in iter_assignments(step, profile.service.tables[step.table])
+        if isinstance(value, InputField)
+    }
+
+
+def _only_rises(profile: ServiceProfile, table: str, column: str) -> bool:
+    """Tell whether no write of the service can lower `column`, or delete its row."""
+    for name, footprint in profile.footprints.items():
+        if table in footprint.deleted_tables:
+            return False
+        for step in footprint.steps:
+            if isinstance(step, Insert | Update) and step.table == table:
+                match get_assignments(step).get(column):
+                    case None:
+                        continue
+                    case Binary("+", RowColumn(old), Constant(int(addend))):
+                        is_rising = old == column and addend >= 0
+                    case InputField() as field:
+                        version = _Version(table, column, field)
+                        is_rising = not _can_run(profile.get_data_flow(name), step, version, 1)
+                    case _:
+                        is_rising = False
+                if not is_rising:
+                    return False
+    return True
+
+
+def _can_run(flow: DataFlow, step: Step, version: _Version, lead: int) -> bool:
+    """Tell whether `step` can run and match if the stored `version` exceeds the field by `lead`."""
+    known: dict[Expression, Scalar] = {version.field: 0}
+    misses = set[int]()
+    for each in flow.steps:
+        if isinstance(each, Read) and each.table == version.table and each.binding:
+            known |= {Exists(each.binding): True, BindingMember(each.binding, version.column): lead}
+        elif isinstance(each, Write) and each.table == version.table and each.where:
+            matches = decide_condition(flow, each.where, known | {RowColumn(version.column): lead})
+            misses.update([each.index] if matches is False else ())
+            if each.binding and matches is not None:
+                known[Binding(each.binding)] = matches
+    return step.index in collect_reached_steps(flow, known) - misses

@@ -20,7 +20,7 @@ from retrycheck.plan.contexts import ServiceContext
 from retrycheck.plan.footprints import Channel, can_reach_end, get_input_channel
 from retrycheck.plan.forwarding import is_field_implied
 from retrycheck.plan.hazards.values import Hazard
-from retrycheck.plan.locks import describe_lock
+from retrycheck.plan.locks import needs_lock
 from retrycheck.plan.premises import Premise, get_premise
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.sent_values import (
@@ -30,6 +30,7 @@ from retrycheck.plan.sent_values import (
     get_plain_values,
     list_influencing_operations,
 )
+from retrycheck.plan.sequence_scopes import find_uncovered_column, iter_sequence_scopes
 from retrycheck.plan.skipped_work import SkippedWork, can_do_work
 from retrycheck.plan.value_sets import NO_VALUE, NULL_VALUE, ResultField, ValueSet
 from retrycheck.schema.facts import Fact, FactPath, FactValue
@@ -62,12 +63,19 @@ class StaticPremises:
         premises = {
             get_premise(hazard.kind, channel, hazard.target, goal.operation)
             for hazard in self._context.hazards
-            if hazard.operation == goal.operation and hazard.requirement in (None, goal.property)
+            if hazard.operation == goal.operation and hazard.concerns_property(goal.property)
         }
         if goal.property == "recoverability":
             premises.update(p for p in self._context.merged_sends if p.subject == goal.operation)
         for name in (goal.operation, *goal.joined) if self._uses_callee_values else ():
             premises.update(map(_get_result_premise, self._analyze_values(name).key_results[name]))
+        for name in (goal.operation, *goal.joined):
+            source = self._profile.footprints[name].input_channel
+            premises.update(
+                get_premise("counts_by", source, scope.field, " ".join(sorted(scope.others)))
+                for scope in iter_sequence_scopes(self._profile, name, self._context.get_message)
+                if scope.is_key or goal.property == "ordering"
+            )
         return frozenset(premises)
 
     def needs_check(self, premise: Premise, operation: str) -> bool:
@@ -114,6 +122,8 @@ class StaticPremises:
         if premise.kind == "keeps_type":
             for channel, field in self._get_values(premise, operation).fields:
                 yield get_premise("keeps_type", channel, field)
+        elif premise.kind == "counts_by":
+            yield from self._iter_forwarded_scopes(premise, operation)
         elif premise.kind in ("sends_value", "returns_value"):
             values = self._get_values(premise, operation)
             yield from (get_premise("sends_value", *field) for field in values.fields)
@@ -131,6 +141,28 @@ class StaticPremises:
             for fact in self.list_facts(premise, operation):
                 if sender.kind != "poller" and isinstance(fact.value, int):
                     yield get_premise(premise.kind, get_input_channel(sender), str(fact.value))
+
+    def _iter_forwarded_scopes(self, premise: Premise, operation: str) -> Iterator[Premise]:
+        """A stored `sequence` of another operation is taken to keep the names of its scope."""
+        footprint, names = self._profile.footprints[operation], premise.subject.split()
+        flow = self._profile.get_data_flow(operation)
+        for channel, field in self._get_values(premise, operation).fields:
+            for send in footprint.sends[premise.channel]:
+                forwarded = flow.collect_fields(send.values[n] for n in names if n in send.values)
+                scope = sorted(forwarded) if channel == footprint.input_channel else names
+                yield get_premise("counts_by", channel, field, " ".join(scope))
+
+    def _explain_narrow_counter(self, premise: Premise, operation: str) -> str | None:
+        for table in sorted(self._get_values(premise, operation).counter_tables):
+            for send in self._profile.footprints[operation].sends[premise.channel]:
+                scope = premise.subject.split()
+                if column := find_uncovered_column(self._profile, operation, send, table, scope):
+                    return (
+                        f"It counts {premise.field} for each {column} of {table}, so the values of "
+                        f"two rows can be equal or out of order. Send {column}, and put it into "
+                        "each key under which a receiver uses or compares that field."
+                    )
+        return None
 
     def _get_window(self, operation: str) -> FactValue | None:
         return self._context.facts.get(("operations", operation, "retry_window"))
@@ -204,7 +236,8 @@ class StaticPremises:
                 for s in steps
             )
             is_kept = values.is_within(type_) and (type_.kind != "sequence" or is_sequence)
-            if is_kept if premise.kind == "keeps_type" else not values.can_be_null:
+            is_sufficient = {"keeps_type": is_kept, "counts_by": is_sequence}
+            if is_sufficient.get(premise.kind, not values.can_be_null):
                 return values
         return self._analyze_values(operation).sent.get(
             SentField(operation, premise.channel, premise.field), NO_VALUE
@@ -236,6 +269,8 @@ class StaticPremises:
             )
         elif premise.kind == "retries_within":
             return self._explain_long_window(premise, operation)
+        elif premise.kind == "counts_by":
+            return self._explain_narrow_counter(premise, operation)
         elif premise.kind == "answers_finally":
             skipped = SkippedWork(self._profile, operation, self._context.externals)
             if skipped.find_deferrable_step():
@@ -258,7 +293,7 @@ class StaticPremises:
                 )
         elif premise.kind == "avoids_lock" and subject == self._profile.service.name:
             for step in self._profile.footprints[operation].steps:
-                if describe_lock(step) == field:
+                if needs_lock(step, field):
                     holder = "lock" if isinstance(step, Lock) else "transaction"
                     return (
                         f"It needs {field}, which its caller holds until it returns. Move the call "

@@ -24,6 +24,7 @@ class ValueSet(NamedTuple):
     can come from a `sequence` or a counter, and `has_other_source` if some send takes it from
     neither. `column` is the one that the value was read from, and `operands` holds those from which
     arithmetic computed it. `results` holds the values of callees that the set takes to be no null.
+    `counter_tables` holds the table of each counter that a value can come from.
     """
 
     can_be_null: bool = False
@@ -36,6 +37,7 @@ class ValueSet(NamedTuple):
     column: Column | None = None
     operands: frozenset[Column] = frozenset()
     results: frozenset[ResultField] = frozenset()
+    counter_tables: frozenset[str] = frozenset()
 
     def join(self, other: "ValueSet") -> "ValueSet":
         if self is other:
@@ -52,6 +54,7 @@ class ValueSet(NamedTuple):
             self.column or other.column,
             self.operands | other.operands,
             self.results | other.results,
+            self.counter_tables | other.counter_tables,
         )
 
     def widen(self, larger: "ValueSet") -> "ValueSet":
@@ -131,6 +134,7 @@ def add_sets(left: ValueSet, right: ValueSet) -> ValueSet:
         maximum=-math.inf if is_empty else left.maximum + right.maximum,
         fields=joined.fields,
         is_increasing=joined.is_increasing,
+        counter_tables=joined.counter_tables,
         operands=joined.operands.union(filter(None, (left.column, right.column))),
     )
 

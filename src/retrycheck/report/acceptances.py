@@ -14,6 +14,9 @@ _ACCEPTING_REQUIREMENTS = {
     "repeats_test": "race_freedom",
     "ends_calls": "recoverability",
     "publishes_late": "recoverability",
+    "commits_first": "recoverability",
+    "owns_keys": "idempotency",
+    "shares_job_key": "idempotency",
     "orders_locks": "recoverability",
     "separates_keys": "recoverability",
 }

@@ -196,6 +196,7 @@ class Send(Event):
     duplicate_outcome: str | None = None
     can_reply_vary: bool = False
     is_rejected: bool = False
+    ignores_rejection: bool = False
     fault: CallFault | None = None
     fault_outcome: str | None = None
 
@@ -234,7 +235,7 @@ class Send(Event):
         """Whether the baseline of recoverability has the fault of this call."""
         step = self.step
         return isinstance(step, Call) and (
-            step.reconciles or (self.is_rejected and step.binding is not None)
+            step.reconciles or (self.is_rejected and not self.ignores_rejection)
         )
 
     @property

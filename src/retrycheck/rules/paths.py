@@ -40,6 +40,7 @@ from retrycheck.model.steps import (
     Transaction,
     Update,
     get_blocks,
+    ignores_rejection,
 )
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.rules.bindings import get_field_binding, resolve_reference
@@ -319,7 +320,8 @@ class PathExecutor:
             send.outcomes += (Const(external.on_duplicate),)
         send.can_reply_vary = send.duplicate_outcome is not None or not receiver.replays_result
         # The baseline of recoverability lacks a rejection that the caller does not read.
-        if receiver.replays_result and (step.binding is not None or step.reconciles):
+        send.ignores_rejection = ignores_rejection(self._paths.operation.steps, step)
+        if receiver.replays_result and not send.ignores_rejection:
             send.stored_rejections = tuple(map(Const, receiver.rejections))
         points = [self._add_send(send).add_binding(step.binding, send)]
         for status in () if send.stored_rejections else receiver.rejections:

@@ -5,6 +5,7 @@ from __future__ import annotations
 from functools import cache, partial
 from typing import TYPE_CHECKING
 
+from retrycheck.model.steps import ignores_rejection
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.solver.call_results import ReturnedResult, add_returned_result
 from retrycheck.solver.choices import Choice
@@ -149,7 +150,7 @@ class CallAnswerer:
         elif mode == "recovery" and not self._environment.has_alternatives:
             is_excluded = send.is_delivered
         elif mode == "baseline" and self._world.problem.is_recoverability:
-            is_unseen = step.calls_operation and step.binding is None and not step.reconciles
+            is_unseen = ignores_rejection(self._attempt.run.operation.steps, step)
             is_excluded = is_new if is_unseen else FALSE
         self._world.exclude(is_excluded, self._providers.is_failure(send, self._record.outcome))
 

@@ -1,8 +1,8 @@
 # One service forwards only the changes that did not come from itself.
 # expect crm.sync/recoverability: proven
 topics:
-  crm_changes: {fields: {event_id: string, origin: [crm, erp]}, identity: event_id}
-  erp_changes: {fields: {event_id: string, origin: [crm, erp]}, identity: event_id}
+  crm_changes: {fields: {event_id: string, origin: [crm, erp]}, identity: [event_id, origin]}
+  erp_changes: {fields: {event_id: string, origin: [crm, erp]}, identity: [event_id, origin]}
 services:
   crm:
     operations:

@@ -6,22 +6,18 @@ from retrycheck.plan.hazards.call_cycles import iter_call_cycles, iter_lock_cycl
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
 from retrycheck.plan.hazards.remote_reads import RemoteReads
+from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
 from retrycheck.plan.hazards.shared_keys import iter_shared_keys
+from retrycheck.plan.hazards.uncommitted_rows import UncommittedRows
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.routes import RouteFinder
+from retrycheck.plan.sequence_scopes import iter_sequence_scopes
 
 
 def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Hazard]:
-    for topic in profile.subscribers:
-        for (name, external), other in relations.key_collisions.get(topic, {}).items():
-            if name in profile.footprints:
-                reason = (
-                    f"It and {other} can send {external} the same key for one message, so only "
-                    "one call would be applied. Give each key a prefix, or declare one external "
-                    "for each account."
-                )
-                yield Hazard(name, "separates_keys", external, reason)
+    yield from iter_shared_keys(relations, profile)
     for topic, names in profile.subscribers.items():
         null_tests = relations.null_tests.get(topic, {})
         for name in names if null_tests else ():
@@ -33,14 +29,33 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
                 )
                 yield Hazard(name, "excludes_null", field, reason)
     remote_reads = RemoteReads(relations)
+    finder = RouteFinder(relations.profiles, relations.sending_services)
+    uncommitted_rows = UncommittedRows(finder)
     for name, footprint in profile.footprints.items():
         if footprint.callees:
             yield from iter_call_cycles(relations, name)
             yield from iter_lock_cycles(relations, name)
-            yield from iter_shared_keys(relations, name)
         yield from remote_reads.iter_hazards(name)
         yield from iter_message_cycles(relations, name)
         yield from iter_early_callbacks(relations, name)
+        yield from uncommitted_rows.iter_hazards(name)
+        yield from iter_repeated_jobs(relations, finder, name)
+        yield from _iter_partial_identities(relations, profile, name)
         yield from iter_shared_lookups(relations, name)
         if len(footprint.externals) > 1:
             yield from iter_external_reads(relations, name)
+
+
+def _iter_partial_identities(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    """A `sequence` in an identity is unique only together with the rest of that identity."""
+    identity = profile.service.operations[name].input.identity
+    for field, others, is_key in iter_sequence_scopes(profile, name, relations.get_message):
+        missing = [part for part in identity if part != field and part not in others]
+        if is_key and field in identity and missing:
+            reason = (
+                f"It uses {field} in a key without {', '.join(missing)}, so two inputs can have "
+                "that key. Put the whole identity into the key."
+            )
+            yield Hazard(name, "scopes_sequence", field, reason)

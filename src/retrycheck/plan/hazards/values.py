@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from retrycheck.plan.facts import sort_facts
 from retrycheck.schema.facts import Fact, FactPath
-from retrycheck.schema.requirements import RequirementName
 from retrycheck.schema.values import Value
 
 HazardKind = Literal[
@@ -17,15 +16,24 @@ HazardKind = Literal[
     "publishes_late",
     "repeats_test",
     "excludes_null",
+    "commits_first",
+    "owns_keys",
+    "shares_job_key",
+    "scopes_sequence",
 ]
 
-_REQUIREMENTS: dict[HazardKind, RequirementName | None] = {
-    "separates_keys": "recoverability",
-    "ends_calls": "recoverability",
-    "orders_locks": "recoverability",
-    "publishes_late": "recoverability",
-    "repeats_test": "race_freedom",
+# The properties whose proofs need each premise, or `None` if all do.
+_REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
+    "separates_keys": ("recoverability",),
+    "ends_calls": ("recoverability",),
+    "orders_locks": ("recoverability",),
+    "publishes_late": ("recoverability",),
+    "repeats_test": ("race_freedom",),
     "excludes_null": None,
+    "commits_first": ("recoverability",),
+    "owns_keys": ("idempotency", "absorbs_duplicates", "ordering"),
+    "shares_job_key": ("idempotency", "absorbs_duplicates"),
+    "scopes_sequence": None,
 }
 
 
@@ -42,10 +50,9 @@ class Hazard(Value, frozen=True):
     missing_facts: tuple[FactPath, ...] = ()
     consumed_facts: tuple[Fact, ...] = ()
 
-    @property
-    def requirement(self) -> RequirementName | None:
-        """The property that needs the premise, or `None` if all do."""
-        return _REQUIREMENTS[self.kind]
+    def concerns_property(self, name: str) -> bool:
+        properties = _REQUIREMENTS[self.kind]
+        return properties is None or name in properties
 
 
 def merge_hazards(hazards: Iterable[Hazard]) -> tuple[Hazard, ...]:

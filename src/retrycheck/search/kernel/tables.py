@@ -233,6 +233,7 @@ class Call(Record):
     has_owner: bool
     shares_results: bool
     has_binding: bool
+    ignores_rejection: bool
     is_lookup: bool
     is_stateful: bool
     receives_copies: bool

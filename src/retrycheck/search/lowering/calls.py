@@ -62,6 +62,7 @@ class CallLowering:
             has_owner=step.target in context.checks.collision_targets,
             shares_results=self._operation.name in context.consumers,
             has_binding=step.binding is not None,
+            ignores_rejection=send.ignores_rejection,
             storage_kind=Storage[(send.storage or "nothing").upper()],
             is_lookup=send.is_lookup,
             is_stateful=not step.calls_operation and step.target in context.checks.stateful_targets,

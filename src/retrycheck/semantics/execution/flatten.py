@@ -16,7 +16,7 @@ from retrycheck.model.expressions import (
     Unary,
     iter_nodes,
 )
-from retrycheck.model.steps import Call, Step, get_expressions, iter_steps
+from retrycheck.model.steps import Call, Step, get_expressions, ignores_rejection, iter_steps
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.execution.dataflow import compute_live_registers, find_abandoning_points
@@ -360,6 +360,7 @@ class _Builder:
             source_row=source_row,
             storage=None if is_lookup else self._choose_storage(step),
             is_lookup=is_lookup,
+            ignores_rejection=ignores_rejection(self._operation.steps, step),
         )
         return self._add_hoisted_values(step, send_point) if step.retry else send_point
 

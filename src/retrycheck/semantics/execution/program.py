@@ -180,6 +180,7 @@ class Send(Value, frozen=True):
     source_row: tuple[Expression, ...]
     storage: Literal["first", "latest", "for_lookup"] | None
     is_lookup: bool
+    ignores_rejection: bool
 
 
 class Reply(Value, frozen=True):

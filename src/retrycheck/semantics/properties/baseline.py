@@ -109,10 +109,8 @@ class BaselineMachine(Machine):
         return (
             self._is_serial
             and isinstance(point, Send)
-            and point.step.calls_operation
+            and point.ignores_rejection
             and action.choice in point.failed_outcomes
-            and point.step.binding is None
-            and not point.step.reconciles
         )
 
     def _iter_starts(self, state: State) -> Iterator[Action]:

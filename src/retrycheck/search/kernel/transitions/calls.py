@@ -115,9 +115,7 @@ def _choose_outcome(machine: Machine, point: Point) -> int:
         machine.scenario.is_baseline
         and machine.model.monitor == Monitor.RECOVERABILITY
         and _get_outcome(machine, point, outcome_index).is_failed
-        and call.calls_operation
-        and not call.has_binding
-        and not call.reconciles
+        and call.ignores_rejection
     )
     if is_unseen or not _is_possible_outcome(machine, point, outcome_index):
         set_status(machine, Status.DISABLED)

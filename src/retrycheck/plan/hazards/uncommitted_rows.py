@@ -1,0 +1,407 @@
+"""Sends that precede a commit, and that lead to an operation which needs the committed row.
+
+A worker that returns without the row loses its job. A callee that fails without it keeps its caller
+from ever committing it.
+"""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    RowColumn,
+    iter_conjuncts,
+)
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Fail,
+    Insert,
+    PrefixRead,
+    Publish,
+    Read,
+    Return,
+    Step,
+    Update,
+    Write,
+)
+from retrycheck.plan.continuations import map_effect_times
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.divergence import END_INDEX
+from retrycheck.plan.footprints import get_key, iter_assignments
+from retrycheck.plan.hazards.cell_accesses import get_assignments
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.reachability import (
+    UNLISTED_VALUE,
+    KnownValues,
+    collect_reached_steps,
+    decide_condition,
+)
+from retrycheck.plan.routes import CalledStep, Route, RouteFinder
+from retrycheck.plan.terms import Term
+from retrycheck.schema.values import Scalar
+
+_Access = Read | PrefixRead | Update | Delete
+
+
+class _Change(NamedTuple):
+    """A write adds a row of `table`, or sets its `column` from one of `old_values` to `value`."""
+
+    table: str
+    column: str | None = None
+    value: Scalar = None
+    old_values: frozenset[Scalar] = frozenset()
+
+
+class _Reaction(NamedTuple):
+    """What follows the first step of `route`, if `reader` runs before a change and if after it.
+
+    `early` and `late` hold step indexes. `skips_work` and `fails` tell what only the early attempt
+    can do, here or in a callee.
+    """
+
+    reader: str
+    route: Route
+    early: frozenset[int]
+    late: frozenset[int]
+    skips_work: bool
+    fails: bool
+
+
+class UncommittedRows:
+    def __init__(self, finder: RouteFinder) -> None:
+        self._finder = finder
+        self._reactions: dict[tuple[str, _Change], list[_Reaction]] = {}
+        self._routes: dict[Route, list[Route]] = {}
+
+    def iter_hazards(self, name: str) -> Iterator[Hazard]:
+        profile = self._finder.get_profile(name)
+        footprint, operation = profile.footprints[name], profile.service.operations[name]
+        polled = {each.poll.table for each in profile.service.operations.values() if each.poll}
+        if not footprint.sends and polled.isdisjoint(footprint.written_tables):
+            return
+        times, flow = map_effect_times(operation), profile.get_data_flow(name)
+        called_steps = list(self._finder.iter_called_steps(name))
+        # The steps that can give another operation an input, and those of them that do not wait.
+        sends = {c.entry.index for c in called_steps if self._gives_input(c)}
+        queued = {c.entry.index for c in called_steps if self._gives_input(c, is_queued=True)}
+        writes = [c for c in called_steps if isinstance(c.step, Insert | Update)]
+        for write in writes:
+            earlier = {
+                index
+                for index in sends
+                if times[index] < times[write.entry.index]
+                and flow.can_both_run(flow.steps[index], write.entry)
+            }
+            key = self._finder.resolve_terms(write, get_key(write.step)) if earlier else ()
+            for change in self._iter_changes(write) if earlier else ():
+                indexes = {
+                    index
+                    for index in earlier
+                    if not any(
+                        times[other.entry.index] <= times[index]
+                        and other.entry.index != index
+                        and flow.can_both_run(other.entry, flow.steps[index])
+                        and self._makes_change(other, write, change, key)
+                        for other in writes
+                    )
+                }
+                for reaction in self._list_reactions(write.operation, change) if indexes else ():
+                    if reaction.fails and self._is_at(reaction.route, name, indexes, key):
+                        yield from self._iter_blocked_commits(write, change, reaction)
+                    if indexes & queued and self._loses_work(reaction):
+                        yield from self._iter_lost_jobs(name, indexes, key, write, reaction)
+
+    def _gives_input(self, called: CalledStep, is_queued: bool = False) -> bool:
+        step, service = called.step, self._finder.get_profile(called.operation).service
+        if isinstance(step, Insert):
+            return any(o.poll and o.poll.table == step.table for o in service.operations.values())
+        is_call = isinstance(step, Call) and step.calls_operation
+        return isinstance(step, Publish) or (is_call and not is_queued)
+
+    def _makes_change(
+        self, other: CalledStep, write: CalledStep, change: _Change, key: tuple[Term, ...]
+    ) -> bool:
+        profile = self._finder.get_profile(write.operation)
+        return (
+            self._finder.get_profile(other.operation) is profile
+            and _can_make_change(profile, other.step, change)
+            and self._finder.resolve_terms(other, get_key(other.step)) == key
+        )
+
+    def _iter_changes(self, called: CalledStep) -> Iterator[_Change]:
+        write, profile = called.step, self._finder.get_profile(called.operation)
+        assert isinstance(write, Insert | Update)
+        if isinstance(write, Insert) and profile.service.tables[write.table].initial != "present":
+            yield _Change(write.table)
+        assignments = get_assignments(write)
+        terms = self._finder.resolve_terms(called, assignments.values())
+        for column, term in zip(assignments, terms, strict=True):
+            if isinstance(term, Constant):
+                old_values = _collect_old_values(profile, write, column) - {term.value}
+                yield _Change(
+                    write.table, column, term.value, frozenset(old_values or [UNLISTED_VALUE])
+                )
+
+    def _list_reactions(self, writer: str, change: _Change) -> list[_Reaction]:
+        """Return those of each operation that accesses the table of `change`, and its callers."""
+        profile = self._finder.get_profile(writer)
+        if (name := (profile.service.name, change)) not in self._reactions:
+            reactions = [
+                reaction
+                for reader, footprint in profile.footprints.items()
+                if change.table in footprint.accessed_tables
+                for step in footprint.steps
+                if isinstance(step, _Access) and step.table == change.table
+                if (reaction := self._react_to_change(reader, step, change))
+            ]
+            visited = set(reactions)
+            for reaction in reactions:
+                for caller_reaction in self._iter_caller_reactions(reaction):
+                    marker = caller_reaction._replace(
+                        route=caller_reaction.route._replace(length=0)
+                    )
+                    if marker not in visited:
+                        visited.add(marker)
+                        reactions.append(caller_reaction)
+            self._reactions[name] = reactions
+        return self._reactions[name]
+
+    def _react_to_change(self, reader: str, step: _Access, change: _Change) -> _Reaction | None:
+        profile = self._finder.get_profile(reader)
+        flow = profile.get_data_flow(reader)
+        early, late = _list_bound_values(profile, flow, step, change)
+        if not early:
+            return None
+        key = self._finder.create_terms(reader, get_key(step))
+        route = Route(reader, step.index, key, guards=profile.get_guards(reader, step.index))
+        reaction = _Reaction(
+            reader, route, frozenset(), frozenset(), is_marked_as_work(step), False
+        )
+        reaction = _follow_step(flow, reaction, early, late)
+        # Work that takes its values from a missing row does not do its job either.
+        sends_null = change.column is None and any(
+            is_marked_as_work(each) and each.index in reaction.early and _uses_row(flow, each, step)
+            for each in flow.steps
+        )
+        reaction = reaction._replace(skips_work=reaction.skips_work or sends_null)
+        return reaction if reaction.skips_work or reaction.early != reaction.late else None
+
+    def _iter_caller_reactions(self, reaction: _Reaction) -> Iterator[_Reaction]:
+        name = reaction.route.operation
+        profile = self._finder.get_profile(name)
+        if not profile.footprints[name].is_request:
+            return
+        steps = profile.footprints[name].steps
+        for send in self._finder.list_sends_to(name):
+            call, route = send.step, self._finder.extend_route(reaction.route, send)
+            assert isinstance(call, Call)
+            if route is None:
+                continue
+            outcome = BindingMember(call.binding or "", "outcome")
+            early, late = (
+                list[KnownValues]({outcome: status} for status in _collect_statuses(steps, reached))
+                for reached in (reaction.early, reaction.late)
+            )
+            flow = self._finder.get_profile(send.operation).get_data_flow(send.operation)
+            yield _follow_step(flow, reaction._replace(route=route), early, late)
+
+    def _is_at(self, route: Route, name: str, indexes: set[int], key: tuple[Term, ...]) -> bool:
+        """Tell whether `route` starts at one of the steps `indexes` of `name`, and names `key`."""
+        is_start = route.operation == name and route.step_index in indexes
+        return is_start and route.length > 0 and route.key == key[: len(route.key)]
+
+    def _loses_work(self, reaction: _Reaction) -> bool:
+        """Tell whether an early attempt settles an input that no caller can repeat."""
+        name = reaction.route.operation
+        profile = self._finder.get_profile(name)
+        operation, steps = profile.service.operations[name], profile.footprints[name].steps
+        return (
+            reaction.skips_work
+            and operation.kind != "request"
+            and "recoverability" not in operation.opt_outs
+            and bool(_collect_statuses(steps, reaction.early))
+            and (
+                operation.poll is None
+                or any(
+                    isinstance(step, Write)
+                    and step.table == operation.poll.table
+                    and (step.index in reaction.early or step.index < reaction.route.step_index)
+                    for step in steps
+                )
+            )
+        )
+
+    def _iter_lost_jobs(
+        self,
+        name: str,
+        indexes: set[int],
+        key: tuple[Term, ...],
+        write: CalledStep,
+        reaction: _Reaction,
+    ) -> Iterator[Hazard]:
+        profile, start = self._finder.get_profile(name), reaction.route._replace(length=0)
+        if start not in self._routes:
+            self._routes[start] = self._finder.list_routes(start)
+        # The search of `name` covers the own steps of a continuation.
+        is_searched = (
+            write.operation == name
+            and reaction.reader == start.operation
+            and reaction.reader in profile.list_continuations(profile.service.operations[name])
+        )
+        for route in self._routes[start]:
+            if self._is_at(route, name, indexes, key) and not (is_searched and route.length == 1):
+                send = profile.footprints[name].steps[route.step_index]
+                assert isinstance(send, Publish | Call | Insert)
+                assert isinstance(write.step, Write)
+                verb, target = (
+                    ("publishes", send.topic)
+                    if isinstance(send, Publish)
+                    else ("calls", send.target)
+                    if isinstance(send, Call)
+                    else ("inserts into", send.table)
+                )
+                reason = (
+                    f"It {verb} {target} before its write to {write.step.table} is committed, so "
+                    f"{reaction.reader} can run too early, and skip its work. Send after the "
+                    f"commit or through an `outbox`, or let {start.operation} `fail` until the "
+                    "row is written."
+                )
+                yield Hazard(name, "publishes_late", target, reason)
+
+    def _iter_blocked_commits(
+        self, write: CalledStep, change: _Change, reaction: _Reaction
+    ) -> Iterator[Hazard]:
+        """Only a change that no other step makes counts, and only if the call does not test it."""
+        name, owner = reaction.route.operation, self._finder.get_profile(write.operation)
+        flow = self._finder.get_profile(name).get_data_flow(name)
+        call = flow.steps[reaction.route.step_index]
+        assert isinstance(call, Call)
+        has_other_source = any(
+            writer not in (name, write.operation) and _can_make_change(owner, step, change)
+            for writer, _ in owner.table_writers[change.table]
+            for step in owner.footprints[writer].steps
+        ) or (
+            write.operation != name
+            and any(send.operation != name for send in self._finder.list_sends_to(write.operation))
+        )
+        is_tested = name in owner.footprints and any(
+            isinstance(step, Read)
+            and step.table == change.table
+            and not _is_reached_early(owner, flow, step, change, call)
+            for step in flow.list_dependencies(call)
+        )
+        # The steps after a timeout or a status can still reach the write.
+        continued = collect_reached_steps(flow, {}, call) if call.on_timeout is not None else ()
+        is_written = write.entry.index in {*reaction.early, *continued}
+        if not (has_other_source or is_tested or is_written):
+            reason = (
+                f"{reaction.reader} does not succeed before the write to {change.table}, which it "
+                f"commits only after {call.target} has answered. Commit that write before the "
+                "call, or send the callee what it needs."
+            )
+            yield Hazard(name, "commits_first", call.target, reason)
+
+
+def _follow_step(
+    flow: DataFlow, reaction: _Reaction, early: list[KnownValues], late: list[KnownValues]
+) -> _Reaction:
+    """Return `reaction` for the first step of its route, which binds one of `early` or `late`."""
+    step = flow.steps[reaction.route.step_index]
+    early_steps, late_steps = (
+        frozenset[int]().union(*(collect_reached_steps(flow, known, step) for known in values))
+        for values in (early, late)
+    )
+    skipped, added = (
+        [flow.steps[index] for index in indexes - {END_INDEX}]
+        for indexes in (late_steps - early_steps, early_steps - late_steps)
+    )
+    return reaction._replace(
+        early=early_steps,
+        late=late_steps,
+        skips_work=reaction.skips_work or any(map(is_marked_as_work, skipped)),
+        fails=reaction.fails or any(isinstance(s, Fail) and not s.abandoned for s in added),
+    )
+
+
+def _collect_statuses(steps: tuple[Step, ...], reached: frozenset[int]) -> list[str]:
+    returns = (step for step in steps if isinstance(step, Return) and step.index in reached)
+    return sorted({step.status for step in returns} | ({"ok"} if END_INDEX in reached else set()))
+
+
+def _list_bound_values(
+    profile: ServiceProfile, flow: DataFlow, step: _Access, change: _Change
+) -> tuple[list[KnownValues], list[KnownValues]]:
+    """Return what `step` can bind before `change`, unless that has no effect, and after it."""
+    binding = step.binding or ""
+    exists, count = Exists(binding), BindingMember(binding, "count")
+    if isinstance(step, Read):
+        if change.column is not None:
+            member = BindingMember(binding, change.column)
+            early: list[KnownValues] = [{exists: True, member: v} for v in change.old_values]
+            return early, [{exists: True, member: change.value}]
+        table = profile.service.tables[step.table]
+        members = (BindingMember(binding, name) for name in (*table.key, *table.columns))
+        absent: dict[Expression, Scalar] = dict.fromkeys(members)
+        return [absent | {exists: False}], [{exists: True}]
+    if change.column is not None:
+
+        def can_match(value: Scalar) -> bool:
+            known: KnownValues = {RowColumn(change.column or ""): value}
+            return step.where is None or decide_condition(flow, step.where, known) is not False
+
+        if not can_match(change.value) or all(map(can_match, change.old_values)):
+            return [], []
+    if isinstance(step, PrefixRead):
+        return [{exists: False, count: 0}], [{exists: True}]
+    return [{Binding(binding): False}], [{Binding(binding): True}]
+
+
+def _is_reached_early(
+    profile: ServiceProfile, flow: DataFlow, read: Read, change: _Change, step: Step
+) -> bool:
+    early, _ = _list_bound_values(profile, flow, read, change)
+    return any(step.index in collect_reached_steps(flow, known, read) for known in early)
+
+
+def _uses_row(flow: DataFlow, work: Step, read: Step) -> bool:
+    uses = flow.collect_uses((*get_key(work), *getattr(work, "values", {}).values()))
+    return any(use.step_index == read.index for use in uses)
+
+
+def _can_make_change(profile: ServiceProfile, step: Step, change: _Change) -> bool:
+    if not isinstance(step, Insert | Update) or step.table != change.table:
+        return False
+    if change.column is None:
+        return isinstance(step, Insert)
+    return any(
+        column == change.column and (not isinstance(value, Constant) or value.value == change.value)
+        for column, value in iter_assignments(step, profile.service.tables[step.table])
+    )
+
+
+def _collect_old_values(
+    profile: ServiceProfile, write: Insert | Update, column: str
+) -> set[Scalar]:
+    """Return the literal that the `where` of `write` requires, or else those of a new row."""
+    for test in iter_conjuncts(write.where):
+        match test:
+            case Binary("==", RowColumn(name), Constant(value)) if name == column:
+                return {value}
+    inserted = (
+        step.values.get(column, Constant(None))
+        for footprint in profile.footprints.values()
+        for step in (footprint.steps if write.table in footprint.written_tables else ())
+        if isinstance(step, Insert) and step.table == write.table
+    )
+    table = profile.service.tables[write.table]
+    literals = {value.value for value in inserted if isinstance(value, Constant)}
+    literals.update(table.initial_values.get(column, ()))
+    type_ = table.columns[column]
+    return literals or set((True, False) if type_.kind == "bool" else type_.literals)

@@ -1,0 +1,92 @@
+"""The steps that an attempt can reach if the values of some fields and bindings are known."""
+
+import operator
+from collections.abc import Callable, Mapping
+from typing import Any
+
+from retrycheck.model.expressions import Binary, Constant, Expression, Unary
+from retrycheck.model.steps import Fail, If, Lock, Return, Step, Transaction, get_blocks
+from retrycheck.plan.data_flows import DataFlow
+from retrycheck.plan.divergence import END_INDEX
+from retrycheck.schema.values import Scalar
+
+KnownValues = Mapping[Expression, Scalar]
+# Stands for a value that differs from every literal.
+UNLISTED_VALUE = "\0"
+
+_ORDERS: dict[str, Callable[[Any, Any], bool]] = {
+    "<": operator.lt,
+    "<=": operator.le,
+    ">": operator.gt,
+    ">=": operator.ge,
+}
+
+
+def decide_condition(flow: DataFlow, condition: Expression, known: KnownValues) -> bool | None:
+    """Return the value of `condition`, or `None` if `known` does not determine it."""
+
+    def get_constant(expression: Expression) -> Constant | None:
+        expression = flow.resolve_binding(expression)
+        if isinstance(expression, Constant):
+            return expression
+        return Constant(known[expression]) if expression in known else None
+
+    if (constant := get_constant(condition)) is not None:
+        return None if constant.value == UNLISTED_VALUE else bool(constant.value)
+    match flow.resolve_binding(condition):
+        case Unary("not", operand):
+            value = decide_condition(flow, operand, known)
+            return None if value is None else not value
+        case Binary("and" | "or" as name, left, right):
+            sides = [decide_condition(flow, each, known) for each in (left, right)]
+            deciding = name == "or"
+            return deciding if deciding in sides else None if None in sides else sides[0]
+        case Binary(name, left, right):
+            return _decide_comparison(name, get_constant(left), get_constant(right))
+    return None
+
+
+def _decide_comparison(name: str, left: Constant | None, right: Constant | None) -> bool | None:
+    if name in _ORDERS and Constant(None) in (left, right):
+        return False
+    if left is None or right is None:
+        return None
+    if name in ("==", "!="):
+        return (left == right) == (name == "==")
+    are_integers = isinstance(left.value, int) and isinstance(right.value, int)
+    return _ORDERS[name](left.value, right.value) if name in _ORDERS and are_integers else None
+
+
+def collect_reached_steps(
+    flow: DataFlow, known: KnownValues, start: Step | None = None
+) -> set[int]:
+    """Return the indexes of the steps that can run, with `END_INDEX` if the end is reachable.
+
+    With `start`, only those count that follow it on some path.
+    """
+    reached = set[int]()
+
+    def visit_block(block: tuple[Step, ...], is_started: bool) -> bool | None:
+        """Return whether a path to the end of `block` has `start`, or `None` without any path."""
+        for step in block:
+            if is_started:
+                reached.add(step.index)
+            if isinstance(step, Return | Fail):
+                return None
+            blocks = get_blocks(step)
+            if isinstance(step, If):
+                value = decide_condition(flow, step.condition, known) if is_started else None
+                blocks = blocks if value is None else (blocks[not value],)
+            elif isinstance(step, Lock) and step.on_busy is None:
+                blocks = blocks[:1]
+            ends = [visit_block(each, is_started) for each in blocks]
+            if not isinstance(step, If | Lock | Transaction):
+                ends.append(is_started or (start is not None and step.index == start.index))
+            if set(ends) == {None}:
+                return None
+            is_started = True in ends
+        return is_started
+
+    if visit_block(flow.top_steps, start is None):
+        reached.add(END_INDEX)
+    return reached

@@ -1,0 +1,170 @@
+"""Follows values between operations, through calls, publishes and polled rows."""
+
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+from retrycheck.model.expressions import Constant, Expression, Fresh, InputField
+from retrycheck.model.steps import Call, Insert, Publish, Step
+from retrycheck.plan.footprints import Channel, iter_assignments
+from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.terms import Guard, Term, can_all_hold, substitute_term
+from retrycheck.schema.requirements import get_service_name
+
+
+class Send(NamedTuple):
+    """`step` of `operation` gives another operation an input with `fields`."""
+
+    operation: str
+    step: Publish | Call | Insert
+    fields: dict[str, Term]
+
+
+class Route(NamedTuple):
+    """The step with `step_index` of `operation` leads to a step that uses `key` and `values`.
+
+    These and `guards` are in terms of the input of `operation`. `length` counts the sends between.
+    """
+
+    operation: str
+    step_index: int
+    key: tuple[Term, ...]
+    values: tuple[Term, ...] = ()
+    guards: frozenset[Guard] = frozenset()
+    length: int = 0
+
+
+class CalledStep(NamedTuple):
+    """`step` of `operation` runs within the step `entry` of a caller, or is `entry` itself.
+
+    `fields` is the input of `operation`, in terms of the caller's.
+    """
+
+    entry: Step
+    operation: str
+    step: Step
+    fields: Mapping[str, Term]
+
+
+class RouteFinder:
+    """`visited_channels` holds each channel on whose senders or receivers a result has depended."""
+
+    def __init__(
+        self,
+        profiles: Mapping[str, ServiceProfile],
+        sending_services: Mapping[Channel, Collection[str]],
+    ) -> None:
+        self._profiles = profiles
+        self._sending_services = sending_services
+        self._sends: dict[Channel, list[Send]] = {}
+        self.visited_channels: set[Channel] = set()
+
+    def get_profile(self, operation: str) -> ServiceProfile:
+        return self._profiles[get_service_name(operation)]
+
+    def get_input_channel(self, operation: str) -> Channel:
+        channel = self.get_profile(operation).footprints[operation].input_channel
+        self.visited_channels.add(channel)
+        return channel
+
+    def create_terms(self, operation: str, expressions: Iterable[Expression]) -> tuple[Term, ...]:
+        profile = self.get_profile(operation)
+        return tuple(profile.create_term(operation, each) for each in expressions)
+
+    def list_sends_to(self, operation: str) -> list[Send]:
+        """Return the steps of the model that give `operation` an input."""
+        channel = self.get_input_channel(operation)
+        if channel not in self._sends:
+            self._sends[channel] = list(self._iter_sends(operation, channel))
+        return self._sends[channel]
+
+    def _iter_sends(self, receiver: str, channel: Channel) -> Iterator[Send]:
+        profile = self.get_profile(receiver)
+        if poll := profile.service.operations[receiver].poll:
+            for name, footprint in profile.footprints.items():
+                for step in footprint.steps if poll.table in footprint.written_tables else ():
+                    if isinstance(step, Insert) and step.table == poll.table:
+                        values = iter_assignments(step, profile.service.tables[poll.table])
+                        yield self._create_send(name, step, dict(reversed(list(values))))
+        for service in sorted(self._sending_services.get(channel, ())):
+            profile = self._profiles[service]
+            for name in profile.senders[channel]:
+                for send in profile.footprints[name].sends[channel]:
+                    yield self._create_send(name, send, send.values)
+
+    def _create_send(
+        self, operation: str, step: Publish | Call | Insert, values: dict[str, Expression]
+    ) -> Send:
+        terms = self.create_terms(operation, values.values())
+        return Send(operation, step, dict(zip(values, terms, strict=True)))
+
+    def list_routes(self, start: Route) -> list[Route]:
+        """Return `start`, and each route to it from a sender of a part of its key.
+
+        Routes that differ only in their guards are joined, so that their number is polynomial.
+        """
+        guards = self.get_profile(start.operation).get_guards(start.operation, start.step_index)
+        pending = [start._replace(guards=start.guards | guards)]
+        routes: dict[Route, Route] = {}
+        for route in pending:
+            name = route._replace(guards=frozenset(), length=0)
+            if known := routes.get(name):
+                if known.guards <= route.guards:
+                    continue
+                route = known._replace(guards=known.guards & route.guards)
+            routes[name] = route
+            if any(isinstance(part, InputField) for part in route.key):
+                names = [part.name for part in route.key if isinstance(part, InputField)]
+                sends = (
+                    send
+                    for send in self.list_sends_to(route.operation)
+                    # No other step has the value of this `fresh()`.
+                    if not any(type(send.step.values.get(name)) is Fresh for name in names)
+                )
+                pending += filter(None, (self.extend_route(route, send) for send in sends))
+        return list(routes.values())
+
+    def extend_route(self, route: Route, send: Send) -> Route | None:
+        """Return `route` from `send` on, unless its guards exclude what that sends."""
+        guards = {g._replace(term=substitute_term(g.term, send.fields)) for g in route.guards}
+        guards |= self.get_profile(send.operation).get_guards(send.operation, send.step.index)
+        if not can_all_hold(guards):
+            return None
+        key, values = (
+            tuple(substitute_term(term, send.fields) for term in terms)
+            for terms in (route.key, route.values)
+        )
+        open_guards = frozenset(guard for guard in guards if not isinstance(guard.term, Constant))
+        return Route(send.operation, send.step.index, key, values, open_guards, route.length + 1)
+
+    def iter_called_steps(self, operation: str) -> Iterator[CalledStep]:
+        """Yield the steps of `operation` and of its transitive callees that it can reach."""
+        profile = self.get_profile(operation)
+        fields = {
+            name: InputField(name) for name in profile.service.operations[operation].input.fields
+        }
+        for entry in profile.footprints[operation].steps:
+            pending, visited = [CalledStep(entry, operation, entry, fields)], set()
+            for called in pending:
+                yield called
+                if isinstance(call := called.step, Call) and call.calls_operation:
+                    terms = self.resolve_terms(called, call.values.values())
+                    if (call.target, terms) not in visited:
+                        visited.add((call.target, terms))
+                        sent = dict(zip(call.values, terms, strict=True))
+                        pending += self._iter_callee_steps(entry, call.target, sent)
+
+    def _iter_callee_steps(
+        self, entry: Step, callee: str, fields: dict[str, Term]
+    ) -> Iterator[CalledStep]:
+        profile = self.get_profile(callee)
+        for step in profile.footprints[callee].steps:
+            guards = profile.get_guards(callee, step.index)
+            if can_all_hold(g._replace(term=substitute_term(g.term, fields)) for g in guards):
+                yield CalledStep(entry, callee, step, fields)
+
+    def resolve_terms(
+        self, called: CalledStep, expressions: Iterable[Expression]
+    ) -> tuple[Term, ...]:
+        """Return `expressions` of `called` in terms of the caller's input."""
+        terms = self.create_terms(called.operation, expressions)
+        return tuple(substitute_term(term, called.fields) for term in terms)
