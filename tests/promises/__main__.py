@@ -41,7 +41,7 @@ def parse_arguments():
         "seed",
         "company_scale",
         "wide_share",
-        *(f"{n}_rate" for n in ("series", "company", "project", "solver", "reread")),
+        *(f"{n}_rate" for n in ("series", "company", "project", "solver", "flood", "reread")),
     ):
         default = getattr(defaults, name)
         option = f"--{name.replace('_', '-')}"

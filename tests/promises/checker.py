@@ -85,6 +85,7 @@ def _count_exchanges(exchanges, runs):
     counts["runs"] = len(runs)
     for kind, name in (("publish", "publications"), ("propose", "submissions of components")):
         counts[name] = len({exchange.key for exchange in exchanges if exchange.kind == kind})
+    counts["listings"] = sum(exchange.kind == "list" for exchange in exchanges)
     counts["report reads"] = sum(exchange.report is not None for exchange in exchanges)
     counts["excerpt reads"] = sum(exchange.excerpt is not None for exchange in exchanges)
     counts["repeated submissions"] = sum(

@@ -6,7 +6,7 @@ from http import HTTPStatus
 
 import msgspec
 
-from tests.promises.recording import RETRYABLE_STATUSES, decode_body
+from tests.promises.recording import RETRYABLE_STATUSES, create_labels, decode_body
 from tests.promises.violations import Promise, Violation
 
 _SUCCESS_STATUSES = {
@@ -20,6 +20,7 @@ _SUCCESS_STATUSES = {
     "files": (200,),
     "base": (200,),
     "project": (200,),
+    "list": (200,),
 }
 
 
@@ -40,7 +41,7 @@ class RunRecord:
     def list_statuses(self):
         """Return each exchange whose reply is the status of the run, with that status."""
         replies = (e for e in self.exchanges if e.status in (200, 202) and e.body)
-        return [(exchange, decode_body(exchange)) for exchange in replies]
+        return [(e, decode_body(e)) for e in replies if e.kind != "list"]
 
     def has_cancellation_request(self):
         return any(e.kind == "cancel" and e.expected_status is None for e in self.exchanges)
@@ -67,6 +68,7 @@ def check_exchanges(exchanges, runs, is_complete):
     for run in runs:
         yield from _check_immutability(run)
         yield from _check_cancellation(run)
+        yield from _check_labels(run)
     if is_complete:
         yield from _check_completion(exchanges, runs)
 
@@ -139,6 +141,18 @@ def _check_cancellation(run):
         is_due |= exchange.kind == "cancel" and status["state"] in ("queued", "running")
         if is_due and not status["is_cancelled"]:
             yield Violation(Promise.CANCELLATION_IS_SAVED, _describe_exchange(exchange))
+
+
+def _check_labels(run):
+    if run.acknowledgement.kind != "submit":
+        return
+    expected = [(run.id, create_labels(run.acknowledgement.key))]
+    # While a base is unfinished, the reply to an excerpt is the status of that base.
+    replies = [(e, [status]) for e, status in run.list_statuses() if status["id"] == run.id]
+    listings = (e for e in run.exchanges if e.kind == "list" and e.status == HTTPStatus.OK)
+    for exchange, statuses in replies + [(e, decode_body(e)["runs"]) for e in listings]:
+        if [(status["id"], status.get("labels")) for status in statuses] != expected:
+            yield Violation(Promise.LABELS_FIND_THE_RUN, _describe_exchange(exchange))
 
 
 def _check_completion(exchanges, runs):

@@ -11,6 +11,7 @@ from retrycheck.schema.options import RunOptions
 
 # `propose` submits one component of the project. `files` reads the model of such a run, or of the
 # run of a publication, and stands for its acknowledgement. `base` reads the model of its base.
+# `list` asks for the runs with the label of one run.
 RequestKind = Literal[
     "submit",
     "status",
@@ -22,6 +23,7 @@ RequestKind = Literal[
     "files",
     "base",
     "project",
+    "list",
 ]
 
 

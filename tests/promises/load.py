@@ -24,6 +24,8 @@ _RECENT_RUN_COUNT = 50
 class LoadSettings:
     """Rates are per second. A series has six submissions, and a project's burst four changes.
 
+    The flood consists of small uncached models, all of the first submitter.
+
     `tokens` are of distinct submitters. Unless `project_rate` is 0, they must be able to publish.
     """
 
@@ -34,6 +36,7 @@ class LoadSettings:
     company_rate: float = 0.3
     project_rate: float = 0.5
     solver_rate: float = 0.0
+    flood_rate: float = 0.0
     reread_rate: float = 10.0
     company_scale: float = 0.03
     wide_share: float = 0.0
@@ -98,6 +101,8 @@ class Load:
                         self._start_stream(settings.project_rate, self._change_project)
                     if settings.solver_rate:
                         self._start_stream(settings.solver_rate, self._submit_solver_check)
+                    if settings.flood_rate:
+                        self._start_stream(settings.flood_rate, self._submit_flood_run)
                     self._start_stream(settings.reread_rate, self._revisit_run)
                     self._tasks.create_task(self._submit_large_searches())
                     await run_scenario(self)
@@ -134,6 +139,10 @@ class Load:
     async def _submit_solver_check(self):
         await self.complete_run(self.workload.create_solver_check(next(self._solver_bugs)))
 
+    async def _submit_flood_run(self):
+        if run := await self.submit_run(self.workload.create_small_check(), submitter=0):
+            await self.client.wait_for_report(run.submitter, run.id)
+
     async def _submit_large_searches(self):
         while self._is_submitting:
             await self.complete_run(self.workload.create_large_search())
@@ -163,11 +172,12 @@ class Load:
         if base_id:
             await client.read_base_files(submitter, key, base_id)
 
-    async def submit_run(self, digest):
+    async def submit_run(self, digest, submitter=None):
         """Submit, sometimes to two servers at once with one key. Return None after a refusal."""
         submitter_count = len(self._settings.tokens)
         weights = [1 / rank for rank in range(1, submitter_count + 1)]
-        (submitter,) = self._random.choices(range(submitter_count), weights)
+        if submitter is None:
+            (submitter,) = self._random.choices(range(submitter_count), weights)
         key = uuid.uuid4().hex
         copies = range(2 if self._random.random() < 0.2 else 1)
         exchanges = await asyncio.gather(
@@ -191,6 +201,7 @@ class Load:
             self.client.wait_for_excerpt(run.submitter, run.id, selection),
         )
         await self.client.read_status(run.submitter, run.id)
+        await self.client.list_labeled_runs(run.submitter, run.key, run.id)
         if exchange.report is not None:
             self._base_ids[is_company] = run.id
             if self._has_interruption(exchange.report):

@@ -5,6 +5,7 @@ import base64
 import random
 import time
 from http import HTTPStatus
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -28,6 +29,11 @@ def create_session():
     return aiohttp.ClientSession(connector=connector, timeout=timeout, auto_decompress=False)
 
 
+def create_labels(key):
+    """Many runs share the first label. Both together identify the run of `key`."""
+    return {"group": key[0], "request": key[1:]}
+
+
 def decode_body(exchange):
     return msgspec.json.decode(exchange.body)
 
@@ -46,7 +52,12 @@ class RecordingClient:
 
     async def submit_run(self, submitter, key, digest, **members):
         members |= {"kind": "submit", "submitter": submitter, "key": key}
-        return await self._send_files("/runs", digest, {}, **members)
+        return await self._send_files("/runs", digest, {"labels": create_labels(key)}, **members)
+
+    async def list_labeled_runs(self, submitter, key, run_id, **members):
+        members |= {"kind": "list", "submitter": submitter, "run_id": run_id}
+        query = urlencode([("label", f"{k}={v}") for k, v in create_labels(key).items()])
+        return await self._send_request("GET", f"/runs?{query}", None, **members)
 
     async def publish_component(self, submitter, key, digest, project, component):
         members = {"kind": "publish", "submitter": submitter, "key": key, "component": component}

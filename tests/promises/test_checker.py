@@ -46,6 +46,8 @@ def list_falsified_exchanges(run):
             Promise.CANCELLATION_IS_SAVED,
             replace(edit_body(status_read, state="queued"), kind="cancel"),
         ),
+        (Promise.LABELS_FIND_THE_RUN, edit_body(status_read, labels={})),
+        (Promise.LABELS_FIND_THE_RUN, replace(status_read, kind="list", body='{"runs": []}')),
         (Promise.REFUSAL_HAS_A_HINT, replace(refusal, retry_after=None)),
         (Promise.REFUSAL_HAS_A_HINT, replace(refusal, body="Service Unavailable")),
         (Promise.STATUS_IS_AS_DOCUMENTED, replace(status_read, expected_status=401)),

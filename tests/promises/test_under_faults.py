@@ -9,8 +9,23 @@ import pytest
 
 from tests.promises.campaign import record_and_check
 from tests.promises.faults import PAUSE_SECONDS, FaultInjector, get_option
-from tests.support.cluster import kill_process_tree
+from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.replicated_store import signal_process_tree
+
+REFUSAL_COUNT = 100
+# With a delay in each load of a model, no machine ends the flood's runs as fast as they arrive.
+SHORTEN_QUEUE = """
+if "server" in sys.orig_argv:
+    from retrycheck.service import peers
+
+    peers.MIN_QUEUE_CAPACITY, peers.QUEUE_SECONDS = 20, 0
+elif "retrycheck.service.planner.process" in sys.orig_argv:
+    import time
+    from retrycheck.model.loader import ModelLoader
+
+    load = ModelLoader.load
+    ModelLoader.load = lambda self, files: time.sleep(0.1) or load(self, files)
+"""
 
 
 def inject_node_faults(injector):
@@ -78,6 +93,7 @@ def test_promises_hold_under_faults(tmp_path, store, inject_faults):
         "findings",
         "repeated submissions",
         "excerpt reads",
+        "listings",
         "publications",
         "submissions of components",
     ):
@@ -86,3 +102,19 @@ def test_promises_hold_under_faults(tmp_path, store, inject_faults):
         assert result.counts[f"reports of kind {kind}"] > 0
     assert result.counts["proven by a partitioned search"] > 0
     assert result.counts["replies with status None"] > 0
+
+
+def test_promises_hold_under_overload(tmp_path):
+    async def run_scenario(cluster, _):
+        def count_refusals():
+            name = "retrycheck_http_requests_total"
+            return sum(get_metric(url, name, status="429") for url in cluster.urls)
+
+        await asyncio.to_thread(wait_until, lambda: count_refusals() >= REFUSAL_COUNT)
+
+    result = record_and_check(tmp_path, run_scenario, SHORTEN_QUEUE, flood_rate=100.0)
+
+    assert not result.violations, result.format_violations()
+    assert result.counts["replies with status 429"] >= REFUSAL_COUNT
+    for name in ("reports of kind flood", "reports of kind company", "listings"):
+        assert result.counts[name] > 0

@@ -10,6 +10,7 @@ class Promise(enum.StrEnum):
     RETRY_MAKES_NO_SECOND_RUN = enum.auto()
     FINISHED_RUN_NEVER_CHANGES = enum.auto()
     CANCELLATION_IS_SAVED = enum.auto()
+    LABELS_FIND_THE_RUN = enum.auto()
     REFUSAL_HAS_A_HINT = enum.auto()
     STATUS_IS_AS_DOCUMENTED = enum.auto()
     REPORT_MATCHES_ITS_MODEL = enum.auto()

@@ -137,6 +137,13 @@ class Workload:
         renamed = apply_edit(files, (b"inbox", b"inbox" + next(self._suffixes)))
         return self._history.add_submission("solver", renamed, options=options, reference=reference)
 
+    def create_small_check(self):
+        """Return a model of one operation that no cache has."""
+        files = create_unique_files("ledger")
+        reference = self._history.add_submission("flood", files)
+        renamed = apply_edit(files, (b"inbox", b"inbox" + next(self._suffixes)))
+        return self._history.add_submission("flood", renamed, reference=reference)
+
     def create_large_search(self):
         """Return a search without reductions, whose state count and digest are fixed."""
         options = RunOptions(
