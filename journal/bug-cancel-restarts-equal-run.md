@@ -9,6 +9,7 @@
   Letting searches linger for a few seconds would help only if the same server claimed the next run.
   Swapping the leases in the transaction of the cancellation would let a claim of the cancelled run
   overtake the owner's heartbeat.
+  The successor's `state_count` has only the states after the transfer.
 - **Cost.** One more transaction for each cancellation of a running run. The execution stays in the
   share of its first submitter.
 - **Test.** `tests/service/test_interrupted_work.py`, on both dialects

@@ -242,6 +242,30 @@ async def test_servers_share_the_long_slots_of_their_workers(tmp_path):
 
 
 @run_in_event_loop
+async def test_a_server_that_every_worker_ranks_lower_still_gets_a_long_slot(tmp_path):
+    """Each server is starved in turn, so one of the two recalls needs a promotion."""
+    settings = SchedulerSettings(reserved_fraction=0)
+    async with (
+        open_pool(search_with_echo, settings) as (first_pool, first_address),
+        open_pool(search_with_echo, settings) as (second_pool, second_address),
+    ):
+        with (
+            start_scripted_node([first_address, second_address], 1, tmp_path),
+            first_pool.open_lease() as first_lease,
+            second_pool.open_lease() as second_lease,
+        ):
+            first_lease.request_workers(1)
+            assert isinstance(await first_lease.receive_event(), WorkerGranted)
+            for holder, claimant in ((first_lease, second_lease), (second_lease, first_lease)):
+                claimant.request_workers(1)
+                recall = await holder.receive_event()
+                assert isinstance(recall, WorkerRecalled)
+                holder.request_workers(0)
+                holder.release_worker(recall.worker_id)
+                assert isinstance(await claimant.receive_event(), WorkerGranted)
+
+
+@run_in_event_loop
 async def test_a_lease_exchanges_messages_and_learns_of_a_death(tmp_path):
     async with open_cluster(tmp_path, 1) as (pool, node):
         with pool.open_lease() as lease:

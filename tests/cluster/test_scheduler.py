@@ -528,6 +528,18 @@ def test_leases_that_open_together_share_the_workers_from_the_start():
     assert [len(lease.grants) for lease in leases] == [4, 4]
 
 
+@pytest.mark.parametrize(("submitter", "expected_count"), [("alice", 1), ("bob", 2)])
+def test_a_partitioned_search_does_not_wait_for_that_of_another_submitter(
+    submitter, expected_count
+):
+    harness = Harness(8)
+    start_partitioned_search(harness)
+    harness.add_check("other", Flow(submitter), list_count=1, lists={"*": {"seconds": 10**6}})
+    for _ in range(3):
+        harness.answer_assignment()
+    assert len(harness.searches) == expected_count
+
+
 def test_a_lease_is_recalled_to_its_fair_share_when_tasks_wait():
     harness = Harness(8, reserved_fraction=0)
     start_partitioned_search(harness)

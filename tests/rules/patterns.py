@@ -241,6 +241,7 @@ NEAR_MISSES = [
     declare_case("unguarded_transition", None, INVARIANTS, REOPEN, tables=STATUS_TRANSITIONS),
     declare_case("call_after_lost_connection", None, SERIALIZED, wrap_in_lock(f"{READ_THEN_WRITE}, {CHARGE}"), external_facts={"late_calls": "excluded"}),
     declare_case("row_lock_lost_before_call", None, SERIALIZED, wrap_in_transaction(f"{LOCKED_READ_THEN_WRITE}, {CHARGE}"), external_facts={"late_calls": "excluded"}),
+    declare_case("row_lock_lost_before_rollback", None, SERIALIZED, wrap_in_transaction(f"{LOCKED_COPY}, {{fail: conflict}}"), external_facts={"late_calls": "excluded"}),
     declare_case("copy_is_reset_after_commit", None, RACE_FREE, f"{wrap_in_transaction(LOCKED_COPY)}, {RESET_TOTAL}", INCREMENT),
     declare_case("late_call", None, SERIALIZED, wrap_in_lock(f"{READ_THEN_WRITE}, {CHARGE}"), service_facts=CONNECTED),
     declare_case("loop_without_key", None, IDEMPOTENT, CHARGE_ITEMS.replace("psp", "mail")),

@@ -1,14 +1,16 @@
 """The planners of a server: cold starts, forks, a blocked planner and one that has grown."""
 
+import asyncio
 import contextlib
 import os
 import signal
+from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from retrycheck.client.manifest import build_manifest
-from retrycheck.service.planner.pool import SMALL_PAGE_COUNT
+from retrycheck.service.planner.pool import SMALL_PAGE_COUNT, PlannerPool
 from tests.support.cluster import get_metric, is_running, kill_process_tree, wait_until
 from tests.support.nodes import create_unique_files, get_causes, submit_and_wait_for_checks
 from tests.support.stores import Store
@@ -184,6 +186,46 @@ def test_idle_server_stops_replacing_planners_after_a_model_that_exceeds_the_lim
     start = len(log_path.read_text().split()) + 1
     pids = wait_until(lambda: len(found := log_path.read_text().split()[start:]) > 3 and found)
     assert len(set(pids)) == 1
+
+
+@pytest.mark.parametrize("is_publication", [False, True])
+def test_paused_planner_is_replaced_long_before_the_hang_timeout(sqlite_deployment, is_publication):
+    prelude = "from retrycheck.service.planner import handle\nhandle._BLOCKED_INTERVAL_COUNT = 3"
+    node = sqlite_deployment.start_server(prelude=prelude)
+    sqlite_deployment.start_workers(node)
+    token = sqlite_deployment.create_token("ann", "--scope=publish:*/*")
+    client = sqlite_deployment.create_client(node, token=token, retry_seconds=90)
+    (planner,) = psutil.Process(node.process.pid).children()
+    planner.suspend()
+    if is_publication:
+        run_id = client.publish_component("shop", "all", create_unique_files()).run.id
+    else:
+        run_id = client.submit_run(create_unique_files()).id
+    wait_until(lambda: not is_running(planner), 90)
+    assert_proven(client, run_id)
+
+
+def test_long_runs_leave_an_isolated_planner_to_other_runs():
+    pool = PlannerPool(SimpleNamespace(workers=None, handle_request=None), planner_count=1)
+
+    async def hold_planner(started):
+        async with pool.use_planner(b"", is_isolated=True, is_long=True):
+            started.set()
+            await asyncio.Future()
+
+    async def use_planners():
+        started = asyncio.Event()
+        holders = [asyncio.create_task(hold_planner(started)) for _ in range(2)]
+        try:
+            await started.wait()
+            async with asyncio.timeout(60), pool.use_planner(b"", is_isolated=True) as assignment:
+                assert assignment.planner.is_alive
+        finally:
+            for holder in holders:
+                holder.cancel()
+            await asyncio.wait(holders)
+
+    asyncio.run(use_planners())
 
 
 def test_forks_outlive_their_source_and_end_with_their_server(deployment, server):

@@ -35,3 +35,15 @@ def test_second_writer_waits_until_the_commit_of_the_first_has_returned(tmp_path
         run_statement(first, Mode.WRITE, "CREATE TABLE numbers (number)")
         assert run_statement(second, Mode.WRITE, "INSERT INTO numbers VALUES (2) RETURNING 2")
         assert run_statement(second, Mode.READ, "SELECT * FROM numbers") == [(2,)]
+
+
+@pytest.mark.xfail(strict=True, raises=StoreUnavailableError, reason="it keeps the file's lock")
+def test_writer_that_is_paused_in_its_transaction_does_not_block_another(tmp_path):
+    paused, other = SqliteSession(tmp_path / "store"), SqliteSession(tmp_path / "store")
+
+    def write_from_other_session(_):
+        threading.Timer(8, other.interrupt).start()
+        other.run_transaction(Mode.WRITE, lambda each: each.query("CREATE TABLE numbers (number)"))
+
+    with contextlib.closing(paused), contextlib.closing(other):
+        paused.run_transaction(Mode.WRITE, write_from_other_session)

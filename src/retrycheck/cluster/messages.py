@@ -120,9 +120,10 @@ class LeasePayload(Message, frozen=True):
 
 
 class ServerHeartbeat(Message, frozen=True):
-    """The reply to a `WorkerHeartbeat`."""
+    """The reply to a `WorkerHeartbeat`. A server that `is_starved` asks for the highest rank."""
 
     needs_long_slots: bool
+    is_starved: bool = False
 
 
 class WorkerHeartbeat(Message, frozen=True):

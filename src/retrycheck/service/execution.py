@@ -90,7 +90,8 @@ class RunExecution:
         return outcome
 
     def transfer_to_run(self, lease: Lease) -> None:
-        """Continue for `lease`, of an equal run, with the progress so far."""
+        """Continue for `lease`, of an equal run. It inherits the elapsed time, but no states."""
+        self._state_count = 0
         self.lease = lease._replace(progress=self.lease.progress)
 
     async def cancel(self) -> None:
@@ -163,7 +164,10 @@ class RunExecution:
     async def _execute_on_planner(
         self, planners: PlannerPool, options: RunOptions, damaged_digests: frozenset[bytes]
     ) -> Outcome:
-        async with planners.use_planner(self.lease.manifest, self._is_isolated()) as assignment:
+        is_long = self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS
+        async with planners.use_planner(
+            self.lease.manifest, self._is_isolated(), is_long
+        ) as assignment:
 
             def finish_planning() -> None:
                 assignment.finish_planning()

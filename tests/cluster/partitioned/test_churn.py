@@ -10,6 +10,7 @@ from retrycheck.cluster.partitioned import placement
 from retrycheck.cluster.partitioned.messages import Assignment
 from retrycheck.cluster.partitioned.routing import Routes, list_peer_addresses
 from retrycheck.cluster.partitioned.settings import Settings
+from tests.support.partitioned import simulated_faults
 from tests.support.partitioned.grid_space import Grid
 from tests.support.partitioned.oracle import verify_records
 from tests.support.partitioned.simulated_nodes import SimulatedDisk
@@ -120,6 +121,18 @@ def test_a_slow_machine_is_excluded_and_reported(resource):
     assert excluded == {node.info for node in slow_nodes}
     finish_search(simulation, max_factor=2)
     assert simulation.statistics["slow_machine"] == 1
+
+
+@pytest.mark.parametrize(
+    "bytes_per_second",
+    [150_000, pytest.param(80_000, marks=pytest.mark.xfail(strict=True, reason="not excluded"))],
+)
+def test_a_moderately_slow_link_at_most_doubles_the_time(monkeypatch, bytes_per_second):
+    monkeypatch.setattr(simulated_faults, "SLOW_LINK_RATE", bytes_per_second)
+    simulation = create_simulation(0)
+    simulation.run_until(lambda: simulation.stored_checkpoint.partitions)
+    simulation.faults.slow_machine_id = "machine-3"
+    finish_search(simulation, max_factor=2)
 
 
 def test_a_death_moves_only_its_own_partitions_copies_and_routes(monkeypatch):

@@ -50,6 +50,8 @@ _BATCH_BYTES = 2**20
 # ones. Those are checks of the same service, which share its memos.
 _BACKLOG_CHECKS_PER_WORKER = 8
 _CLAIMED_CHECK_COUNT = 32
+# A server that has needed a long slot for this long, and holds none, asks one worker for its slot.
+_STARVATION_TICKS = 5
 
 
 class Scheduler:
@@ -73,6 +75,7 @@ class Scheduler:
         )
         self.incident_counts = Counter[IncidentKind]()
         self._was_search_last = False
+        self._starved_tick_count = 0
         self._completed_checks_total = 0
         self._shared_checks_total = 0
         self._retried_tasks_total = 0
@@ -150,8 +153,7 @@ class Scheduler:
                 if (batch := self.searches.batches.get(assignment_id)) and batch.worker is worker:
                     batch.state_count = state_count
             case WorkerHeartbeat():
-                has_demand = self.searches.has_unmet_demand() or self.leases.has_unmet_demand()
-                self.slots.send_message(worker, ServerHeartbeat(has_demand))
+                self.slots.send_message(worker, ServerHeartbeat(self._needs_long_slots()))
             case LongSlotOffered():
                 self.slots.record_offer(worker)
             case Draining():
@@ -167,6 +169,7 @@ class Scheduler:
         while self._delayed_checks:
             self._queue_again(self._delayed_checks.pop())
         self.searches.handle_tick()
+        self._detect_starvation()
         timeout_ticks = self._settings.worker_timeout_ticks
         for worker_id, worker in list(self.slots.workers.items()):
             worker.silent_tick_count += 1
@@ -213,6 +216,20 @@ class Scheduler:
             slow_machines_total=self.incident_counts["slow_machine"],
             overdue_checkpoints_total=self.incident_counts["overdue_checkpoint"],
         )
+
+    def _needs_long_slots(self) -> bool:
+        return self.searches.has_unmet_demand() or self.leases.has_unmet_demand()
+
+    def _detect_starvation(self) -> None:
+        """Every worker may rank another server higher. Only the last is asked to change that."""
+        workers = self.slots.workers
+        is_starved = self._needs_long_slots() and all(
+            worker.long_assignment_id is None for worker in workers.values()
+        )
+        self._starved_tick_count = self._starved_tick_count + 1 if is_starved else 0
+        if workers and self._starved_tick_count >= _STARVATION_TICKS:
+            self._starved_tick_count = 0
+            self.slots.send_message(workers[max(workers)], ServerHeartbeat(True, is_starved=True))
 
     def _is_search_next(self) -> bool:
         """Between equally entitled flows, search tasks and checks get half the slots each."""

@@ -118,7 +118,7 @@ class SearchTable:
             (queue.add_item if is_member else queue.discard_item)(job, flows)
 
     def dispatch_long_work(self) -> None:
-        while self._lease_queue and len(self._leased_jobs) < self._compute_lease_limit():
+        while self._lease_queue and self._may_open_lease(self._lease_queue.find_next_flow()):
             self._start_partitioned_search(*_select_job(self._lease_queue))
         self._leases.grant_free_slots()
         while queue := self._select_long_queue():
@@ -318,6 +318,13 @@ class SearchTable:
     def _compute_lease_limit(self) -> int:
         worker_count = self._slots.count_unreserved_workers()
         return max(1, min(worker_count // _WORKERS_PER_LEASE, _MAX_LEASE_COUNT))
+
+    def _may_open_lease(self, flow: Flow) -> bool:
+        """A submitter without a lease need not wait for another's, which can last for hours."""
+        limit = self._compute_lease_limit()
+        if not self._lease_queue.usage.compute_submitter_cost(flow.submitter):
+            limit = max(limit, min(self._slots.count_unreserved_workers(), _MAX_LEASE_COUNT))
+        return len(self._leased_jobs) < limit
 
     def _start_partitioned_search(self, flow: Flow, job: SearchJob) -> None:
         (search_task,) = job.oversized.take_tasks(1)

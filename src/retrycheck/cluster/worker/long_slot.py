@@ -32,6 +32,9 @@ class LongSlot:
     def remove_claimant(self, claimant: Claimant) -> None:
         self._claimants.remove(claimant)
 
+    def promote_claimant(self, claimant: Claimant) -> None:
+        claimant.rank = 1 + max(other.rank for other in self._claimants)
+
     def acquire(self, claimant: Claimant) -> bool:
         """Consume the offer to `claimant`, and say whether the slot was still free."""
         claimant.has_offer = False

@@ -116,6 +116,8 @@ class Session:
                 channel.payloads.put_nowait(payload)
             case ServerHeartbeat():
                 self._claimant.is_waiting = message.needs_long_slots
+                if message.is_starved:
+                    self._resources.long_slot.promote_claimant(self._claimant)
             case StartLease(assignment_id):
                 self._start_lease(assignment_id)
             case StopAssignment(assignment_id):

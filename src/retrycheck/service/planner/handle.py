@@ -16,6 +16,7 @@ import psutil
 
 from retrycheck.checker.version import get_checker_version
 from retrycheck.model.errors import Diagnostic
+from retrycheck.pipeline.events import wait_for_event
 from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.channel import CallError, Channel, DisconnectedError, open_channel
 from retrycheck.service.planner.checks import CheckNotification, CheckRelay
@@ -40,6 +41,9 @@ _PROCESS_MODULE = "retrycheck.service.planner.process"
 _POLL_INTERVAL_SECONDS = 0.1
 # Loading the largest permitted model from a cold start takes less than this.
 _HANG_TIMEOUT_SECONDS = 600.0
+# A planner that neither answers nor uses the CPU during this many intervals is paused or blocked.
+_BLOCKED_INTERVAL_COUNT = 20
+_WATCH_INTERVAL_SECONDS = 1.0
 _REQUEST_DECODER = msgspec.msgpack.Decoder(ServerRequest)
 _NOTIFICATION_DECODER = msgspec.msgpack.Decoder(RunPlanned | CheckNotification)
 _LOGGER = logging.getLogger(__name__)
@@ -75,6 +79,7 @@ class Planner:
         )
         self._serving.add_done_callback(self._finish_serving)
         self._polling = asyncio.create_task(self._poll_progress())
+        self._watching = asyncio.create_task(self._kill_when_blocked())
 
     @property
     def is_alive(self) -> bool:
@@ -146,6 +151,7 @@ class Planner:
     async def stop(self) -> int | None:
         """End the process, if it has not ended. Return its exit code, unless it is a fork."""
         self._polling.cancel()
+        self._watching.cancel()
         self._serving.cancel()
         self._channel.close()
         self._sockets.descriptor_socket.close()
@@ -184,12 +190,25 @@ class Planner:
         with contextlib.suppress(psutil.NoSuchProcess):
             self._process.kill()
 
+    async def _kill_when_blocked(self) -> None:
+        """Count intervals instead of seconds, so that a pause of the server is no timeout."""
+        interval_count, cpu_seconds = 0, 0.0
+        while interval_count < _BLOCKED_INTERVAL_COUNT:
+            await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
+            is_stalled = self.get_stalled_seconds() >= _WATCH_INTERVAL_SECONDS
+            previous_seconds = cpu_seconds
+            cpu_seconds = _measure_cpu_seconds(self._process) if is_stalled else -1.0
+            interval_count = interval_count + 1 if cpu_seconds == previous_seconds >= 0 else 0
+        _LOGGER.error("planner %d is paused or blocked", self._process.pid)
+        self._kill_process()
+
     async def _poll_progress(self) -> None:
-        while await self._has_work.wait():
+        while True:
+            # An idle planner is polled too, since a publication may wait for it.
+            await wait_for_event(self._has_work, _WATCH_INTERVAL_SECONDS)
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
             if not self.progress:
                 self._has_work.clear()
-                continue
             self._poll_start_time = time.monotonic()
             try:
                 reply = await self._call_or_kill(GetProgress(), dict[str, CheckProgress])
@@ -197,6 +216,15 @@ class Planner:
                 return
             self._poll_start_time = None
             self.progress.update((key, reply[key]) for key in reply.keys() & self.progress.keys())
+
+
+def _measure_cpu_seconds(process: psutil.Process) -> float:
+    """Include the children: a planner waits while its forks parse a large model."""
+    seconds = 0.0
+    with contextlib.suppress(psutil.NoSuchProcess):
+        for member in (process, *process.children()):
+            seconds += sum(member.cpu_times()[:2])
+    return seconds
 
 
 async def start_planner(backend: PlannerBackend) -> Planner:

@@ -99,6 +99,8 @@ class PlannerPool:
         self._waiters: dict[asyncio.Future[Assignment], int] = {}
         self._turns = itertools.count(1)
         self._isolation_slots = asyncio.Semaphore(planner_count + 1)
+        # Long runs leave one of the isolation slots to the others.
+        self._long_isolation_slots = asyncio.Semaphore(planner_count)
         self._failed_manifest = b""
         self._backoff = RestartBackoff()
         self._tasks = TaskSet()
@@ -118,11 +120,15 @@ class PlannerPool:
         return sum(slot.warm_size > 0 for slot in self._slots)
 
     @contextlib.asynccontextmanager
-    async def use_planner(self, manifest: bytes, is_isolated: bool) -> AsyncIterator[Assignment]:
+    async def use_planner(
+        self, manifest: bytes, is_isolated: bool, is_long: bool = False
+    ) -> AsyncIterator[Assignment]:
         """Yield the next free planner that suits `manifest`, or a new one if `is_isolated`."""
         size = _get_size(manifest)
         async with contextlib.AsyncExitStack() as resources:
             if is_isolated:
+                if is_long:
+                    await resources.enter_async_context(self._long_isolation_slots)
                 await resources.enter_async_context(self._isolation_slots)
                 planner = await start_planner(self._backend)
                 resources.push_async_callback(planner.stop)

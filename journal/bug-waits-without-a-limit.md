@@ -1,0 +1,37 @@
+# Waits without a limit
+
+- **Found by.** A reading of the service by a model, as leads. None was seen in use; each test shows
+  its case.
+- **Symptom and cause.**
+  1. A paused planner held its runs, their deadlines and cancellations, and publications for 600 s.
+     The timeout had to allow for the longest load of a model.
+  2. Below 16 workers, one partitioned search ran at a time, so another submitter's waited for up
+     to its whole deadline.
+  3. With few workers, all could rank one server higher, and the other never got a long slot.
+  4. Runs of an hour could hold every isolated planner, and a run has no deadline while it waits.
+  5. A client that stopped reading a download kept its share of the server's memory for ever.
+- **Fix.**
+  1. A planner is polled while it is idle too, and is killed after 20 s in which it neither answers
+     nor uses the CPU, with its children.
+  2. A submitter without a lease may open one while fewer than four are open. Taking turns was
+     rejected: segments expire after 10 minutes, so two long searches could both fail to end.
+  3. A server without any long slot for 5 s asks one worker, always the same, for the highest rank.
+     New random ranks at intervals would keep moving the partitions of both servers.
+  4. Runs with more than the default deadline leave one isolated planner to the others.
+  5. Each block must be read within 120 s.
+- **Cost.** Two partitioned searches on a small cluster share its memory.
+- **Not fixed.** On SQLite, a server that is paused in a write keeps the file's lock. Only its death
+  releases that, and a server must not kill another. During a cold start, large runs can fill the
+  planning slots until the model is loaded.
+- **Test.** `tests/service/test_planners.py`, `tests/service/test_connections.py`,
+  `tests/cluster/test_scheduler.py`, `tests/cluster/test_pool.py`
+
+## Tests that had been narrowed
+
+The test of a death in every checkpoint interval had exceeded its limit of three times the undisturbed
+time on 2 of 11 other seeds. With [independent saves](independent-saves.md), seeds 3 to 13 take 1.2 to 2.4
+times, for the proof and for the counterexample.
+
+The simulator's slow link had been lowered from 150,000 to 40,000 bytes a second, at which it is excluded.
+A test now holds the faster link to the same limit of twice the time: it takes 1.39 times, without an exclusion.
+A link of 80,000 takes 2.2 times and is not excluded either, which is an expected failure.
