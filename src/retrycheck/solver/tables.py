@@ -174,7 +174,9 @@ class Database:
             and (has_written := self._has_written(other, statement)) != FALSE
         ]
 
-    def _has_written(self, writer: Transaction, statement: Statement) -> Term:
+    def _has_written(
+        self, writer: Transaction, statement: Statement, includes_superseded: bool = False
+    ) -> Term:
         """Return whether a commit of `writer` stores a row that `statement` names."""
         terms, table, key = self._terms, statement.step.table, statement.key
         if statement in statement.transaction.prefix_reads:
@@ -182,8 +184,8 @@ class Database:
             return terms.disjoin(
                 *[terms.conjoin(w.is_stored, covers_key(terms, statement, w.key)) for w in writes]
             )
-        if (has_written := writer.has_written(table, key)) == FALSE:
-            return FALSE
+        if (has_written := writer.has_written(table, key)) == FALSE or includes_superseded:
+            return has_written
         return terms.conjoin(has_written, -self._are_superseded(writer, table, key))
 
     def is_overwritten(self, statement: Statement) -> Term:
@@ -244,7 +246,9 @@ class Database:
     def _names_written_row(self, reader: Transaction, writer: Transaction) -> Term:
         return self._terms.disjoin(
             *[
-                self._terms.conjoin(is_named, self._has_written(writer, each))
+                self._terms.conjoin(
+                    is_named, self._has_written(writer, each, includes_superseded=True)
+                )
                 for each, is_named in self._list_named_rows(reader, is_mutual=True)
             ]
         )

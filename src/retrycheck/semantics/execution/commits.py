@@ -82,7 +82,8 @@ def _validate_reads(transition: Transition, scope: TransactionScope) -> None:
         if overwrite.by_serializable and _is_named(transaction, overwrite.row_id)
     ]
     if transition.action.kind == actions.COMMIT:
-        writes, names = dict(transaction.writes), _list_locked_names(transaction)
+        superseded = [each.row_id for each in transaction.overwrites if each.is_superseded]
+        writes, names = [*dict(transaction.writes), *superseded], _list_locked_names(transaction)
         if not outdated_rows or any(
             any(covers_row(each, written) for each in names)
             and any(covers_row(named, each) for each in writes)
@@ -158,7 +159,9 @@ def _commit_row(
             )
             latest = replace(first, by_serializable=first.by_serializable or by_serializable)
             if is_superseded:
-                latest = replace(latest, snapshot_row=writes[row_id], is_append=True)
+                latest = replace(
+                    latest, snapshot_row=writes[row_id], is_append=True, is_superseded=True
+                )
             overwrites = transaction.overwrites - {first} | {latest}
             transaction = replace(transaction, overwrites=overwrites)
         if is_superseded:

@@ -97,7 +97,8 @@ class Overwrite(Record, frozen=True):
     """A row that a matched write committed since a snapshot, and its value in the snapshot.
 
     `is_append` tells that the first such commit only appended a newer row, which aborts nobody, and
-    `is_first_weak` that it was not serializable.
+    `is_first_weak` that it was not serializable. `is_superseded` tells that the row has left the
+    transaction's `writes`, because a commit has appended a newer one.
     """
 
     row_id: RowId
@@ -105,6 +106,7 @@ class Overwrite(Record, frozen=True):
     by_serializable: bool
     is_append: bool = False
     is_first_weak: bool = False
+    is_superseded: bool = False
 
 
 class KeyHistory(Record, frozen=True):

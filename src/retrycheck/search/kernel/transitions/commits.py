@@ -106,18 +106,29 @@ def _collect_locked_names(machine: Machine) -> int:
 
 
 @compiled
+def _has_written(machine: Machine, name: int) -> bool:
+    """Return whether the actor's transaction has written a row that `name` covers."""
+    store, has_written = machine.terms, False
+    writes = get_elements(store, machine.actor.writes)
+    for index in range(len(writes)):
+        has_written = has_written or covers_row(machine, name, get_element(store, writes[index], 0))
+    overwrites = get_elements(store, machine.actor.overwrites)
+    for index in range(len(overwrites)):
+        overwrite = get_elements(store, overwrites[index])
+        if get_payload(overwrite[2]) & OverwriteFlag.IS_SUPERSEDED != 0:
+            has_written = has_written or covers_row(machine, name, overwrite[0])
+    return has_written
+
+
+@compiled
 def _has_mutual_conflict(machine: Machine, names: int) -> bool:
     """Return whether one transaction wrote a row that this one named, and named one it wrote."""
     store, attempt = machine.terms, machine.actor
     accesses = get_elements(store, attempt.concurrent_accesses)
     for index in range(len(accesses)):
         access = get_elements(store, accesses[index])
-        writes = get_elements(
-            store, attempt.writes if _is_named(machine, names, access[0]) else NULL
-        )
-        for item in range(len(writes)):
-            if covers_row(machine, access[1], get_element(store, writes[item], 0)):
-                return True
+        if _is_named(machine, names, access[0]) and _has_written(machine, access[1]):
+            return True
     return False
 
 

@@ -65,6 +65,7 @@ def _record_overwrite(machine: Machine, attempt: Attempt, overwrite: int) -> Non
             flags = flags & OverwriteFlag.BY_SERIALIZABLE | get_payload(first_flags)
         if is_superseded:
             row, flags = get_element(store, write, 1), flags | OverwriteFlag.IS_APPEND
+            flags |= OverwriteFlag.IS_SUPERSEDED
         latest = make_triple(store, row_name, row, make_number(flags))
         attempt.overwrites = put_entry(store, attempt.overwrites, latest)
     if is_superseded:  # The attempt has written a row that is no longer the newest of its key.
