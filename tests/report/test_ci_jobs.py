@@ -37,7 +37,7 @@ PROJECT_JOBS = {
         "retrycheck.xml",
     ),
 }
-APPROVAL = {"ALLOW_WEAKENED": "yes", "CI_MERGE_REQUEST_LABELS": "bug,allow-weakened"}
+APPROVAL = {"ALLOW_WEAKENED": "yes", "CI_MERGE_REQUEST_LABELS": "bug,allow-weakened::abc"}
 INVALID_MODEL = {"service": {}}
 # Keeps the comments of pull request 7 in a file, and lists them in pages of one.
 GH_PROGRAM = """
@@ -199,6 +199,18 @@ def test_comment_replaces_only_its_own_and_never_stays_green(repository, jobs):
         assert result.returncode == 0, result.stderr
         *unchanged, comment = json.loads(repository.comments_path.read_text())
         assert (unchanged, title in comment["body"].splitlines()[0]) == (others, True)
+
+
+@pytest.mark.parametrize("jobs", [REPOSITORY_JOBS, PROJECT_JOBS], ids=["repository", "project"])
+def test_gitlab_label_approves_only_its_commit(repository, jobs):
+    repository.commit_model(create_model("proven", "proven"))
+    repository.run_script(PROJECT_JOBS["gitlab"][1])
+    repository.commit_model(create_model("proven"))
+    for variables, expected_code in (
+        ({"CI_COMMIT_SHA": "later"}, 3),
+        ({"CI_COMMIT_SHA": "merge", "CI_MERGE_REQUEST_SOURCE_BRANCH_SHA": "abc"}, 0),
+    ):
+        repository.check_job(jobs["gitlab"], expected_code, "", **APPROVAL, **variables)
 
 
 def test_job_without_a_service(repository):

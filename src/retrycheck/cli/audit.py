@@ -1,7 +1,6 @@
 """`retrycheck audit`: recomputes the proofs and coverage records of a report."""
 
 import argparse
-import asyncio
 
 from retrycheck.cli.evidence import add_evidence_arguments, load_evidence
 from retrycheck.cli.exits import CommandError, ExitCode
@@ -9,7 +8,7 @@ from retrycheck.cli.options import add_jobs_argument, add_select_argument
 from retrycheck.cluster.local import open_local_executor
 from retrycheck.local.signals import run_until_signal
 from retrycheck.model.escaping import escape_controls
-from retrycheck.pipeline.audit import AuditFinding, audit_proof
+from retrycheck.pipeline.audit import AuditFinding, audit_proofs
 from retrycheck.schema.options import is_selected
 
 
@@ -20,17 +19,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    report, index = load_evidence(arguments)
+    report, loaded = load_evidence(arguments)
     selected = [o for o in report.obligations if is_selected(o.id, tuple(arguments.select))]
     if arguments.select and not selected:
         raise CommandError(f"--select {arguments.select} matches no obligation", ExitCode.INVALID)
     proofs = [obligation for obligation in selected if obligation.verdict == "proven"]
 
-    async def audit_proofs() -> list[AuditFinding]:
+    async def run_audit() -> list[AuditFinding]:
         async with open_local_executor(arguments.jobs) as executor:
-            return await asyncio.gather(*(audit_proof(index, report, p, executor) for p in proofs))
+            return await audit_proofs(loaded, report, proofs, tuple(arguments.select), executor)
 
-    findings = run_until_signal(audit_proofs())
+    findings = run_until_signal(run_audit())
     for proof, finding in zip(proofs, findings, strict=True):
         label = "confirmed" if finding.is_confirmed else "refuted  "
         print(escape_controls(f"{label} {proof.id}: {finding.text}"))

@@ -10,10 +10,9 @@ from retrycheck.cli.options import add_model_argument, read_source
 from retrycheck.files import convert_to_utf8
 from retrycheck.local.cache import create_cache_directory
 from retrycheck.local.models import is_worth_caching, load_models
-from retrycheck.model.declarations import Model
 from retrycheck.model.errors import InvalidModelError
+from retrycheck.model.loader import LoadedModel
 from retrycheck.paths import ModelSource
-from retrycheck.plan.index import ModelIndex
 from retrycheck.report.reading import InvalidReportError, decode_report
 from retrycheck.schema.report import Report
 
@@ -23,7 +22,7 @@ def add_evidence_arguments(parser: argparse.ArgumentParser) -> None:
     add_model_argument(parser)
 
 
-def load_evidence(arguments: argparse.Namespace) -> tuple[Report, ModelIndex]:
+def load_evidence(arguments: argparse.Namespace) -> tuple[Report, LoadedModel]:
     try:
         report = decode_report(convert_to_utf8(arguments.report.read_bytes()))
     except (OSError, InvalidReportError) as error:
@@ -32,9 +31,10 @@ def load_evidence(arguments: argparse.Namespace) -> tuple[Report, ModelIndex]:
         message = f"{arguments.report}: {cause}\n  hint: {hint}"
         raise CommandError(message, ExitCode.INVALID) from error
     try:
-        model = _load_model(read_source(arguments.models))
+        loaded = _load_model(read_source(arguments.models))
     except InvalidModelError as error:
         raise CommandError(str(error), ExitCode.INVALID) from error
+    model = loaded.model
     is_other_release = report.checker_version != get_checker_version()
     if report.model_hash not in (model.content_hash, is_other_release and model.earlier_hash):
         raise CommandError(
@@ -42,12 +42,12 @@ def load_evidence(arguments: argparse.Namespace) -> tuple[Report, ModelIndex]:
             f"{' '.join(map(str, arguments.models))} is {model.content_hash}",
             ExitCode.INVALID,
         )
-    return report, ModelIndex(model)
+    return report, loaded
 
 
-def _load_model(source: ModelSource) -> Model:
+def _load_model(source: ModelSource) -> LoadedModel:
     # These commands have no `--no-cache`, so they work without a usable cache directory.
     with contextlib.suppress(OSError):
         if is_worth_caching(source.files):
-            return load_models(source.root, [source.files], create_cache_directory())[0].model
-    return load_models(source.root, [source.files], cache_directory=None)[0].model
+            return load_models(source.root, [source.files], create_cache_directory())[0]
+    return load_models(source.root, [source.files], cache_directory=None)[0]

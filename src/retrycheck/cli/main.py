@@ -13,7 +13,7 @@ import sys
 from collections.abc import Sequence
 from types import ModuleType
 
-from retrycheck.cli.exits import CommandError, ExitCode, discard_standard_output
+from retrycheck.cli.exits import CommandError, ExitCode, NoticeStream, discard_standard_output
 
 _COLLECTION_THRESHOLD = 100_000
 _HELP_WIDTH = 78
@@ -48,11 +48,12 @@ def main(argv: Sequence[str] | None = None) -> int:
     # The final collection of the interpreter would take longer than some commands.
     atexit.register(gc.freeze)
     try:
-        exit_code = _run_command(sys.argv[1:] if argv is None else argv)
+        with contextlib.redirect_stderr(NoticeStream(sys.stderr)):
+            exit_code = _run_command(sys.argv[1:] if argv is None else argv)
         sys.stdout.flush()
     except CommandError as error:
         with contextlib.suppress(OSError):
-            print(error, file=sys.stderr)
+            print(error, file=NoticeStream(sys.stderr))
         return error.exit_code
     except KeyboardInterrupt:
         return ExitCode.INTERRUPTED

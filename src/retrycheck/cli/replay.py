@@ -5,6 +5,7 @@ import argparse
 from retrycheck.cli.evidence import add_evidence_arguments, load_evidence
 from retrycheck.cli.exits import ExitCode
 from retrycheck.model.escaping import escape_controls
+from retrycheck.plan.index import ModelIndex
 from retrycheck.report.reading import list_findings
 from retrycheck.report.verification import check_verdict, replay_finding
 from retrycheck.semantics.traces.replay import ReplayError
@@ -15,7 +16,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    report, index = load_evidence(arguments)
+    report, loaded = load_evidence(arguments)
+    index = ModelIndex(loaded.model)
     replayed_count = total_count = 0
     for obligation in report.obligations:
         findings = list_findings(obligation)

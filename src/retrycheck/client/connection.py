@@ -4,6 +4,7 @@ httptools parses the replies, because importing `http.client` takes a third of t
 `submit` can send its first request (journal/client-latency.md).
 """
 
+import re
 import socket
 from collections.abc import Mapping
 from http import HTTPStatus
@@ -31,6 +32,8 @@ class Connection:
     """Connects when it is needed. A transient failure closes it, and raises `OSError`."""
 
     def __init__(self, url: str) -> None:
+        # Messages and the links in reports contain it, so it omits a user name and a password.
+        self.url = re.sub(r"^(\w+://)?.*@", r"\1", url, flags=re.DOTALL)
         try:
             parts = urlsplit(url)
             is_plain_text = url.isascii() and url.isprintable() and " " not in url
@@ -38,8 +41,9 @@ class Connection:
                 raise ValueError("expected http://HOST:PORT or https://HOST:PORT")
             self._port = parts.port or _DEFAULT_PORTS[parts.scheme]
         except ValueError as error:
-            raise ConfigurationError(f"invalid server URL {url!r}: {error}") from error
-        self.url = url
+            # The error for a port quotes it, and it can be a part of a password.
+            reason = "expected http://HOST:PORT or https://HOST:PORT" if "@" in url else error
+            raise ConfigurationError(f"invalid server URL {self.url!r}: {reason}") from None
         self.has_resolved = False
         self._host = parts.hostname
         self._is_secure = parts.scheme == "https"

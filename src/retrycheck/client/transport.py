@@ -42,8 +42,8 @@ class _Server:
     """`retry_time` is the earliest time of the next attempt."""
 
     def __init__(self, url: str) -> None:
-        self.url = url
         self.connection = Connection(url)
+        self.url = self.connection.url
         self.retry_time = -math.inf
         self.failure_count = 0
         self._timeout_count = 0

@@ -1,18 +1,24 @@
 """Recomputes the proofs of a report."""
 
 import asyncio
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from retrycheck.checker.version import get_checker_version
+from retrycheck.model.loader import LoadedModel
 from retrycheck.pipeline.entries import read_result
 from retrycheck.pipeline.interfaces import EncodedResult, StreamExecutor
+from retrycheck.pipeline.memory_cache import MemoryCache
+from retrycheck.pipeline.run import Pipeline
 from retrycheck.plan.facts import is_replay_path, keep_facts
 from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.reduction import reduce_slice
 from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.report.reading import LazyReport
+from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.values import compute_digest
 from retrycheck.schema.verdicts import Coverage
@@ -22,6 +28,38 @@ from retrycheck.schema.verdicts import Coverage
 class AuditFinding:
     is_confirmed: bool
     text: str
+
+
+async def audit_proofs(
+    loaded: LoadedModel,
+    report: Report,
+    proofs: Sequence[ObligationReport],
+    select: tuple[str, ...],
+    executor: StreamExecutor,
+) -> list[AuditFinding]:
+    """Audit each of `proofs`, which `select` matches, and check its dependencies again."""
+    index = ModelIndex(loaded.model)
+    findings = await asyncio.gather(*(audit_proof(index, report, p, executor) for p in proofs))
+    if not any(finding.is_confirmed for finding in findings):
+        return findings
+    # The model decides which dependencies a proof has, so the report's list is not used.
+    stored = report.options
+    is_covered = all(is_selected(proof.id, stored.select) for proof in proofs)
+    options = RunOptions(
+        select=select or (stored.select if is_covered else ()),
+        bounds=stored.bounds,
+        use_rules=stored.use_rules,
+        use_solver=stored.use_solver,
+        use_reductions=stored.use_reductions,
+    )
+    rendered = await Pipeline().run(loaded, options, MemoryCache(), executor)
+    unproven = LazyReport(rendered.join_chunks()).unproven_obligations
+    return [
+        AuditFinding(False, f"with its dependencies it is {actual.verdict}: {actual.reason}")
+        if finding.is_confirmed and (actual := unproven.get(proof.id))
+        else finding
+        for proof, finding in zip(proofs, findings, strict=True)
+    ]
 
 
 async def audit_proof(

@@ -26,7 +26,7 @@ from retrycheck.report.reading import (
 from retrycheck.report.settings import ViewSettings
 from retrycheck.schema.changes import CHANGE_KINDS, Change, Comparison
 from retrycheck.schema.report import ObligationReport
-from retrycheck.schema.summaries import Mark
+from retrycheck.schema.summaries import Mark, OperationSummary
 
 _VERDICT_CHANGE_KINDS = ("worse", "new", "better", "incomplete")
 _OLD_BASE_NOTICE = "The base is the report of an earlier release, and lists no findings"
@@ -84,7 +84,7 @@ class ReportView(msgspec.Struct, dict=True):
         return [format_comparison_summary(self.comparison), summary, *notices]
 
     def list_marks(self, obligation: ObligationReport) -> list[Mark]:
-        """Return the marks that a proof trusts: those of the operation, and of its peers."""
+        """Return the marks that a proof trusts: of the operation, its peers and its callees."""
         operation = self.report.get_operation(get_operation_name(obligation.id))
         if operation is None:
             return []
@@ -92,7 +92,20 @@ class ReportView(msgspec.Struct, dict=True):
         peers = filter(None, map(self.report.get_operation, names))
         marks = [mark for mark in operation.marks if is_mark_applicable(mark, obligation.id)]
         marks += [mark for peer in peers for mark in peer.marks if is_mark_applicable(mark, "")]
+        if obligation.id.endswith("/recoverability"):
+            callees = self._list_callees(operation)
+            marks += [m for callee in callees for m in callee.marks if m.kind == "abandoned"]
         return list(dict.fromkeys(marks))
+
+    def _list_callees(self, operation: OperationSummary) -> list[OperationSummary]:
+        """Return the operations that `operation` calls, directly or through others."""
+        reached, keys = [operation], set[str]()
+        for caller in reached:
+            for key in caller.targets:
+                if key.startswith("operation ") and key not in keys:
+                    keys.add(key)
+                    reached += filter(None, [self.report.get_operation(key.partition(" ")[2])])
+        return reached[1:]
 
     def encode_json(self) -> Iterator[bytes]:
         """Return the bytes of the report, with the member `comparison` if there is a base."""

@@ -44,12 +44,24 @@ function createNoteSection([label, text, yamlLines]) {
   return createSection(NOTE_HEADINGS[label], paragraph, yamlLines.length ? yaml : null);
 }
 
+function listCallees(name) {
+  const names = new Set([name]);
+  for (const caller of names) {
+    for (const key of operations.get(caller)?.targets ?? []) {
+      if (key.startsWith("operation ")) names.add(key.slice("operation ".length));
+    }
+  }
+  return [...names].slice(1).flatMap((callee) => operations.get(callee) ?? []);
+}
+
 function listTrustedMarks({ id, requirement }) {
   const { marks, peers } = operations.get(getOperationName(id));
   const peerMarks = [...peers, ...(requirement.joined ?? [])].flatMap((x) => operations.get(x).marks);
+  const callees = id.endsWith("/recoverability") ? listCallees(getOperationName(id)) : [];
   const applicable = [
     ...marks.filter(({ kind, subject }) => kind !== "with: []" || id.endsWith(`/${subject}`)),
     ...peerMarks.filter(({ kind }) => kind !== "with: []"),
+    ...callees.flatMap((callee) => callee.marks).filter(({ kind }) => kind === "abandoned"),
   ];
   return [...new Map(applicable.map((mark) => [JSON.stringify(mark), mark])).values()];
 }

@@ -12,6 +12,7 @@ down instead, and any warning during a commit counts as failure.
 
 import contextlib
 import os
+import re
 import socket
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import TypeVar
@@ -137,6 +138,7 @@ class PostgresSession:
             # libpq quotes the URL or a part of it, which can be the password.
             reason = str(error).partition('"')[0].strip(": \n")
             raise StoreError(f"invalid PostgreSQL URL: {reason}") from None
+        _reject_misplaced_password(url, str(parameters.get("port", "")))
         self._conninfo = make_conninfo("", **parameters | {"target_session_attrs": "read-write"})
         self._connection: psycopg.Connection[Row] | None = None
         # A duplicate of the connection's descriptor, which libpq cannot close under `interrupt`.
@@ -212,3 +214,13 @@ class PostgresSession:
             # The connection is kept, or unreachable hosts in the URL could fail every attempt.
             raise StoreUnavailableError("PostgreSQL: connecting took too long")
         return connection
+
+
+def _reject_misplaced_password(url: str, ports: str) -> None:
+    """libpq takes the rest of a password with `@` or `/` for a host or a port, and prints it."""
+    address = re.sub(r"^\w+://([^/@]*@)?", "", url).partition("?")[0]
+    if "@" in address or not re.fullmatch(r"[\d,]*", ports):
+        raise StoreError(
+            "invalid PostgreSQL URL: expected USER:PASSWORD@HOST:PORT/DATABASE; in a password, "
+            "write `@` as %40 and `/` as %2F"
+        )
