@@ -39,6 +39,10 @@ class FindingCollector:
         self._has_all_must_findings &= count <= self.setup_input_count
         self.setup_input_count = count
 
+    def replace_slice(self, slice_: Slice) -> None:
+        """Continue with `slice_`, which differs from `slice` only in its bounds."""
+        self.slice, self.setup_input_count, self._has_all_must_findings = slice_, 0, False
+
     def is_open(self, may_trace: Trace) -> bool:
         """Tell whether `may_trace` is a violation whose key is not closed."""
         return self._builder.is_violation(self.slice, may_trace)

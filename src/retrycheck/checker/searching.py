@@ -10,9 +10,10 @@ from retrycheck.checker.guards import (
 )
 from retrycheck.checker.layers import LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.may_loop import MayLoop
-from retrycheck.checker.verdicts import add_findings
+from retrycheck.checker.verdicts import add_findings, join_proofs
 from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
+from retrycheck.semantics.bounds.input_lists import create_sequential_slice
 
 
 def check_by_search(slice_: Slice, search: LayeredSearch) -> LocalResult:
@@ -45,8 +46,18 @@ def _check_slice(slice_: Slice, search: LayeredSearch) -> LocalResult:
         ):
             result = collector.find_must_findings(unknown_result)
         else:
-            result = MayLoop(collector, search).find_all_findings()
+            result = _find_all_findings(collector, search)
     except UnsupportedFeaturesError as error:
         reason = f"No search implements these features together: {error}. Model it without them."
         result = create_unknown("unsupported_feature", reason)
     return add_findings(result, collector.findings)
+
+
+def _find_all_findings(collector: FindingCollector, search: LayeredSearch) -> LocalResult:
+    result = MayLoop(collector, search).find_all_findings()
+    if result.verdict != "proven" or not (sequential := create_sequential_slice(collector.slice)):
+        return result
+    collector.replace_slice(sequential)
+    other = MayLoop(collector, search).find_all_findings()
+    first, second = (result, other) if other.verdict == "proven" else (other, result)
+    return join_proofs(sequential, first, second)

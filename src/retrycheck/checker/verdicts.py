@@ -33,6 +33,17 @@ def add_findings(rest: LocalResult, findings: list[Finding]) -> LocalResult:
     )
 
 
+def join_proofs(slice_: Slice, proof: LocalResult, other: LocalResult) -> LocalResult:
+    """Add to `proof` what `other`, the proof of a variant of `slice_`, relies on."""
+    needed = (*proof.consumed_facts, *other.consumed_facts)
+    return replace(
+        proof,
+        consumed_facts=tuple(fact for fact in slice_.facts if fact in needed),
+        repeats=tuple(sorted({*proof.repeats, *other.repeats})),
+        uses_invariants=proof.uses_invariants or other.uses_invariants,
+    )
+
+
 def describe_early_end(result: SearchResult) -> LocalResult:
     if (limit := result.find_limit()) and not result.find_fault():
         return create_unknown("limit", f"The search ended early: {limit}.")

@@ -6,15 +6,24 @@ from functools import cached_property
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import BindingMember, Constant, RowColumn, iter_subexpressions
+from retrycheck.model.expressions import (
+    BindingMember,
+    Constant,
+    InputField,
+    RowColumn,
+    iter_nodes,
+    iter_subexpressions,
+)
 from retrycheck.model.steps import (
     Delete,
     If,
     Insert,
     Let,
+    PrefixRead,
     Read,
     TableStatement,
     Write,
+    get_expressions,
     iter_steps,
 )
 from retrycheck.plan.slices import Slice
@@ -62,7 +71,24 @@ class _CellUses:
                     cells += (
                         Cell(r.table, node.member) for r in reads if r.binding == node.binding
                     )
-        return list(dict.fromkeys(cells))
+        return list(dict.fromkeys((*cells, *self.prefix_reads)))
+
+    @cached_property
+    def prefix_reads(self) -> dict[Cell, list[PrefixRead]]:
+        reads: dict[Cell, list[PrefixRead]] = {}
+        for step in self.steps:
+            if isinstance(step, PrefixRead):
+                nodes = iter_nodes(get_expressions(step))
+                for column in (None, *(node.name for node in nodes if isinstance(node, RowColumn))):
+                    reads.setdefault(Cell(step.table, column), []).append(step)
+        return reads
+
+    def has_private_rows(self, table: str) -> bool:
+        """Tell whether two inputs of the operation never access the same row of `table`."""
+        keys = {s.key for s in self.steps if isinstance(s, TableStatement) and s.table == table}
+        identity = set(map(InputField, self.operation.input.identity))
+        shared = {parts[0] for parts in zip(*keys, strict=True) if len(set(parts)) == 1}
+        return identity <= shared and Cell(table, None) not in self.prefix_reads
 
     def list_writes(self, cell: Cell) -> list[Write]:
         return [
@@ -77,7 +103,7 @@ class CellPlanner:
     def __init__(self, slice_: Slice) -> None:
         self._slice, self._name = slice_, slice_.operation.name
         self.uses = {each.name: _CellUses(each) for each in (slice_.operation, *slice_.peers)}
-        self._runs: dict[tuple[str, Cell, CellValue], dict[int, set[CellValue]]] = {}
+        self._runs: dict[tuple[str, Cell, CellValue], CellRun] = {}
         self._enablers: dict[tuple[str, int, frozenset[Cell]], list[Plan]] = {}
 
     def find_plan(self, cell: Cell, value: CellValue) -> Plan | None:
@@ -97,9 +123,21 @@ class CellPlanner:
         return cell.column is None or cell.column in self._slice.tables[cell.table].columns
 
     def run_operation(self, name: str, cell: Cell, start: CellValue) -> dict[int, set[CellValue]]:
+        return self._get_run(name, cell, start).results
+
+    def can_change_prefix_read(self, cell: Cell, source: CellValue, target: CellValue) -> bool:
+        """Tell whether a prefix read of the checked operation can tell `source` from `target`."""
+        run = self._get_run(self._name, cell, source)
+        for step in self.uses[self._name].prefix_reads.get(cell, ()):
+            before, after = (run.evaluate_contribution(step, each) for each in (source, target))
+            if source != target and (before != after or before == Marker.UNKNOWN):
+                return True
+        return False
+
+    def _get_run(self, name: str, cell: Cell, start: CellValue) -> CellRun:
         if (name, cell, start) not in self._runs:
-            run = CellRun(self.uses[name].operation, self._slice.tables[cell.table], cell, start)
-            self._runs[name, cell, start] = dict(run.results)
+            operation, table = self.uses[name].operation, self._slice.tables[cell.table]
+            self._runs[name, cell, start] = CellRun(operation, table, cell, start)
         return self._runs[name, cell, start]
 
     def _list_initial_values(self, cell: Cell) -> list[CellValue]:
@@ -150,6 +188,58 @@ class CellPlanner:
                     if edge.target not in paths:
                         paths[edge.target] = (*paths[source], edge)
                         sources.append(edge.target)
+
+    def iter_alternative_paths(
+        self, cell: Cell, start: CellValue, max_length: int
+    ) -> Iterator[tuple[Edge, ...]]:
+        """Yield the simple paths from `start`, since another cell can block a shortest one.
+
+        Of the paths to one value by the same operations, only the first is extended.
+        """
+        paths: list[tuple[Edge, ...]] = [()]
+        visited, settled, labels = frozenset((cell,)), {start}, set()
+        for path in paths:
+            source, values = path[-1].target if path else start, {edge.target for edge in path}
+            for edge in (e for name in self.uses for e in self._list_edges(name, cell, source)):
+                if edge.target in settled | values or not self._list_enablers(edge, visited):
+                    continue
+                yield (longer := (*path, edge))
+                label = (edge.target, tuple(sorted(each.operation for each in longer)))
+                if label not in labels and len(longer) < max_length:
+                    labels.add(label)
+                    paths.append(longer)
+                changes = zip((start, *(each.target for each in path)), longer, strict=True)
+                if not any(self._can_block_edge(cell, *change) for change in changes):
+                    settled.add(edge.target)
+
+    def _can_block_edge(self, cell: Cell, source: CellValue, edge: Edge) -> bool:
+        """Tell whether `edge` depends on another cell than `cell`, apart from an inbox row.
+
+        A run ignores fields, so `edge` may also join two writes that no one attempt performs.
+        """
+        uses = self.uses[edge.operation]
+        if self._list_edges(edge.operation, cell, source)[0].step_index != edge.step_index:
+            return True
+        for other in uses.tested_cells:
+            if other in (cell, Cell(cell.table, None)) or not self.is_column(other):
+                continue
+            table = self._slice.tables[other.table]
+            values: list[CellValue] = [Marker.ABSENT]
+            if other.column is not None:
+                domain = create_type_domain(table.columns[other.column])
+                if domain.has_strings or domain.has_integers:
+                    return True
+                values = list(map(Constant, domain.literals))
+            elif not self._is_inbox(edge.operation, other):
+                values.append(Marker.UNKNOWN)
+            runs = (self.run_operation(edge.operation, other, value) for value in values)
+            if other in uses.prefix_reads or any(edge.step_index not in run for run in runs):
+                return True
+        return False
+
+    def _is_inbox(self, name: str, cell: Cell) -> bool:
+        writers = [each for each, uses in self.uses.items() if uses.list_writes(cell)]
+        return writers == [name] and self.uses[name].has_private_rows(cell.table)
 
     def list_plans(self, path: tuple[Edge, ...], visited: frozenset[Cell]) -> list[Plan]:
         """Return the plan with the fewest enabling inputs, and that with the most."""

@@ -99,6 +99,14 @@ class CellRun:
         self._names_other_rows = len(keys) > 1
         self._run_block(operation.steps, {_State(start)})
 
+    def evaluate_contribution(self, step: PrefixRead, value: CellValue) -> CellValue:
+        """Return what a row with `value` adds to the result of `step`, or `ABSENT` if nothing."""
+        state = _State(value)
+        matches = _TRUE if step.where is None else self._evaluate(step.where, state)
+        if value == Marker.ABSENT or matches not in (_TRUE, Marker.UNKNOWN):
+            return Marker.ABSENT
+        return self._evaluate(step.summand or _TRUE, state) if matches == _TRUE else matches
+
     def _run_block(self, steps: Iterable[Step], states: set[_State]) -> set[_State]:
         for step in steps:
             if len(states) > _MAX_STATE_COUNT:

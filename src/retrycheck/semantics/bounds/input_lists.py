@@ -3,10 +3,16 @@
 from collections.abc import Iterator, Sequence
 from itertools import combinations, islice
 
+from msgspec.structs import replace
+
 from retrycheck.model.declarations import Operation
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.values import Value
-from retrycheck.semantics.bounds.guard_resets import MAX_RESET_INPUT_COUNT, list_guard_resets
+from retrycheck.semantics.bounds.guard_resets import (
+    MAX_RESET_INPUT_COUNT,
+    GuardReset,
+    list_guard_resets,
+)
 
 MAX_LIST_COUNT = 20_000
 
@@ -34,12 +40,19 @@ def list_input_lists(slice_: Slice) -> list[InputList]:
 
 
 def count_max_inputs(slice_: Slice) -> int:
-    return max([slice_.bounds.inputs, *map(len, _list_reset_operations(slice_))])
+    return max([slice_.bounds.inputs, *(len(each.operations) for each in _list_resets(slice_))])
 
 
-def _list_reset_operations(slice_: Slice) -> list[tuple[str, ...]]:
+def create_sequential_slice(slice_: Slice) -> Slice | None:
+    """Return `slice_` with a concurrency of 1, if that has further lists."""
+    if slice_.bounds.concurrency == 1 or not any(r.is_sequential for r in _list_resets(slice_)):
+        return None
+    return replace(slice_, bounds=replace(slice_.bounds, concurrency=1))
+
+
+def _list_resets(slice_: Slice) -> list[GuardReset]:
     resets = list_guard_resets(slice_)
-    return [each.operations for each in resets if len(each.operations) <= MAX_RESET_INPUT_COUNT]
+    return [each for each in resets if len(each.operations) <= MAX_RESET_INPUT_COUNT]
 
 
 def _iter_input_lists(slice_: Slice) -> Iterator[InputList]:
@@ -47,7 +60,9 @@ def _iter_input_lists(slice_: Slice) -> Iterator[InputList]:
         alphabet = list(islice(_iter_receivers(slice_, input_count), MAX_LIST_COUNT + 1))
         for messages in _MessageOrders(slice_, alphabet).iter_words((), input_count):
             yield _create_input_list(messages)
-    for names in _list_reset_operations(slice_):
+    for _, names, is_sequential in _list_resets(slice_):
+        if is_sequential and slice_.bounds.concurrency > 1:
+            continue
         alphabet = [
             receivers
             for receivers in _iter_receivers(slice_, len(names))

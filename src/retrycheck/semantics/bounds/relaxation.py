@@ -8,7 +8,15 @@ from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Constant, Expression, InputField
-from retrycheck.model.steps import Delete, Insert, PrefixRead, TableStatement, Write, iter_steps
+from retrycheck.model.steps import (
+    Delete,
+    Insert,
+    PrefixRead,
+    TableStatement,
+    Update,
+    Write,
+    iter_steps,
+)
 from retrycheck.plan.footprints import Column
 from retrycheck.plan.nullability import make_columns_optional
 from retrycheck.plan.slices import Slice
@@ -36,7 +44,7 @@ def relax_initial_rows(slice_: Slice) -> Slice:
             if isinstance(step, TableStatement | PrefixRead):
                 if isinstance(step, Write):
                     writes[step.table].append(step)
-                if isinstance(step, Insert) or operation is slice_.operation:
+                if operation is slice_.operation or not _is_unobserved_write(step):
                     key = step.key if isinstance(step, TableStatement) else ()
                     accesses[step.table].append(_Access(operation, key))
     tables = {
@@ -82,10 +90,15 @@ def add_setup_inputs(slice_: Slice, count: int = MAX_SETUP_INPUT_COUNT) -> Slice
     return replace(slice_, bounds=replace(slice_.bounds, inputs=slice_.bounds.inputs + count))
 
 
+def _is_unobserved_write(step: TableStatement | PrefixRead) -> bool:
+    """Tell whether `step` adds no row, and no later step depends on the row that it finds."""
+    return isinstance(step, Update | Delete) and step.binding is None
+
+
 def _holds_only_own_rows(table: Table, accesses: list[_Access]) -> bool:
     """Tell whether `table` is like an inbox: a row that an input names can come only from it.
 
-    `accesses` has every insert, and every statement of the checked operation.
+    `accesses` has every statement, except the unobserved writes of peers.
     """
     pairs = combinations_with_replacement(accesses, 2)
     return table.initial == "absent" and all(starmap(_separates_inputs, pairs))
