@@ -22,7 +22,7 @@ services:
 
 @pytest.mark.parametrize(
     ("options", "verdict", "reason"),
-    [("", "unknown", "test found.outcome"), (", transient_outcomes: busy", "disproven", "twice")],
+    [("", "unknown", "`outcomes`"), (", transient_outcomes: busy", "disproven", "twice")],
 )
 def test_a_branch_for_a_null_result_is_not_ignored(tmp_path, options, verdict, reason):
     path = tmp_path / "model.yaml"

@@ -4,10 +4,8 @@ from collections.abc import Container
 
 import msgspec
 
-from retrycheck.model.expressions import BindingMember
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
-from retrycheck.model.steps import Call, Publish, Step, Write, get_blocks, iter_steps
-from retrycheck.plan.nullability import iter_null_tests
+from retrycheck.model.steps import Call, Publish, Write, iter_steps
 from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.requirements import Bounds
@@ -48,43 +46,6 @@ def check_guard_resets(slice_: Slice) -> LocalResult | None:
         f"{MAX_RESET_INPUT_COUNT}. Set `bounds.inputs` to {count}, or guard the work with a row "
         "that nothing resets, such as an inbox.",
     )
-
-
-def check_result_tests(slice_: Slice) -> LocalResult | None:
-    """Return an unknown if a step compares a result's member with `null`, which it never is."""
-    for step, operand in iter_null_tests(slice_.operation):
-        if not isinstance(operand, BindingMember) or operand.member == "outcome":
-            continue
-        call = _find_preceding_call(slice_.operation.steps, step, operand.binding)
-        if call is not None and not _can_lack_result(slice_, call):
-            return create_unknown(
-                "unsupported_feature",
-                f"A step compares {operand.binding}.{operand.member} with null, but no search "
-                f"gives {call.target} such a result. Model that answer as an outcome, and test "
-                f"{operand.binding}.outcome.",
-            )
-    return None
-
-
-def _find_preceding_call(steps: tuple[Step, ...], test: Step, binding: str) -> Call | None:
-    """Return the call that defines `binding` on every path to `test`, if there is one."""
-    call = None
-    for step in steps:
-        if any(nested is test for nested in iter_steps((step,))):
-            calls = (_find_preceding_call(block, test, binding) for block in get_blocks(step))
-            return call or next(filter(None, calls), None)
-        if isinstance(step, Call) and step.binding == binding:
-            call = step
-    return None
-
-
-def _can_lack_result(slice_: Slice, call: Call) -> bool:
-    if call.on_timeout is not None:
-        return True
-    if call.calls_operation:
-        return bool(slice_.callees[call.target].rejections)
-    external = slice_.externals[call.target]
-    return bool(external.transient_outcomes) or external.on_duplicate is not None
 
 
 def find_unreached_step(slice_: Slice, reached: Container[int]) -> Write | Call | Publish | None:

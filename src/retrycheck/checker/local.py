@@ -9,14 +9,13 @@ from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
 from retrycheck.checker.guards import count_items
+from retrycheck.checker.rule_proofs import prove_variants_by_rule
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.plan.premises import filter_relevant_repeats
 from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.plan.searches import SearchResult
 from retrycheck.plan.slices import Slice
-from retrycheck.rules.prove import prove_by_rule
-from retrycheck.semantics.bounds.generated_keys import name_generated_keys
 from retrycheck.semantics.properties.mixed_values import list_shared_values
 
 if TYPE_CHECKING:
@@ -27,9 +26,7 @@ def check_by_rule(task: CheckTask) -> LocalResult | None:
     """Return the proof of a rule, if `task` allows rules and one applies. Loads no kernel."""
     if not task.use_rules or count_items(task.slice) < DEFAULT_ITEM_COUNT:
         return None
-    if name_generated_keys(task.slice) is not None:
-        return None
-    proof = prove_by_rule(task.slice)
+    proof = prove_variants_by_rule(task.slice)
     if proof is None or _may_mix_values(task.slice):
         return None
     result = LocalResult(
@@ -78,6 +75,7 @@ def run_check(
     from retrycheck.checker.slice_variants import (
         cover_excused_work,
         cover_generated_keys,
+        cover_outside_results,
         cover_poller_values,
     )
 
@@ -86,6 +84,7 @@ def run_check(
     try:
         result = cover_generated_keys(task.slice, check_by_search(task.slice, search), search)
         result = cover_excused_work(task.slice, result, search)
+        result = cover_outside_results(task.slice, result, search)
     except BudgetSpentError as error:
         return error.pending
     result = cover_poller_values(task.slice, result)

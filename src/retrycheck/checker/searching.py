@@ -6,7 +6,6 @@ from retrycheck.checker.collector import FindingCollector
 from retrycheck.checker.guards import (
     check_bounds,
     check_guard_resets,
-    check_result_tests,
 )
 from retrycheck.checker.layers import LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.may_loop import MayLoop
@@ -42,7 +41,6 @@ def _check_slice(slice_: Slice, search: LayeredSearch) -> LocalResult:
             unknown_result := collector.find_first_attempt_findings()
             or check_bounds(slice_)
             or check_guard_resets(slice_)
-            or check_result_tests(slice_)
         ):
             result = collector.find_must_findings(unknown_result)
         else:

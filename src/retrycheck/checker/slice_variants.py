@@ -1,15 +1,18 @@
 """Extends a proof to what no search of its slice sees, by checking a variant of that slice."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 
 from msgspec.structs import replace
 
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.checker.searching import check_by_search
+from retrycheck.checker.verdicts import join_proofs
 from retrycheck.plan.results import Finding, LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
+from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
+from retrycheck.semantics.bounds.outside_results import admit_outside_results
 from retrycheck.semantics.losses.patterns import describe_loss_pattern
 from retrycheck.semantics.losses.variants import Variant, iter_variants
 from retrycheck.semantics.properties.baseline import Baseline
@@ -29,9 +32,25 @@ def cover_generated_keys(slice_: Slice, result: LocalResult, search: LayeredSear
         named_slice,
         result,
         search,
-        "A key from `fresh()` is sent before the last access to its row, so another input can name "
-        "it meanwhile. Then this may happen: {}. Guard that access, or send the key after it. To "
-        "see the execution, take the key from a `unique` field.",
+        "Another input can carry a value from `fresh()` once it is sent or stored. Then this may "
+        "happen: {}. Guard the accesses to its row, or send the value after them. To see the "
+        "execution, take the value from a `unique` field.",
+        origins={},
+    )
+
+
+def cover_outside_results(slice_: Slice, result: LocalResult, search: LayeredSearch) -> LocalResult:
+    """Return `result` unless it is a proof that fails with a result that no search produces."""
+    if result.verdict != "proven" or (variant := admit_outside_results(slice_)) is None:
+        return result
+    return _check_variant(
+        name_generated_keys(variant.slice) or variant.slice,
+        result,
+        search,
+        "A member of a result can be `null` or a number, and a `lookup` can find a call from "
+        "outside this service. Then this may happen: {}. To see the execution, model that answer "
+        "as one of the target's `outcomes`.",
+        origins=variant.origins,
     )
 
 
@@ -65,10 +84,12 @@ def _check_variant(
     search: LayeredSearch,
     reason_template: str,
     is_relevant: Callable[[Finding], bool] = lambda _: True,
+    origins: Mapping[StepReference, StepReference] | None = None,
 ) -> LocalResult:
     """The findings of `variant` do not replay in the real slice, so they give only an unknown.
 
     An irrelevant finding is closed, and the check repeated, as only a proof shows it exhaustive.
+    With `origins`, which maps renumbered steps, the repeats of `variant` are real ones too.
     """
     while (result := check_by_search(variant, search)).findings:
         if finding := next(filter(is_relevant, result.findings), None):
@@ -79,12 +100,8 @@ def _check_variant(
         search.is_disproven = False
     if result.verdict != "proven":
         return result
-    needed = (*proof.consumed_facts, *result.consumed_facts)
-    return replace(
-        proof,
-        consumed_facts=tuple(fact for fact in variant.facts if fact in needed),
-        uses_invariants=proof.uses_invariants or result.uses_invariants,
-    )
+    repeats = () if origins is None else tuple(origins.get(each, each) for each in result.repeats)
+    return join_proofs(variant, proof, replace(result, repeats=repeats))
 
 
 def cover_poller_values(slice_: Slice, result: LocalResult) -> LocalResult:

@@ -57,6 +57,11 @@ class KeyAnalysis:
     def describe_key(self, operation: Operation, key: Iterable[Expression]) -> KeyPattern:
         return tuple(frozenset(self._iter_origins(operation, None, part, set())) for part in key)
 
+    def describe_operand(self, operation: Operation, step: Step, operand: Expression) -> Origins:
+        """`operand` is part of an expression of `step`, and can be a column of `row`."""
+        table = getattr(step, "table", None)
+        return frozenset(self._iter_origins(operation, table, operand, set()))
+
     @functools.cached_property
     def _assignments(self) -> dict[tuple[str, str], list[tuple[Operation, Expression]]]:
         assignments = defaultdict(list)

@@ -1,0 +1,70 @@
+"""Builds steps that differ from given ones in their expressions, or by inserted steps."""
+
+from collections.abc import Callable, Mapping
+from itertools import count
+from typing import Any
+
+from msgspec.structs import replace
+
+from retrycheck.model.expressions import Binary, Expression, Unary
+from retrycheck.model.steps import BLOCK_MEMBERS, Step, map_steps
+
+# The index of a step that is inserted, until `renumber_steps` gives it its own.
+NO_INDEX = -1
+_EXPRESSION_MEMBERS = (
+    "key",
+    "prefix",
+    "where",
+    "summand",
+    "values",
+    "assignments",
+    "bindings",
+    "condition",
+)
+
+
+def substitute_operands(step: Step, replacements: Mapping[Expression, Expression]) -> Step:
+    """Replace operands in the expressions of `step` itself, and not of its nested steps."""
+
+    def convert(value: Any) -> Any:
+        match value:
+            case tuple():
+                return tuple(map(convert, value))
+            case dict():
+                return {name: convert(each) for name, each in value.items()}
+            case Unary():
+                return replace(value, operand=convert(value.operand))
+            case Binary():
+                return replace(value, left=convert(value.left), right=convert(value.right))
+        return replacements.get(value, value)
+
+    names = (name for name in _EXPRESSION_MEMBERS if hasattr(step, name))
+    return replace(step, **{name: convert(getattr(step, name)) for name in names})
+
+
+def expand_steps(
+    steps: tuple[Step, ...], expand: Callable[[Step], tuple[Step, ...]]
+) -> tuple[Step, ...]:
+    """Replace each step by the result of `expand`, after the steps nested in it."""
+    nested = (_map_blocks(step, lambda block: expand_steps(block, expand)) for step in steps)
+    return tuple(each for step in nested for each in expand(step))
+
+
+def renumber_steps(steps: tuple[Step, ...]) -> tuple[tuple[Step, ...], dict[int, int]]:
+    """Return `steps` with preorder positions as indexes, and the new index of each old one."""
+    positions, indexes = count(), dict[int, int]()
+
+    def number_step(step: Step) -> Step:
+        indexes[step.index] = index = next(positions)
+        return _map_blocks(replace(step, index=index), lambda b: tuple(map(number_step, b)))
+
+    def update_references(step: Step) -> Step:
+        compensated = tuple(indexes[each] for each in getattr(step, "compensates", ()))
+        return replace(step, compensates=compensated) if compensated else step
+
+    return map_steps(tuple(map(number_step, steps)), update_references), indexes
+
+
+def _map_blocks(step: Step, convert: Callable[[tuple[Step, ...]], tuple[Step, ...]]) -> Step:
+    blocks = {name: block for name in BLOCK_MEMBERS if (block := getattr(step, name, None))}
+    return replace(step, **{name: convert(block) for name, block in blocks.items()})
