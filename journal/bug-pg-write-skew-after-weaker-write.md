@@ -6,4 +6,4 @@
 - **Fix.** The rule uses `serializable` only if no weaker write, and no writer outside the slice, can replace a row of either table.
 - **Cost.** Such designs go to the search.
 - **Test.** `tests/bugs/runtime/pg_write_skew_after_weaker_write`.
-- **Open.** With the default of two inputs, the search still proves the design: `default_bounds_bug.yaml` is an expected failure.
+- **The search.** With the default of two inputs it proved the design too. It now adds the lists of two serializable transactions that can skew and one weaker writer of their tables: `default_bounds_bug.yaml`.

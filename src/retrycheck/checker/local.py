@@ -73,6 +73,7 @@ def run_check(
     from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
     from retrycheck.checker.searching import check_by_search
     from retrycheck.checker.slice_variants import (
+        cover_counter_resets,
         cover_excused_work,
         cover_generated_keys,
         cover_outside_results,
@@ -85,6 +86,7 @@ def run_check(
         result = cover_generated_keys(task.slice, check_by_search(task.slice, search), search)
         result = cover_excused_work(task.slice, result, search)
         result = cover_outside_results(task.slice, result, search)
+        result = cover_counter_resets(task.slice, result, search)
     except BudgetSpentError as error:
         return error.pending
     result = cover_poller_values(task.slice, result)

@@ -59,6 +59,7 @@ class MayLoop:
         self._collector = collector
         self._search = search
         self._is_relaxed = False
+        self._has_unreached_step = False
         self._refutations: list[SearchResult] = []
         self._withheld_paths = list_dependent_paths(collector.slice)
         self._early_path = ("operations", collector.slice.operation.name, "early_inputs")
@@ -134,9 +135,15 @@ class MayLoop:
         if not is_loss:
             input_count = count_needed_inputs(self._slice, trace, self._collector.is_open)
             needed_count = max(needed_count, input_count - self._slice.bounds.inputs)
-        needs_relaxation = not count and self._needs_relaxation(*declared)
+        needs_relaxation = (not count or self._has_unreached_step) and self._needs_relaxation(
+            *declared
+        )
         if isinstance(needs_relaxation, LocalResult):
             return needs_relaxation
+        if needs_relaxation and is_cheap and not (count or is_loss):
+            # Setup inputs refute the violation only if they reach every step.
+            self._has_unreached_step, needs_relaxation = True, False
+            needed_count = max(needed_count, MAX_SETUP_INPUT_COUNT)
         if needs_relaxation or needed_count > MAX_SETUP_INPUT_COUNT:
             self._accept_later_rows()
         elif needed_count > count:
@@ -159,7 +166,8 @@ class MayLoop:
             return False
         if _has_poller(slice_) and slice_.goal.property in _CONCERNS_TWO_INPUTS:
             return True
-        reached = _search_reached_steps(slice_, may, self._search)
+        has_setup_inputs = self._collector.setup_input_count > 0
+        reached = _search_reached_steps(slice_, may, self._search, has_setup_inputs)
         if isinstance(reached, LocalResult):
             return reached
         return find_unreached_step(slice_, reached) is not None
@@ -213,7 +221,7 @@ def _has_poller(slice_: Slice) -> bool:
 
 
 def _search_reached_steps(
-    slice_: Slice, may: SearchResult, search: LayeredSearch
+    slice_: Slice, may: SearchResult, search: LayeredSearch, has_setup_inputs: bool
 ) -> set[int] | LocalResult:
     """Return the steps that are reached without any fact, so that no fact can cost a proof."""
     reached = may.collect_reached_steps()
@@ -221,7 +229,7 @@ def _search_reached_steps(
         return reached
     # A goal whose only violation is a repeat of no step explores every execution.
     goal = replace(slice_.goal, repeat_step=StepReference(slice_.operation.name, _NO_STEP_INDEX))
-    unconstrained = search.run_search(replace(slice_, goal=goal, facts=()), "may")
+    unconstrained = search.run_search(replace(slice_, goal=goal, facts=()), "may", has_setup_inputs)
     if unconstrained.find_fault():
         return describe_early_end(unconstrained)
     return reached | unconstrained.collect_reached_steps()

@@ -3,6 +3,7 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.collector import FindingCollector
+from retrycheck.checker.early_inputs import find_early_input_facts
 from retrycheck.checker.guards import (
     check_bounds,
     check_guard_resets,
@@ -53,7 +54,11 @@ def _check_slice(slice_: Slice, search: LayeredSearch) -> LocalResult:
 
 def _find_all_findings(collector: FindingCollector, search: LayeredSearch) -> LocalResult:
     result = MayLoop(collector, search).find_all_findings()
-    if result.verdict != "proven" or not (sequential := create_sequential_slice(collector.slice)):
+    if result.verdict != "proven":
+        return result
+    facts = find_early_input_facts(collector.slice) or ()
+    result = join_proofs(collector.slice, result, replace(result, consumed_facts=facts))
+    if (sequential := create_sequential_slice(collector.slice)) is None:
         return result
     collector.replace_slice(sequential)
     other = MayLoop(collector, search).find_all_findings()

@@ -11,6 +11,7 @@ from retrycheck.checker.verdicts import join_proofs
 from retrycheck.plan.results import Finding, LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
+from retrycheck.semantics.bounds.counter_resets import accelerate_counters
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
 from retrycheck.semantics.bounds.outside_results import admit_outside_results
 from retrycheck.semantics.losses.patterns import describe_loss_pattern
@@ -47,10 +48,24 @@ def cover_outside_results(slice_: Slice, result: LocalResult, search: LayeredSea
         name_generated_keys(variant.slice) or variant.slice,
         result,
         search,
-        "A member of a result can be `null` or a number, and a `lookup` can find a call from "
-        "outside this service. Then this may happen: {}. To see the execution, model that answer "
+        "A member of a result can be `null`, a number or equal to another, and a `lookup` can find "
+        "a call from elsewhere. Then this may happen: {}. To see the execution, model that answer "
         "as one of the target's `outcomes`.",
         origins=variant.origins,
+    )
+
+
+def cover_counter_resets(slice_: Slice, result: LocalResult, search: LayeredSearch) -> LocalResult:
+    """Return `result` unless it is a proof whose guard is a counter that many inputs reset."""
+    if result.verdict != "proven" or (variant := accelerate_counters(slice_)) is None:
+        return result
+    return _check_variant(
+        variant,
+        result,
+        search,
+        "Several inputs can move a counter back to a value that passes its test. Then this may "
+        "happen: {}. Guard the work with a row that nothing resets, such as an inbox.",
+        origins={},
     )
 
 

@@ -131,7 +131,7 @@ ERROR_CATALOG: dict[ErrorCode, ErrorEntry] = {
     ),
     "inapplicable-fact": ErrorEntry(
         "A poller has a preset, `delivery`, `after_failure` or `early_inputs`; or a request that "
-        "no compensation calls has `early_inputs`.",
+        "no operation calls has `early_inputs`.",
         "Remove the fact.",
     ),
 }

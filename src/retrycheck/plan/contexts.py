@@ -36,7 +36,7 @@ Subject = tuple[str, Hashable]
 class ServiceContext(Value, frozen=True):
     """`identity_collisions` are those of the service's operations, with the other operation.
 
-    `compensations` holds its operations that a step with `compensates` calls. `operation_facts`
+    `compensations` holds its operations whose requests can be early. `operation_facts`
     holds those of `facts` that can affect each operation, and the replay facts of its callees.
     """
 
@@ -96,12 +96,26 @@ def build_service_context(
         },
         merged_sends=tuple(sorted(set(_iter_merged_sends(relations, profile)))),
         hazards=merge_hazards(iter_hazards(relations, profile)),
-        compensations=tuple(
-            name for name in profile.callees if relations.compensating_services.get(name)
-        ),
+        compensations=tuple(name for name in profile.callees if _can_be_early(relations, name)),
         model_bounds=relations.bounds[None],
         bounds_override=dict(bounds_override),
     )
+
+
+def _can_be_early(relations: Relations, callee: str) -> bool:
+    """Tell whether a chain of calls leads to `callee` from a subscriber or a compensation."""
+    names = [callee]
+    for name in names:
+        if relations.compensating_services.get(name):
+            return True
+        channel = Channel(name, is_topic=False)
+        for service in sorted(relations.sending_services.get(channel, ())):
+            profile = relations.profiles[service]
+            callers = profile.senders[channel]
+            if any(profile.service.operations[each].topic for each in callers):
+                return True
+            names += [each for each in callers if each not in names]
+    return False
 
 
 def _iter_shared_values(relations: Relations, profile: ServiceProfile) -> Iterator[tuple[str, str]]:

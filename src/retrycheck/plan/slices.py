@@ -44,7 +44,8 @@ class Slice(Value, frozen=True):
     `topic_sources` covers the topics that they subscribe to. `foreign_written_tables` lists the
     tables in which an operation outside the slice may write a row that one inside accesses.
     `facts` holds every declared fact that can affect these operations, sorted by path; a fact that
-    is not listed is absent. `is_compensation` is set if a compensating step calls `operation`.
+    is not listed is absent. `is_compensation` is set if a compensating step or a subscriber calls
+    `operation`, also through other operations.
     `continuations` names the peers that finish the work of `operation`, sorted.
     """
 

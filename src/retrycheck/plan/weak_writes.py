@@ -1,7 +1,7 @@
 """Writes that can take a row from the predicate lock of a serializable transaction."""
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.steps import Insert, Step, Transaction, Write, iter_steps
+from retrycheck.model.steps import Insert, PrefixRead, Read, Step, Transaction, Write, iter_steps
 
 
 def list_serializable_steps(operation: Operation) -> list[Step]:
@@ -11,6 +11,17 @@ def list_serializable_steps(operation: Operation) -> list[Step]:
         if isinstance(step, Transaction) and step.isolation == "serializable"
         for inner in iter_steps(step.steps)
     ]
+
+
+def collect_skew_tables(first: Operation, second: Operation) -> set[str]:
+    """Return the tables of a write skew: each serializable side reads one that the other writes."""
+    steps = list_serializable_steps(first), list_serializable_steps(second)
+    forward, backward = (
+        {s.table for s in reads if isinstance(s, Read | PrefixRead)}
+        & {s.table for s in writes if isinstance(s, Write)}
+        for reads, writes in (steps, steps[::-1])
+    )
+    return forward | backward if forward and backward else set()
 
 
 def list_weak_writes(operation: Operation) -> list[Write]:

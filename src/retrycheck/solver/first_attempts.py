@@ -1,6 +1,9 @@
 """Finds inputs that always fail and early inputs, for `semantics.properties.first_attempts`."""
 
 from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from retrycheck.model.steps import Write
 from retrycheck.plan.features import list_missing_features, parse_features
@@ -8,14 +11,19 @@ from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Scenario, Semantics, Trace
 from retrycheck.semantics.bounds.input_lists import InputList, list_input_lists
+from retrycheck.semantics.bounds.relaxation import admit_later_rows
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.execution.environment import resolve_environment
 from retrycheck.semantics.execution.interpreter import Interpreter
+from retrycheck.semantics.properties.early_inputs import (
+    AwaitedTable,
+    find_order_condition,
+    list_status_columns,
+    map_awaited_tables,
+)
 from retrycheck.semantics.properties.failing_inputs import create_return_probe
 from retrycheck.semantics.properties.findings import build_masks
 from retrycheck.semantics.properties.first_attempts import (
-    list_awaited_tables,
-    list_status_columns,
     run_first_attempt,
 )
 from retrycheck.solver.activities import Activity
@@ -65,6 +73,14 @@ def find_first_attempt_violation(slice_: Slice, semantics: Semantics) -> Explora
     return ExplorationSummary(violation=trace)
 
 
+def may_have_early_input(slice_: Slice) -> bool:
+    search = ScenarioSearch(slice_, "may", use_reductions=False)
+    try:
+        return any(_iter_early_inputs(search, Budget(search.limits.solver_resource_count)))
+    except UndecidedError:
+        return True
+
+
 def _find_failing_input(search: ScenarioSearch, budget: Budget) -> Trace | None:
     slice_ = search.slice
     if slice_.operation.poll is not None or build_masks(slice_).is_closed("always-fails"):
@@ -74,7 +90,7 @@ def _find_failing_input(search: ScenarioSearch, budget: Budget) -> Trace | None:
     inputs = InputList((slice_.operation.name,), (0,))
     domain = SliceDomains(slice_, "must").create_scenario_domain(inputs)
     scenario = FreeScenario(Problem(ScenarioSearch(probe, "must", use_reductions=False), domain))
-    (attempt,), is_feasible = _run_in_order(scenario, [0], FreeChooser(scenario.terms))
+    (attempt,), is_feasible = _run_in_order(scenario, {0: FreeChooser(scenario.terms)})
     solver = LazySolver(scenario.terms, budget)
     solver.require(*scenario.constraints, is_feasible, attempt.run.is_failed)
     sample = _find_scenario(solver, scenario)
@@ -86,7 +102,10 @@ def _iter_early_inputs(search: ScenarioSearch, budget: Budget) -> Iterator[Trace
     if not resolve_environment(slice_, search.semantics).has_early_inputs:
         return
     closed = build_masks(slice_).closed_targets["early-input"]
-    tables = {p.name: set(list_awaited_tables(slice_, p)) - closed for p in slice_.peers}
+    tables = {
+        other.name: {n: t for n, t in map_awaited_tables(slice_, other).items() if n not in closed}
+        for other in (slice_.operation, *slice_.peers)
+    }
     if not any(tables.values()):
         return
     if missing := list_missing_features(slice_, _EARLY_INPUT_FEATURES):
@@ -94,56 +113,130 @@ def _iter_early_inputs(search: ScenarioSearch, budget: Budget) -> Iterator[Trace
             f"early inputs are not searched with {', '.join(missing)}; if an input cannot overtake "
             "that of a peer, declare `early_inputs: excluded`"
         )
-    domains = SliceDomains(slice_, search.semantics)
-    for inputs in list_input_lists(slice_):
-        names = inputs.operations
-        if len(names) == 2 and names.count(slice_.operation.name) == 1:
-            own = names.index(slice_.operation.name)
-            if awaited := tables[names[1 - own]]:
-                problem = Problem(search, domains.create_scenario_domain(inputs))
+    searches = [search]
+    if search.semantics == "may" and (later := admit_later_rows(slice_)).tables != slice_.tables:
+        searches.append(replace(search, slice=later))
+    pairs = [inputs for inputs in list_input_lists(slice_) if len(inputs.operations) == 2]
+    for each in searches:
+        domains = SliceDomains(each.slice, each.semantics)
+        for inputs in pairs:
+            own = int(inputs.operations[1] == slice_.operation.name)
+            if awaited := tables[inputs.operations[1 - own]]:
+                problem = Problem(each, domains.create_scenario_domain(inputs))
                 if (sample := _find_early_scenario(problem, own, awaited, budget)) is not None:
                     yield from filter(None, [_build_trace(search, sample, own, returns=True)])
 
 
+class _Loss(NamedTuple):
+    """What an early input omits if `condition` holds, unless it executes a `handling_steps`."""
+
+    condition: Term
+    handling_steps: frozenset[int]
+
+
+class _BothOrders:
+    """The input `own` alone, as `first`, and with the same choices after `other`, as `second`."""
+
+    def __init__(self, scenario: ScenarioTerms, own: int, choosers: Sequence[Chooser] = ()) -> None:
+        self._terms = terms = scenario.terms
+        for_own, for_other = choosers or (_RepeatingChooser(terms), _RepeatingChooser(terms))
+        (self.first,), is_feasible = _run_in_order(scenario, {own: for_own})
+        self.returns_first = terms.conjoin(is_feasible, self.first.run.is_returned)
+        activities, is_feasible = _run_in_order(scenario, {1 - own: for_other, own: for_own})
+        self.other, self.second = activities
+        self.returns_second = terms.conjoin(is_feasible, *(a.run.is_returned for a in activities))
+
+    def is_handled(self, loss: _Loss) -> Term:
+        """A step that only `first` executes handles the input too, as by parking it."""
+        terms, run = self._terms, self.first.run
+        cases = [each.condition for each in run.returns if each.step.index in loss.handling_steps]
+        for effect in self.first.effects:
+            repeats = (
+                each.is_executed
+                for each in self.second.effects
+                if each.step.index == effect.step.index
+            )
+            is_handling = convert_bool(effect.step.index in loss.handling_steps)
+            is_exclusive = terms.conjoin(self.returns_second, -terms.disjoin(*repeats))
+            cases.append(
+                terms.conjoin(effect.is_executed, terms.disjoin(is_handling, is_exclusive))
+            )
+        return terms.conjoin(self.returns_first, terms.disjoin(*cases))
+
+
 def _find_early_scenario(
-    problem: Problem, own: int, tables: set[str], budget: Budget
+    problem: Problem, own: int, tables: Mapping[str, AwaitedTable], budget: Budget
 ) -> Scenario | None:
     """Each candidate that some first attempt handles adds the choices of that attempt as a case."""
     scenario = FreeScenario(problem)
-    terms = scenario.terms
-    (first,), is_feasible = _run_in_order(scenario, [own], FreeChooser(terms))
-    conditions = [is_feasible, first.run.is_returned, -_is_handled(first)]
-    (peer, second), is_feasible = _run_in_order(scenario, [1 - own, own], FreeChooser(terms))
-    conditions += (is_feasible, peer.run.is_returned, second.run.is_returned)
-    conditions.append(terms.disjoin(*_iter_continued_writes(second, tables)))
+    terms, runs = scenario.terms, _BothOrders(scenario, own)
+    losses = [each for each in _iter_losses(runs.second, tables) if each.condition != FALSE]
+    conditions = [terms.conjoin(each.condition, -runs.is_handled(each)) for each in losses]
     solver = LazySolver(terms, budget)
-    solver.require(*conditions, *scenario.constraints)
-    while (sample := _find_scenario(solver, scenario)) is not None:
-        if (choices := _find_handling_choices(problem, sample, own, budget)) is None:
+    solver.require(runs.returns_first, runs.returns_second, terms.disjoin(*conditions))
+    solver.require(-_are_inputs_ordered(problem, scenario), *scenario.constraints)
+    while losses and (sample := _find_scenario(solver, scenario)) is not None:
+        assignment = solver.get_assignment(conditions)
+        loss = next(
+            each for each, c in zip(losses, conditions, strict=True) if assignment.is_true(c)
+        )
+        if (choices := _find_handling_choices(problem, sample, own, loss, budget)) is None:
             return sample
-        (fixed,), is_feasible = _run_in_order(scenario, [own], _FixedChooser(terms, choices))
-        solver.require(-terms.conjoin(is_feasible, fixed.run.is_returned, _is_handled(fixed)))
+        fixed = _BothOrders(scenario, own, [_FixedChooser(terms, each) for each in choices])
+        conditions = [
+            terms.conjoin(condition, -fixed.is_handled(each))
+            for each, condition in zip(losses, conditions, strict=True)
+        ]
+        solver.require(terms.disjoin(*conditions))
     return None
 
 
+def _are_inputs_ordered(problem: Problem, scenario: FreeScenario) -> Term:
+    terms, (first, second) = scenario.terms, problem.domain.inputs.operations
+    pairs = find_order_condition(problem.slice, problem.semantics) if first == second else None
+    if pairs is None:
+        return FALSE
+    return terms.conjoin(
+        *(terms.equate_values(scenario.fields[0][a], scenario.fields[1][b]) for a, b in pairs)
+    )
+
+
 def _find_handling_choices(
-    problem: Problem, sample: Scenario, own: int, budget: Budget
-) -> dict[Site, object] | None:
+    problem: Problem, sample: Scenario, own: int, loss: _Loss, budget: Budget
+) -> list[dict[Site, object]] | None:
     scenario = FixedScenario(problem, sample)
-    (attempt,), is_feasible = _run_in_order(scenario, [own], FreeChooser(scenario.terms))
-    conditions = (is_feasible, attempt.run.is_returned, _is_handled(attempt))
+    runs = _BothOrders(scenario, own)
     solver = LazySolver(scenario.terms, budget)
-    solver.require(*conditions, *scenario.list_rank_constraints())
+    solver.require(runs.is_handled(loss), *scenario.list_rank_constraints())
     if not solver.is_satisfiable():
         return None
-    choices = attempt.attempt.choices
-    assignment = solver.get_assignment([choice.term for choice in choices.values()])
-    return {
-        site: assignment.get_scalar(choice.term)
-        if choice.outcomes
-        else assignment.is_true(choice.term)
-        for site, choice in choices.items()
-    }
+    attempts = (runs.first.attempt, runs.other.attempt)
+    assignment = solver.get_assignment([c.term for a in attempts for c in a.choices.values()])
+    return [
+        {
+            site: assignment.get_scalar(choice.term)
+            if choice.outcomes
+            else assignment.is_true(choice.term)
+            for site, choice in attempt.choices.items()
+        }
+        for attempt in attempts
+    ]
+
+
+class _RepeatingChooser(FreeChooser):
+    """Makes one free choice at each site for all attempts, none of which crashes."""
+
+    def __init__(self, terms: Formulas) -> None:
+        super().__init__(terms)
+        self._choices: dict[tuple[Site, tuple[str, ...]], Term] = {}
+
+    def choose(self, site: Site, outcomes: Sequence[str]) -> Term:
+        if (key := (site, tuple(outcomes))) not in self._choices:
+            self._choices[key] = super().choose(site, outcomes)
+        return self._choices[key]
+
+    def survive(self, site: Site, is_up: Term) -> Term:
+        return is_up
 
 
 class _FixedChooser:
@@ -163,11 +256,11 @@ class _FixedChooser:
 
 
 def _run_in_order(
-    scenario: ScenarioTerms, input_indexes: list[int], chooser: Chooser
+    scenario: ScenarioTerms, choosers: Mapping[int, Chooser]
 ) -> tuple[list[Activity], Term]:
     """Return one attempt of each input, in a world of their own, and whether they can all run."""
     world = World(scenario)
-    for phase, index in enumerate(input_indexes):
+    for phase, (index, chooser) in enumerate(choosers.items()):
         Attempt(
             world,
             index,
@@ -182,21 +275,48 @@ def _run_in_order(
     return list(map(Activity, world.attempts)), is_feasible
 
 
-def _is_handled(activity: Activity) -> Term:
-    run = activity.run
-    marked = (each.condition for each in run.returns if each.step.rejected or each.step.abandoned)
-    return run.terms.disjoin(*marked, *(effect.is_executed for effect in activity.effects))
-
-
-def _iter_continued_writes(activity: Activity, tables: set[str]) -> Iterator[Term]:
+def _iter_losses(activity: Activity, tables: Mapping[str, AwaitedTable]) -> Iterator[_Loss]:
     terms = activity.run.terms
-    for statement in activity.writes:
-        if (table := statement.step.table) in tables:
-            effects = (
-                e for e in activity.effects if isinstance(e.step, Write) and e.step.table == table
-            )
-            has_work = terms.disjoin(*(effect.is_work for effect in effects))
-            yield terms.conjoin(has_work, statement.has_key, _continues_row(activity, statement))
+    for name, table in tables.items():
+        effects = (
+            e for e in activity.effects if isinstance(e.step, Write) and e.step.table == name
+        )
+        has_work = terms.disjoin(*(effect.is_work for effect in effects))
+        for write in (each for each in activity.writes if each.step.table == name):
+            is_lost = terms.conjoin(has_work, write.has_key, _continues_row(activity, write))
+            yield _Loss(is_lost, table.handling_steps)
+        is_enabled = terms.disjoin(*_iter_enabling_changes(activity, name, table))
+        for effect in activity.effects:
+            is_lost = terms.conjoin(is_enabled, effect.is_work)
+            yield _Loss(is_lost, table.handling_steps | {effect.step.index})
+
+
+def _iter_enabling_changes(activity: Activity, name: str, table: AwaitedTable) -> Iterator[Term]:
+    """Yield whether the attempt before `activity` added a row, or set a flag that remains."""
+    terms = activity.run.terms
+    for statement in activity.attempt.world.attempts[0].run.statements:
+        if not isinstance(statement.step, Write) or statement.step.table != name:
+            continue
+        existed, exists, remains = map(
+            terms.is_true, _read_versions(activity, statement, EXISTENCE)
+        )
+        if table.enables_work:
+            yield terms.conjoin(statement.has_key, -existed, exists)
+        for column in table.flag_columns:
+            initial, before, after = _read_versions(activity, statement, column)
+            is_kept = terms.disjoin(-remains, terms.equate_values(before, after))
+            is_changed = -terms.equate_values(initial, before)
+            yield terms.conjoin(statement.has_key, existed, exists, is_changed, is_kept)
+
+
+def _read_versions(activity: Activity, statement: Statement, column: str) -> tuple[Term, ...]:
+    """Return `column` of the row of `statement` initially, before `activity`, and after it."""
+    world, run, table = activity.attempt.world, activity.run, statement.step.table
+    return (
+        world.scenario.get_initial_cell(table, statement.key, column),
+        world.database.read_cell(table, statement.key, column, wrap_event(run.start)),
+        world.database.read_cell(table, statement.key, column, wrap_event(run.end)),
+    )
 
 
 def _continues_row(activity: Activity, statement: Statement) -> Term:
@@ -204,11 +324,7 @@ def _continues_row(activity: Activity, statement: Statement) -> Term:
     world, run, table = activity.attempt.world, activity.run, statement.step.table
     terms, slice_ = run.terms, world.problem.slice
     cells = {
-        column: (
-            world.scenario.get_initial_cell(table, statement.key, column),
-            world.database.read_cell(table, statement.key, column, wrap_event(run.start)),
-            world.database.read_cell(table, statement.key, column, wrap_event(run.end)),
-        )
+        column: _read_versions(activity, statement, column)
         for column in (EXISTENCE, *slice_.tables[table].columns)
     }
     existed, exists, remains = map(terms.is_true, cells[EXISTENCE])

@@ -69,7 +69,7 @@ class FactChecker:
             callers = self._iter_importers(get_export_key("operation", name))
             is_compensation = any(name in caller.compensation_callees for caller in callers)
             if not is_compensation and self.imports.all_keys is not None:
-                message = f"`{name}` is neither a subscriber nor called by a compensation"
+                message = f"`{name}` is neither a subscriber nor called by an operation"
                 hint = "remove `early_inputs`; no input of this operation counts as early"
                 location = subject.attributes["early_inputs"]
                 self.reader.report(location, "inapplicable-fact", message, hint)

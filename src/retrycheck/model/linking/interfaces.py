@@ -57,8 +57,8 @@ class ServiceInterface(Value, frozen=True, tag="interface", array_like=True):
     """`exports` and `references` use the keys of `get_export_key`.
 
     `sources` holds, by topic, the qualified outboxes through which the service publishes, and an
-    empty name if it publishes directly. `compensation_callees` holds the targets of its calls
-    that have `compensates`.
+    empty name if it publishes directly. `compensation_callees` holds the operations that it calls,
+    each of which may serve a compensation or a subscriber.
     """
 
     exports: dict[str, Export]
@@ -143,7 +143,7 @@ def build_interface(service: str, node: Node) -> ServiceInterface:
             if "call" in step:
                 target = get_text(step["call"])
                 references.add(get_export_key(get_call_namespace(target), target))
-                if "compensates" in step:
+                if get_call_namespace(target) == "operation":
                     compensation_callees.add(target)
             if "lookup" in step:
                 references.add(get_export_key("external", get_text(step["lookup"])))

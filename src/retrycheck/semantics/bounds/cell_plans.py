@@ -230,14 +230,14 @@ class CellPlanner:
                 if domain.has_strings or domain.has_integers:
                     return True
                 values = list(map(Constant, domain.literals))
-            elif not self._is_inbox(edge.operation, other):
+            elif not self.is_inbox(edge.operation, other):
                 values.append(Marker.UNKNOWN)
             runs = (self.run_operation(edge.operation, other, value) for value in values)
             if other in uses.prefix_reads or any(edge.step_index not in run for run in runs):
                 return True
         return False
 
-    def _is_inbox(self, name: str, cell: Cell) -> bool:
+    def is_inbox(self, name: str, cell: Cell) -> bool:
         writers = [each for each, uses in self.uses.items() if uses.list_writes(cell)]
         return writers == [name] and self.uses[name].has_private_rows(cell.table)
 

@@ -6,6 +6,7 @@ the operation can then perform a step that the guard had stopped. docs/bounds.md
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import combinations
 from typing import NamedTuple
 
 from retrycheck.model.steps import (
@@ -21,8 +22,9 @@ from retrycheck.semantics.bounds.cell_runs import Cell, CellValue, Marker
 from retrycheck.semantics.bounds.memo import memoize_analysis
 
 MAX_RESET_INPUT_COUNT = 5
+_MAX_JOINT_INPUT_COUNT = 4
 # The properties that a repeat of a finished input can violate.
-_REPEAT_PROPERTIES = (
+REPEAT_PROPERTIES = (
     "idempotency",
     "absorbs_duplicates",
     "result_replay",
@@ -42,14 +44,24 @@ class GuardReset(NamedTuple):
     is_sequential: bool = False
 
 
+class _ResetPlan(NamedTuple):
+    """After the inputs of `plan`, `cell` no longer stops the steps with `step_indexes`."""
+
+    cell: Cell
+    plan: Plan
+    step_indexes: frozenset[int]
+    is_sequential: bool
+
+
 @memoize_analysis
 def list_guard_resets(slice_: Slice) -> list[GuardReset]:
     """Return those with more than `bounds.inputs` inputs, shortest first."""
-    if slice_.goal.property not in _REPEAT_PROPERTIES:
+    if slice_.goal.property not in REPEAT_PROPERTIES:
         return []
     checked_inputs = Counter({slice_.operation.name: _count_checked_inputs(slice_)})
     resets: dict[tuple[str, ...], GuardReset] = {}
-    for cell, plan, is_sequential in _iter_resets(slice_, CellPlanner(slice_)):
+    plans = list(_iter_resets(slice_, planner := CellPlanner(slice_)))
+    for cell, plan, _, is_sequential in (*plans, *_iter_joint_resets(slice_, planner, plans)):
         names = tuple(sorted((plan + checked_inputs).elements()))
         if len(names) > slice_.bounds.inputs and not (is_sequential and names in resets):
             resets[names] = GuardReset(cell, names, is_sequential)
@@ -64,15 +76,15 @@ def find_unsearched_reset(slice_: Slice) -> GuardReset | None:
 
 def list_enabling_tables(slice_: Slice) -> list[str]:
     """Return the tables in which an operation outside the slice can enable a reset."""
-    if slice_.goal.property not in _REPEAT_PROPERTIES or not slice_.foreign_written_tables:
+    if slice_.goal.property not in REPEAT_PROPERTIES or not slice_.foreign_written_tables:
         return []
     planner = CellPlanner(slice_)
-    names = {name for _, plan, _ in _iter_resets(slice_, planner) for name in plan}
+    names = {name for reset in _iter_resets(slice_, planner) for name in reset.plan}
     tested = {cell.table for name in names for cell in planner.uses[name].tested_cells}
     return [table for table in slice_.foreign_written_tables if table in tested]
 
 
-def _iter_resets(slice_: Slice, planner: CellPlanner) -> Iterator[tuple[Cell, Plan, bool]]:
+def _iter_resets(slice_: Slice, planner: CellPlanner) -> Iterator[_ResetPlan]:
     """Only a shortest path that ends in a peer's write is not sequential."""
     own = planner.uses[slice_.operation.name]
     max_length = MAX_RESET_INPUT_COUNT - _count_checked_inputs(slice_)
@@ -85,13 +97,48 @@ def _iter_resets(slice_: Slice, planner: CellPlanner) -> Iterator[tuple[Cell, Pl
         for start in planner.list_stored_values(cell):
             visited = frozenset((cell,))
             for path in planner.iter_paths(cell, start, visited):
-                if _is_reset(slice_, planner, cell, start, path[-1]):
+                if steps := _collect_reset_steps(slice_, planner, cell, start, path[-1]):
                     is_own = path[-1].operation == slice_.operation.name
-                    yield from ((cell, plan, is_own) for plan in planner.list_plans(path, visited))
-            for path in planner.iter_alternative_paths(cell, start, max_length):
-                if _is_reset(slice_, planner, cell, start, path[-1]):
                     plans = planner.list_plans(path, visited)
-                    yield from ((cell, plan, True) for plan in plans if plan.total() <= max_length)
+                    yield from (_ResetPlan(cell, plan, steps, is_own) for plan in plans)
+            for path in planner.iter_alternative_paths(cell, start, max_length):
+                if steps := _collect_reset_steps(slice_, planner, cell, start, path[-1]):
+                    plans = [
+                        p for p in planner.list_plans(path, visited) if p.total() <= max_length
+                    ]
+                    yield from (_ResetPlan(cell, plan, steps, True) for plan in plans)
+
+
+def _iter_joint_resets(
+    slice_: Slice, planner: CellPlanner, resets: list[_ResetPlan]
+) -> Iterator[_ResetPlan]:
+    """Yield the resets of two or three guards that stop one step, unless an inbox stops it too."""
+    name, max_length = slice_.operation.name, _MAX_JOINT_INPUT_COUNT - _count_checked_inputs(slice_)
+    reset_cells, inbox_steps = {each.cell for each in resets}, set[int]()
+    for cell in planner.uses[name].tested_cells if len(reset_cells) > 1 else ():
+        if cell.column is None and cell not in reset_cells and planner.is_inbox(name, cell):
+            first = planner.run_operation(name, cell, Marker.ABSENT)
+            inbox_steps |= first.keys() - planner.run_operation(name, cell, Marker.UNKNOWN).keys()
+    distinct = {
+        (each.cell, frozenset(each.plan.items()), each.step_indexes): each
+        for each in resets
+        if each.plan.total() < max_length and each.step_indexes - inbox_steps
+    }
+    for count in range(2, max_length + 1):
+        for chosen in combinations(distinct.values(), count):
+            steps = frozenset.intersection(*(each.step_indexes for each in chosen)) - inbox_steps
+            if steps and _are_separate_guards([each.cell for each in chosen]):
+                plan = sum((each.plan for each in chosen), Plan())
+                if plan.total() <= max_length:
+                    yield _ResetPlan(chosen[0].cell, plan, steps, True)
+
+
+def _are_separate_guards(cells: list[Cell]) -> bool:
+    """The deletion of a row also resets its columns."""
+    return not any(
+        first.table == second.table and (first == second or None in (first.column, second.column))
+        for first, second in combinations(cells, 2)
+    )
 
 
 def _count_checked_inputs(slice_: Slice) -> int:
@@ -109,20 +156,22 @@ def _can_reset(slice_: Slice, planner: CellPlanner, cell: Cell, name: str) -> bo
     )
 
 
-def _is_reset(
+def _collect_reset_steps(
     slice_: Slice, planner: CellPlanner, cell: Cell, start: CellValue, edge: Edge
-) -> bool:
+) -> frozenset[int]:
+    """Return the steps that `cell` stops with the value `start`, but not after `edge`."""
     if not _can_reset(slice_, planner, cell, edge.operation):
-        return False
+        return frozenset()
     before, after = (
         planner.run_operation(slice_.operation.name, cell, v) for v in (start, edge.target)
     )
     # The run cannot tell what a column with an unknown value stops, or a prefix read.
     is_opaque = start == Marker.UNKNOWN and cell.column is not None
     is_opaque |= planner.can_change_prefix_read(cell, start, edge.target)
-    return any(
-        step.index in after and (is_opaque or step.index not in before)
+    return frozenset(
+        step.index
         for step in planner.uses[slice_.operation.name].steps
+        if step.index in after and (is_opaque or step.index not in before)
         if _is_observed(slice_, step)
     )
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation
 from retrycheck.plan.slices import Slice
+from retrycheck.plan.weak_writes import collect_skew_tables, list_weak_writes
 from retrycheck.schema.values import Value
 from retrycheck.semantics.bounds.guard_resets import (
     MAX_RESET_INPUT_COUNT,
@@ -15,6 +16,7 @@ from retrycheck.semantics.bounds.guard_resets import (
 )
 
 MAX_LIST_COUNT = 20_000
+_SKEW_PROPERTIES = ("race_freedom", "serialization")
 
 # The operations that receive one message or request.
 _Receivers = tuple[Operation, ...]
@@ -40,7 +42,8 @@ def list_input_lists(slice_: Slice) -> list[InputList]:
 
 
 def count_max_inputs(slice_: Slice) -> int:
-    return max([slice_.bounds.inputs, *(len(each.operations) for each in _list_resets(slice_))])
+    longer = (*(each.operations for each in _list_resets(slice_)), *_list_skew_operations(slice_))
+    return max([slice_.bounds.inputs, *map(len, longer)])
 
 
 def create_sequential_slice(slice_: Slice) -> Slice | None:
@@ -55,14 +58,30 @@ def _list_resets(slice_: Slice) -> list[GuardReset]:
     return [each for each in resets if len(each.operations) <= MAX_RESET_INPUT_COUNT]
 
 
+def _list_skew_operations(slice_: Slice) -> list[tuple[str, ...]]:
+    """Return the sorted operations of two serializable transactions and of a weaker write."""
+    if slice_.goal.property not in _SKEW_PROPERTIES or slice_.bounds.inputs != 2:
+        return []
+    operations = (slice_.operation, *slice_.peers)
+    return sorted(
+        {
+            tuple(sorted(each.name for each in (slice_.operation, other, writer)))
+            for other in operations
+            if (tables := collect_skew_tables(slice_.operation, other))
+            for writer in operations
+            if any(step.table in tables for step in list_weak_writes(writer))
+        }
+    )
+
+
 def _iter_input_lists(slice_: Slice) -> Iterator[InputList]:
     for input_count in range(1, slice_.bounds.inputs + 1):
         alphabet = list(islice(_iter_receivers(slice_, input_count), MAX_LIST_COUNT + 1))
         for messages in _MessageOrders(slice_, alphabet).iter_words((), input_count):
             yield _create_input_list(messages)
-    for _, names, is_sequential in _list_resets(slice_):
-        if is_sequential and slice_.bounds.concurrency > 1:
-            continue
+    is_sequential = slice_.bounds.concurrency == 1
+    longer = [r.operations for r in _list_resets(slice_) if is_sequential or not r.is_sequential]
+    for names in (*longer, *_list_skew_operations(slice_)):
         alphabet = [
             receivers
             for receivers in _iter_receivers(slice_, len(names))

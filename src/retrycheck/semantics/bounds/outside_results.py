@@ -1,8 +1,8 @@
 """A variant of a slice with the results of calls and lookups that no search produces.
 
-A member that is `null` or an integer becomes a further outcome of its target. The calls that were
-applied outside the slice become the initial rows of a table. Inserted steps bind the result to
-names that replace its members, so every engine checks the variant as an ordinary slice.
+A member that is `null`, an integer or equal to another becomes a further outcome of its target. The
+calls that were applied outside the slice become the initial rows of a table. Inserted steps bind
+the result to names that replace its members, so each engine checks it as an ordinary slice.
 """
 
 from collections.abc import Iterator
@@ -42,17 +42,19 @@ from retrycheck.plan.nullability import iter_null_tests
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.semantics.bounds.call_results import can_repeat_values
 from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.bounds.generated_keys import add_input_fields
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
-from retrycheck.semantics.properties.provider_keys import map_definitions
+from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
 
 # Beyond this many combinations, the members of a target vary alone or all together.
 _MAX_ALTERNATIVE_COUNT = 8
 _NULL = Constant(None)
+_SHARED_STRING = Constant("a value of two results")
 
-# The members that differ from a generated string, each with `_NULL` or an `int` field.
+# The members that differ from a generated string, each with a constant or an `int` field.
 _Alternative = dict[str, Expression]
 
 
@@ -119,14 +121,15 @@ def _map_alternatives(slice_: Slice) -> dict[str, list[_Alternative]]:
     for operation in (slice_.operation, *slice_.peers):
         if not (calls := _list_bound_calls(operation)):
             continue
-        for operand, is_null in (
-            *((operand, True) for _, operand in iter_null_tests(operation)),
-            *((operand, False) for operand in _iter_stored_integers(slice_, operation)),
+        for operand, constant in (
+            *((operand, _NULL) for _, operand in iter_null_tests(operation)),
+            *((operand, None) for operand in _iter_stored_integers(slice_, operation)),
+            *((operand, _SHARED_STRING) for operand in _iter_compared_members(slice_, operation)),
         ):
             if not isinstance(operand, BindingMember) or operand.member == OUTCOME_MEMBER:
                 continue
             for target in (call.target for call in calls if call.binding == operand.binding):
-                value = _NULL if is_null else InputField(f"{operand.member} of {target}")
+                value = constant or InputField(f"{operand.member} of {target}")
                 known = values.setdefault(target, {}).setdefault(operand.member, [])
                 known += [value] * (value not in known)
     return {target: _combine_values(members) for target, members in values.items()}
@@ -138,6 +141,26 @@ def _combine_values(members: dict[str, list[Expression]]) -> list[_Alternative]:
         return [reduce(dict.__or__, chosen) for chosen in product(*choices)][1:]
     together = {name: values[0] for name, values in members.items()}
     return [*(each for options in choices for each in options[1:]), together]
+
+
+def _iter_compared_members(slice_: Slice, operation: Operation) -> Iterator[Expression]:
+    """Yield two different members of results that a step compares, if both are always new."""
+    targets = {
+        call.binding: call.target
+        for call in _list_bound_calls(operation)
+        if not can_repeat_values(slice_, call.target)
+    }
+    steps = iter_steps(operation.steps)
+    for node in (node for step in steps for node in iter_nodes(get_expressions(step))):
+        if isinstance(node, Binary) and node.operator in ("==", "!="):
+            sides = [resolve_aliases(operation, (each,))[0] for each in (node.left, node.right)]
+            members = {
+                (targets[each.binding], each.member)
+                for each in sides
+                if isinstance(each, BindingMember) and each.binding in targets
+            }
+            if len(members) == 2:
+                yield from sides
 
 
 def _iter_stored_integers(slice_: Slice, operation: Operation) -> Iterator[Expression]:
@@ -342,4 +365,5 @@ class _VariantBuilder:
         if member == OUTCOME_MEMBER:
             return FieldType("list", self._list_outcomes(target))
         values = {each[member] for each in self._alternatives.get(target, ()) if member in each}
-        return FieldType("int" if values - {_NULL} else "string", optional=_NULL in values)
+        is_integer = any(isinstance(value, InputField) for value in values)
+        return FieldType("int" if is_integer else "string", optional=_NULL in values)

@@ -91,8 +91,9 @@ def add_setup_inputs(slice_: Slice, count: int = MAX_SETUP_INPUT_COUNT) -> Slice
 
 
 def _is_unobserved_write(step: TableStatement | PrefixRead) -> bool:
-    """Tell whether `step` adds no row, and no later step depends on the row that it finds."""
-    return isinstance(step, Update | Delete) and step.binding is None
+    """Tell whether `step` adds no row, and no later write depends on the row that it finds."""
+    is_blind = isinstance(step, Delete) or (isinstance(step, Update) and step.where is None)
+    return is_blind and step.binding is None
 
 
 def _holds_only_own_rows(table: Table, accesses: list[_Access]) -> bool:

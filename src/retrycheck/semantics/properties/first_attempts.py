@@ -4,15 +4,13 @@ Each is a statement about all first attempts of an input, so a search of executi
 for them. `solver.first_attempts` finds them, and a replay confirms them here.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from functools import cached_property
 
-from retrycheck.model.declarations import Operation
-from retrycheck.model.steps import Insert, Return, Write, iter_steps
-from retrycheck.plan.continuations import find_continuations
-from retrycheck.plan.slices import Slice
+from msgspec.structs import replace
+
+from retrycheck.model.steps import Return
 from retrycheck.schema.traces import Action, Scenario
-from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.environment import Environment
 from retrycheck.semantics.execution.interpreter import Interpreter
@@ -23,6 +21,12 @@ from retrycheck.semantics.execution.state import State
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.execution.values import NamedData
 from retrycheck.semantics.properties.baseline import BaselineMachine
+from retrycheck.semantics.properties.early_inputs import (
+    AwaitedTable,
+    find_order_condition,
+    list_status_columns,
+    map_awaited_tables,
+)
 from retrycheck.semantics.properties.failing_inputs import create_return_probe
 from retrycheck.semantics.properties.findings import Executable
 from retrycheck.semantics.properties.monitors import Monitor
@@ -37,31 +41,6 @@ _EXCLUDED_KINDS = (
 )
 
 
-def list_awaited_tables(slice_: Slice, peer: Operation) -> list[str]:
-    """Return the tables through which an input of `peer` can make one of the operation early."""
-    operation, steps = slice_.operation, list(iter_steps(peer.steps))
-    is_continued = operation.name in find_continuations(peer, (operation, *slice_.peers))
-    if peer.poll is not None or is_continued:
-        return []
-    own_tables = {
-        s.table for s in iter_steps(operation.steps) if isinstance(s, Write) and not s.bookkeeping
-    }
-    return sorted(
-        own_tables.intersection(
-            step.table
-            for step in steps
-            if isinstance(step, Write) and not step.bookkeeping
-            if isinstance(step, Insert)
-            or get_updates(step).keys() & set(list_status_columns(slice_, step.table))
-        )
-    )
-
-
-def list_status_columns(slice_: Slice, table: str) -> list[str]:
-    """Return the columns of `table` that have a list type."""
-    return [name for name, type_ in slice_.tables[table].columns.items() if type_.kind == "list"]
-
-
 class FirstAttemptJudge:
     """Judges the states of `interpreter` in which one attempt has run alone, and ended."""
 
@@ -74,7 +53,7 @@ class FirstAttemptJudge:
         started = [index for index, each in enumerate(state.deliveries) if each.is_started]
         if self._context.checks.monitor != "recoverability" or any(state.slots):
             return None
-        if len(started) != 1 or self._context.monitored_inputs != tuple(started):
+        if len(started) != 1 or started[0] not in self._context.monitored_inputs:
             return None
         index, delivery = started[0], state.deliveries[started[0]]
         if len(self._context.inputs) == 1 and delivery.failure_count:
@@ -83,7 +62,7 @@ class FirstAttemptJudge:
             return violation if is_open and self._always_fails else None
         has_returned = delivery.is_settled and not delivery.is_dropped
         if len(self._context.inputs) == 2 and has_returned and self._environment.has_early_inputs:
-            tables = self._early_tables - self._masks.closed_targets["early-input"]
+            tables = self._find_early_tables(index) - self._masks.closed_targets["early-input"]
             if tables:
                 return MonitorViolation("early-input", min(tables), index, None, 1 - index)
         return None
@@ -100,25 +79,57 @@ class FirstAttemptJudge:
             map(_get_returned, _FirstAttempts(ScenarioContext(probe, scenario), (0,)).iter_states())
         )
 
-    @cached_property
-    def _early_tables(self) -> set[str]:
-        """Return the tables that make the monitored input of two inputs early."""
-        context, own = self._context, self._context.monitored_inputs[0]
-        peer = next(
-            p for p in context.slice.peers if p.name == context.scenario.inputs[1 - own].operation
-        )
-        alone = [
-            s for s in _FirstAttempts(context, (own,)).iter_states() if s.deliveries[own].is_settled
-        ]
-        if not alone or any(state.history.executed for state in alone):
+    def _find_early_tables(self, own: int) -> set[str]:
+        """Return the tables that make the input with the index `own`, of two inputs, early."""
+        context, name = self._context, self._context.scenario.inputs[1 - own].operation
+        other = next(p for p in (context.slice.operation, *context.slice.peers) if p.name == name)
+        awaited = map_awaited_tables(context.slice, other)
+        if not awaited or (other is context.slice.operation and self._are_inputs_ordered()):
             return set()
+        alone = self._list_returns(own)
+        early_steps = {step.index for state in alone for _, step in state.history.executed}
         tables: set[str] = set()
-        for before in _FirstAttempts(context, (1 - own,)).iter_states():
-            if before.deliveries[1 - own].is_settled:
-                for after in _FirstAttempts(context, (own,)).iter_states(before):
-                    if after.deliveries[own].is_settled:
-                        tables.update(self._iter_continued_tables(before, after))
-        return tables.intersection(list_awaited_tables(context.slice, peer))
+        for before in self._list_returns(1 - own) if alone else ():
+            history = replace(before.history, executed=frozenset(), total=frozenset())
+            start = replace(before, history=history)
+            ends = self._list_returns(own, start)
+            if early_steps - {step.index for end in ends for _, step in end.history.executed}:
+                continue
+            for end in ends:
+                tables.update(self._iter_continued_tables(start, end))
+                work = {e.step.index for e in end.history.total if e.step and e.label.is_work}
+                if work - early_steps:
+                    tables.update(self._iter_enabling_tables(start, end, awaited))
+        return {t for t in tables & awaited.keys() if not early_steps & awaited[t].handling_steps}
+
+    def _iter_enabling_tables(
+        self, before: State, after: State, awaited: Mapping[str, AwaitedTable]
+    ) -> Iterator[str]:
+        """Yield the tables with a new row in `before`, or a changed flag that `after` keeps."""
+        context = self._context
+        for row_id, row in before.rows:
+            if row is None or (table := awaited.get(row_id.table)) is None:
+                continue
+            if (initial := context.get_initial_row(row_id)) is None:
+                yield from [row_id.table] * table.enables_work
+                continue
+            final = context.get_committed_row(after, row_id) or row
+            indexes = map(
+                list(context.slice.tables[row_id.table].columns).index, table.flag_columns
+            )
+            if any(initial[index] != row[index] == final[index] for index in indexes):
+                yield row_id.table
+
+    def _list_returns(self, input_index: int, start: State | None = None) -> list[State]:
+        states = _FirstAttempts(self._context, (input_index,)).iter_states(start)
+        return [state for state in states if state.deliveries[input_index].is_settled]
+
+    def _are_inputs_ordered(self) -> bool:
+        slice_, fields = self._context.slice, self._context.fields
+        pairs = find_order_condition(
+            slice_, "may" if self._environment.has_alternatives else "must"
+        )
+        return pairs is not None and all(fields[0][a] == fields[1][b] for a, b in pairs)
 
     def _iter_continued_tables(self, before: State, after: State) -> Iterator[str]:
         """Yield the tables in which the input has built on what the peer did up to `before`."""

@@ -134,8 +134,8 @@ class HeadlineWriter:
             case "early-input":
                 peer = self._context.scenario.inputs[violation.other_input_index or 0].operation
                 return (
-                    f"the input with {key} was acknowledged without any work, but after the input "
-                    f"of {peer} it would have written {violation.target}"
+                    f"the input with {key} was acknowledged without the work that it would have "
+                    f"done after an input of {peer} had written {violation.target}"
                 )
         if (operation := self._context.lineage.operations[violation.input_index]).poll is not None:
             return f"{operation.name} selects the row with {key} forever, even without faults"

@@ -1,7 +1,6 @@
 # PostgreSQL SERIALIZABLE: one driver reads the partner's row, and a heartbeat at READ COMMITTED replaces that version. The
 # partner then signs off unnoticed, both commit, and nobody is on call.
 # expect roster.sign_off/race_freedom: not_proven
-# expected failure: Write skew after a weaker write needs three inputs, so a search with the default bounds proves it absent
 services:
   roster:
     tables:

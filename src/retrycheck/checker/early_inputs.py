@@ -1,0 +1,36 @@
+"""The facts by which a proof excludes early inputs."""
+
+from msgspec.structs import replace
+
+from retrycheck.plan.slices import Slice
+from retrycheck.rules.runtime import create_early_input_fact
+from retrycheck.schema.facts import Fact
+from retrycheck.semantics.execution.environment import resolve_environment
+from retrycheck.semantics.properties.early_inputs import map_awaited_tables
+
+_ORDER_ATTRIBUTES = ("ordering", "publish_order", "after_failure", "routing", "pool", "concurrency")
+
+
+def find_early_input_facts(slice_: Slice) -> tuple[Fact, ...] | None:
+    """Return those facts of `slice_`, or `None` if an input may be early in spite of them."""
+    if slice_.goal.property != "recoverability":
+        return ()
+    excluded = create_early_input_fact(slice_)
+    order = tuple(fact for fact in slice_.facts if fact.path[2] in _ORDER_ATTRIBUTES)
+    others = tuple(fact for fact in slice_.facts if fact not in (excluded, *order))
+    if not _may_be_early(replace(slice_, facts=others)):
+        return ()
+    if excluded in slice_.facts:
+        return (excluded,)
+    return None if _may_be_early(slice_) else order
+
+
+def _may_be_early(slice_: Slice) -> bool:
+    if not resolve_environment(slice_, "may").has_early_inputs or not any(
+        map_awaited_tables(slice_, other) for other in (slice_.operation, *slice_.peers)
+    ):
+        return False
+    # Importing the solver takes longer than a run that needs only rules.
+    from retrycheck.solver.first_attempts import may_have_early_input
+
+    return may_have_early_input(slice_)

@@ -1,0 +1,67 @@
+"""A variant of a slice in which one input moves a counter as far as many inputs would."""
+
+from collections import defaultdict
+from functools import partial
+
+from msgspec.structs import replace
+
+from retrycheck.model.declarations import FieldType, Operation
+from retrycheck.model.expressions import Binary, Constant, Expression, InputField
+from retrycheck.model.steps import Insert, Step, Update, map_steps
+from retrycheck.plan.footprints import iter_assignments
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.bounds.call_results import list_consumers
+from retrycheck.semantics.bounds.cell_plans import CellPlanner
+from retrycheck.semantics.bounds.cell_runs import Cell
+from retrycheck.semantics.bounds.generated_keys import add_input_fields
+from retrycheck.semantics.bounds.guard_resets import REPEAT_PROPERTIES
+
+
+def accelerate_counters(slice_: Slice) -> Slice | None:
+    """Return `slice_` with a field in place of each literal step of a counter that is a guard.
+
+    Return `None` if there is no such step. One input undoes a step of 1, which needs no variant.
+    """
+    if slice_.goal.property not in REPEAT_PROPERTIES:
+        return None
+    own = CellPlanner(slice_).uses[slice_.operation.name]
+    guards = {
+        Cell(step.table, column)
+        for step in own.writes
+        for column, value in iter_assignments(step, slice_.tables[step.table])
+        if Cell(step.table, column) in own.tested_cells and _get_increment(value) != 1
+    }
+    fields = defaultdict[str, dict[str, FieldType]](dict)
+
+    def accelerate_step(operation: Operation, step: Step) -> Step:
+        if not isinstance(step, Insert | Update) or not step.assignments:
+            return step
+        if operation is slice_.operation and own.has_private_rows(step.table):
+            return step
+        assignments = dict(step.assignments)
+        for column, value in step.assignments.items():
+            if Cell(step.table, column) in guards and (increment := _get_increment(value)):
+                assert isinstance(value, Binary)
+                name = f"steps of {step.table}.{column} by {increment}"
+                fields[operation.name][name] = FieldType("int", minimum=increment)
+                assignments[column] = replace(value, right=InputField(name))
+        return replace(step, assignments=assignments)
+
+    operations = [
+        each
+        if each.name in list_consumers(slice_)
+        else replace(each, steps=map_steps(each.steps, partial(accelerate_step, each)))
+        for each in (slice_.operation, *slice_.peers)
+    ]
+    if not fields:
+        return None
+    operation, *peers = add_input_fields(operations, fields)
+    return replace(slice_, operation=operation, peers=tuple(peers))
+
+
+def _get_increment(value: Expression) -> int | None:
+    """Return the positive literal that `value` adds or subtracts."""
+    match value:
+        case Binary("+" | "-", _, Constant(int(increment))) if increment > 0:
+            return increment
+    return None

@@ -1,0 +1,32 @@
+# The handler fails until the order exists.
+# expect shop.ship/recoverability: proven
+topics:
+  orders:
+    fields: {order_id: string}
+    identity: order_id
+  releases:
+    fields: {order_id: string}
+    identity: order_id
+externals:
+  carrier: {idempotency: by_key, on_mismatch: replay}
+services:
+  shop:
+    tables:
+      orders: {key: order_id, initial: absent}
+    operations:
+      store:
+        subscribe: orders
+        steps:
+        - {insert: orders, key: input.order_id, on_conflict: ignore}
+      ship:
+        subscribe: releases
+        steps:
+        - {read: orders, key: input.order_id, as: order}
+        - if: not exists(order)
+          then:
+          - {fail: not_yet}
+        - {call: carrier, key: input.order_id}
+runtime:
+  operations:
+    shop.store: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
+    shop.ship: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
