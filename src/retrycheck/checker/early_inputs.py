@@ -2,11 +2,12 @@
 
 from msgspec.structs import replace
 
+from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.rules.runtime import create_early_input_fact
-from retrycheck.schema.facts import Fact
+from retrycheck.schema.facts import Fact, format_fact_path
 from retrycheck.semantics.execution.environment import resolve_environment
-from retrycheck.semantics.properties.early_inputs import map_awaited_tables
+from retrycheck.semantics.properties.early_inputs import convert_sending_pollers, map_awaited_tables
 
 _ORDER_ATTRIBUTES = ("ordering", "publish_order", "after_failure", "routing", "pool", "concurrency")
 
@@ -25,10 +26,24 @@ def find_early_input_facts(slice_: Slice) -> tuple[Fact, ...] | None:
     return None if _may_be_early(slice_) else order
 
 
+def describe_early_reply(slice_: Slice) -> LocalResult:
+    """Return the unknown for an early input that no finding shows, as its peer is a poller."""
+    path = create_early_input_fact(slice_).path
+    reason = (
+        "A poller sends before it writes a row that this operation tests, so a reply may arrive "
+        "first, and be acknowledged without its work. Let the operation accept the earlier state "
+        f"too, or `fail` on it, or declare {format_fact_path(path)} as `excluded`."
+    )
+    if any(fact.path == path for fact in slice_.facts):
+        return create_unknown("unconfirmed", reason)
+    return replace(create_unknown("absent_facts", reason), missing_facts=(path,))
+
+
 def _may_be_early(slice_: Slice) -> bool:
-    if not resolve_environment(slice_, "may").has_early_inputs or not any(
-        map_awaited_tables(slice_, other) for other in (slice_.operation, *slice_.peers)
-    ):
+    if not resolve_environment(slice_, "may").has_early_inputs:
+        return False
+    slice_ = convert_sending_pollers(slice_) or slice_
+    if not any(map_awaited_tables(slice_, other) for other in (slice_.operation, *slice_.peers)):
         return False
     # Importing the solver takes longer than a run that needs only rules.
     from retrycheck.solver.first_attempts import may_have_early_input

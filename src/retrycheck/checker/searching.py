@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.collector import FindingCollector
-from retrycheck.checker.early_inputs import find_early_input_facts
+from retrycheck.checker.early_inputs import describe_early_reply, find_early_input_facts
 from retrycheck.checker.guards import (
     check_bounds,
     check_guard_resets,
@@ -56,7 +56,9 @@ def _find_all_findings(collector: FindingCollector, search: LayeredSearch) -> Lo
     result = MayLoop(collector, search).find_all_findings()
     if result.verdict != "proven":
         return result
-    facts = find_early_input_facts(collector.slice) or ()
+    facts = () if collector.findings else find_early_input_facts(collector.slice)
+    if facts is None:
+        return describe_early_reply(collector.slice)
     result = join_proofs(collector.slice, result, replace(result, consumed_facts=facts))
     if (sequential := create_sequential_slice(collector.slice)) is None:
         return result

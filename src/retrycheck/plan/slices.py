@@ -28,7 +28,8 @@ class TopicSources(Value, frozen=True):
 
     Of several sources, `UNNAMED_OUTBOXES` stand for all but an outbox with `ordering: none`.
     `has_other_publisher` is known only where a service both publishes and subscribes to the topic.
-    It tells that a continuation can get a message from an operation that the check does not cover.
+    It tells that a continuation or the checked operation can get a message from an operation that
+    the check does not cover.
     """
 
     outboxes: tuple[str, ...] = ()

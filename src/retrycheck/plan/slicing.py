@@ -76,6 +76,10 @@ def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) ->
         topic: replace(context.topic_sources[topic], has_other_publisher=False)
         for topic in subscribed_topics
     }
+    if senders := profile.senders.get(Channel(own_topic := operation.topic or "", is_topic=True)):
+        sources = context.topic_sources[own_topic]
+        is_shared = sources.has_other_publisher or not footprints.keys() >= set(senders)
+        topic_sources[own_topic] = replace(sources, has_other_publisher=is_shared)
     for topic in filter(None, (profile.service.operations[name].topic for name in continuations)):
         is_shared = context.topic_sources[topic].has_other_publisher or not {
             operation.name,

@@ -18,7 +18,6 @@ from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.properties.early_inputs import (
     AwaitedTable,
     find_order_condition,
-    list_status_columns,
     map_awaited_tables,
 )
 from retrycheck.semantics.properties.failing_inputs import create_return_probe
@@ -45,7 +44,7 @@ from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import EXISTENCE, Site, Statement
 from retrycheck.symbolic.smt.solver import LazySolver
 from retrycheck.symbolic.terms import FALSE, Term, convert_bool
-from retrycheck.symbolic.values import Formulas
+from retrycheck.symbolic.values import Formulas, SymbolicValue
 
 # Only the first attempts of two inputs of the scenario run, so no input arises, and no poller runs.
 _EARLY_INPUT_FEATURES = SOLVER_FEATURES | parse_features(
@@ -283,7 +282,7 @@ def _iter_losses(activity: Activity, tables: Mapping[str, AwaitedTable]) -> Iter
         )
         has_work = terms.disjoin(*(effect.is_work for effect in effects))
         for write in (each for each in activity.writes if each.step.table == name):
-            is_lost = terms.conjoin(has_work, write.has_key, _continues_row(activity, write))
+            is_lost = terms.conjoin(has_work, write.has_key, _continues_row(activity, write, table))
             yield _Loss(is_lost, table.handling_steps)
         is_enabled = terms.disjoin(*_iter_enabling_changes(activity, name, table))
         for effect in activity.effects:
@@ -292,7 +291,7 @@ def _iter_losses(activity: Activity, tables: Mapping[str, AwaitedTable]) -> Iter
 
 
 def _iter_enabling_changes(activity: Activity, name: str, table: AwaitedTable) -> Iterator[Term]:
-    """Yield whether the attempt before `activity` added a row, or set a flag that remains."""
+    """Yield whether the attempt before `activity` made a change that can enable work."""
     terms = activity.run.terms
     for statement in activity.attempt.world.attempts[0].run.statements:
         if not isinstance(statement.step, Write) or statement.step.table != name:
@@ -302,14 +301,18 @@ def _iter_enabling_changes(activity: Activity, name: str, table: AwaitedTable) -
         )
         if table.enables_work:
             yield terms.conjoin(statement.has_key, -existed, exists)
-        for column in table.flag_columns:
+        if table.has_delete:
+            yield terms.conjoin(statement.has_key, existed, -exists)
+        for column in table.tested_columns:
             initial, before, after = _read_versions(activity, statement, column)
             is_kept = terms.disjoin(-remains, terms.equate_values(before, after))
             is_changed = -terms.equate_values(initial, before)
             yield terms.conjoin(statement.has_key, existed, exists, is_changed, is_kept)
 
 
-def _read_versions(activity: Activity, statement: Statement, column: str) -> tuple[Term, ...]:
+def _read_versions(
+    activity: Activity, statement: Statement, column: str
+) -> tuple[SymbolicValue, ...]:
     """Return `column` of the row of `statement` initially, before `activity`, and after it."""
     world, run, table = activity.attempt.world, activity.run, statement.step.table
     return (
@@ -319,7 +322,7 @@ def _read_versions(activity: Activity, statement: Statement, column: str) -> tup
     )
 
 
-def _continues_row(activity: Activity, statement: Statement) -> Term:
+def _continues_row(activity: Activity, statement: Statement, awaited: AwaitedTable) -> Term:
     """Return whether the attempt changes an inserted row, or moves a status to a third value."""
     world, run, table = activity.attempt.world, activity.run, statement.step.table
     terms, slice_ = run.terms, world.problem.slice
@@ -333,7 +336,7 @@ def _continues_row(activity: Activity, statement: Statement) -> Term:
         -terms.disjoin(
             terms.equate_values(a, b), terms.equate_values(b, c), terms.equate_values(a, c)
         )
-        for a, b, c in map(cells.__getitem__, list_status_columns(slice_, table))
+        for a, b, c in map(cells.__getitem__, awaited.status_columns)
     )
     moves_status = terms.conjoin(existed, remains, terms.disjoin(*third_values))
     return terms.conjoin(exists, terms.disjoin(terms.conjoin(-existed, is_changed), moves_status))

@@ -21,12 +21,13 @@ def accelerate_counters(slice_: Slice) -> Slice | None:
     """Return `slice_` with a field in place of each literal step of a counter that is a guard.
 
     Return `None` if there is no such step. One input undoes a step of 1, which needs no variant.
+    An input that arises has no further field, so its step is the literal of the checked operation.
     """
     if slice_.goal.property not in REPEAT_PROPERTIES:
         return None
     own = CellPlanner(slice_).uses[slice_.operation.name]
     guards = {
-        Cell(step.table, column)
+        Cell(step.table, column): value.right if isinstance(value, Binary) else value
         for step in own.writes
         for column, value in iter_assignments(step, slice_.tables[step.table])
         if Cell(step.table, column) in own.tested_cells and _get_increment(value) != 1
@@ -43,20 +44,26 @@ def accelerate_counters(slice_: Slice) -> Slice | None:
             if Cell(step.table, column) in guards and (increment := _get_increment(value)):
                 assert isinstance(value, Binary)
                 name = f"steps of {step.table}.{column} by {increment}"
-                fields[operation.name][name] = FieldType("int", minimum=increment)
-                assignments[column] = replace(value, right=InputField(name))
+                if operation.name not in list_consumers(slice_):
+                    fields[operation.name][name] = FieldType("int", minimum=increment)
+                    assignments[column] = replace(value, right=InputField(name))
+                elif _is_positive(literal := guards[Cell(step.table, column)]):
+                    assignments[column] = replace(value, right=literal)
         return replace(step, assignments=assignments)
 
+    originals = [slice_.operation, *slice_.peers]
     operations = [
-        each
-        if each.name in list_consumers(slice_)
-        else replace(each, steps=map_steps(each.steps, partial(accelerate_step, each)))
-        for each in (slice_.operation, *slice_.peers)
+        replace(each, steps=map_steps(each.steps, partial(accelerate_step, each)))
+        for each in originals
     ]
-    if not fields:
+    if operations == originals:
         return None
     operation, *peers = add_input_fields(operations, fields)
     return replace(slice_, operation=operation, peers=tuple(peers))
+
+
+def _is_positive(value: Expression) -> bool:
+    return isinstance(value, Constant) and type(value.value) is int and value.value > 0
 
 
 def _get_increment(value: Expression) -> int | None:

@@ -101,12 +101,22 @@ def _iter_resets(slice_: Slice, planner: CellPlanner) -> Iterator[_ResetPlan]:
                     is_own = path[-1].operation == slice_.operation.name
                     plans = planner.list_plans(path, visited)
                     yield from (_ResetPlan(cell, plan, steps, is_own) for plan in plans)
+                    if plans[0].total() < min(max_length, 2) and _is_vague(slice_, cell, path[-1]):
+                        for name, uses in planner.uses.items():
+                            if any(step.table == cell.table for step in uses.writes):
+                                yield _ResetPlan(cell, plans[0] + Plan([name]), steps, True)
             for path in planner.iter_alternative_paths(cell, start, max_length):
                 if steps := _collect_reset_steps(slice_, planner, cell, start, path[-1]):
                     plans = [
                         p for p in planner.list_plans(path, visited) if p.total() <= max_length
                     ]
                     yield from (_ResetPlan(cell, plan, steps, True) for plan in plans)
+
+
+def _is_vague(slice_: Slice, cell: Cell, edge: Edge) -> bool:
+    """Tell whether `edge` stores a status that only another input may make a resetting one."""
+    type_ = slice_.tables[cell.table].columns.get(cell.column or "")
+    return edge.target == Marker.UNKNOWN and type_ is not None and type_.kind in ("list", "bool")
 
 
 def _iter_joint_resets(

@@ -14,6 +14,7 @@ from retrycheck.semantics.bounds.guard_resets import (
     GuardReset,
     list_guard_resets,
 )
+from retrycheck.semantics.bounds.lookups import list_awaited_callers
 
 MAX_LIST_COUNT = 20_000
 _SKEW_PROPERTIES = ("race_freedom", "serialization")
@@ -42,7 +43,7 @@ def list_input_lists(slice_: Slice) -> list[InputList]:
 
 
 def count_max_inputs(slice_: Slice) -> int:
-    longer = (*(each.operations for each in _list_resets(slice_)), *_list_skew_operations(slice_))
+    longer = (*(each.operations for each in _list_resets(slice_)), *_list_triples(slice_))
     return max([slice_.bounds.inputs, *map(len, longer)])
 
 
@@ -58,20 +59,23 @@ def _list_resets(slice_: Slice) -> list[GuardReset]:
     return [each for each in resets if len(each.operations) <= MAX_RESET_INPUT_COUNT]
 
 
-def _list_skew_operations(slice_: Slice) -> list[tuple[str, ...]]:
-    """Return the sorted operations of two serializable transactions and of a weaker write."""
-    if slice_.goal.property not in _SKEW_PROPERTIES or slice_.bounds.inputs != 2:
+def _list_triples(slice_: Slice) -> list[tuple[str, ...]]:
+    """Return the sorted operations of two inputs and of a third that enables their violation.
+
+    That is a weaker write beside two serializable transactions, or a call that a lookup finds.
+    """
+    if slice_.bounds.inputs != 2:
         return []
     operations = (slice_.operation, *slice_.peers)
-    return sorted(
-        {
-            tuple(sorted(each.name for each in (slice_.operation, other, writer)))
-            for other in operations
-            if (tables := collect_skew_tables(slice_.operation, other))
-            for writer in operations
-            if any(step.table in tables for step in list_weak_writes(writer))
-        }
+    pairs = [(other, caller) for caller in list_awaited_callers(slice_) for other in operations]
+    pairs += (
+        (other, writer)
+        for other in (operations if slice_.goal.property in _SKEW_PROPERTIES else ())
+        if (tables := collect_skew_tables(slice_.operation, other))
+        for writer in operations
+        if any(step.table in tables for step in list_weak_writes(writer))
     )
+    return sorted({tuple(sorted(each.name for each in (slice_.operation, *p))) for p in pairs})
 
 
 def _iter_input_lists(slice_: Slice) -> Iterator[InputList]:
@@ -81,7 +85,7 @@ def _iter_input_lists(slice_: Slice) -> Iterator[InputList]:
             yield _create_input_list(messages)
     is_sequential = slice_.bounds.concurrency == 1
     longer = [r.operations for r in _list_resets(slice_) if is_sequential or not r.is_sequential]
-    for names in (*longer, *_list_skew_operations(slice_)):
+    for names in dict.fromkeys((*longer, *_list_triples(slice_))):
         alphabet = [
             receivers
             for receivers in _iter_receivers(slice_, len(names))

@@ -37,7 +37,6 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.plan.footprints import iter_assignments
-from retrycheck.plan.key_patterns import KeyAnalysis, relate_keys
 from retrycheck.plan.nullability import iter_null_tests
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
@@ -45,6 +44,7 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.semantics.bounds.call_results import can_repeat_values
 from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.bounds.generated_keys import add_input_fields
+from retrycheck.semantics.bounds.lookups import list_callers
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
@@ -75,45 +75,15 @@ def admit_outside_results(slice_: Slice, has_lookups: bool = True) -> ResultVari
         step
         for operation in (operations if has_lookups else ())
         for step in _list_bound_calls(operation)
-        if isinstance(step, Lookup) and not _list_callers(slice_, operation, step)
+        if isinstance(step, Lookup) and not list_callers(slice_, operation, step)
     ]
-    if has_lookups and _awaits_peer_call(slice_):
-        slice_ = replace(slice_, bounds=replace(slice_.bounds, inputs=slice_.bounds.inputs + 1))
-    elif not alternatives and not lookups:
+    if not alternatives and not lookups:
         return None
     return _VariantBuilder(slice_, alternatives, bool(lookups)).build_variant(lookups)
 
 
 def _list_bound_calls(operation: Operation) -> list[Call | Lookup]:
     return [s for s in iter_steps(operation.steps) if isinstance(s, Call | Lookup) and s.binding]
-
-
-def _list_callers(slice_: Slice, operation: Operation, lookup: Lookup) -> list[Operation]:
-    """Return the operations with a call that `lookup` is meant to find."""
-    operations = (slice_.operation, *slice_.peers)
-    keys = KeyAnalysis(operations, slice_.tables)
-    pattern = keys.describe_key(operation, lookup.key)
-    return [
-        caller
-        for caller in operations
-        for step in iter_steps(caller.steps)
-        if isinstance(step, Call) and step.target == lookup.target
-        if relate_keys(pattern, keys.describe_key(caller, step.key)) == "overlapping"
-    ]
-
-
-def _awaits_peer_call(slice_: Slice) -> bool:
-    """Tell whether a lookup finds its call only after an input that leaves no later row."""
-    operation = slice_.operation
-    lookups = [step for step in _list_bound_calls(operation) if isinstance(step, Lookup)]
-    return operation.poll is None and any(
-        callers and not any(each is operation or _has_write(each) for each in callers)
-        for callers in (_list_callers(slice_, operation, step) for step in lookups)
-    )
-
-
-def _has_write(operation: Operation) -> bool:
-    return any(isinstance(step, Write) for step in iter_steps(operation.steps))
 
 
 def _map_alternatives(slice_: Slice) -> dict[str, list[_Alternative]]:
@@ -153,7 +123,7 @@ def _iter_compared_members(slice_: Slice, operation: Operation) -> Iterator[Expr
     steps = iter_steps(operation.steps)
     for node in (node for step in steps for node in iter_nodes(get_expressions(step))):
         if isinstance(node, Binary) and node.operator in ("==", "!="):
-            sides = [resolve_aliases(operation, (each,))[0] for each in (node.left, node.right)]
+            sides = [resolve_aliases(operation, each) for each in (node.left, node.right)]
             members = {
                 (targets[each.binding], each.member)
                 for each in sides
@@ -265,7 +235,7 @@ class _VariantBuilder:
         return (
             self._has_lookups
             and isinstance(step, Lookup)
-            and not _list_callers(self._slice, operation, step)
+            and not list_callers(self._slice, operation, step)
         )
 
     def _convert_operation(self, operation: Operation) -> Operation:

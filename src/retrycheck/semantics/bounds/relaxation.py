@@ -44,7 +44,7 @@ def relax_initial_rows(slice_: Slice) -> Slice:
             if isinstance(step, TableStatement | PrefixRead):
                 if isinstance(step, Write):
                     writes[step.table].append(step)
-                if operation is slice_.operation or not _is_unobserved_write(step):
+                if operation is slice_.operation or not _is_unobserved_write(operation, step):
                     key = step.key if isinstance(step, TableStatement) else ()
                     accesses[step.table].append(_Access(operation, key))
     tables = {
@@ -90,10 +90,14 @@ def add_setup_inputs(slice_: Slice, count: int = MAX_SETUP_INPUT_COUNT) -> Slice
     return replace(slice_, bounds=replace(slice_.bounds, inputs=slice_.bounds.inputs + count))
 
 
-def _is_unobserved_write(step: TableStatement | PrefixRead) -> bool:
-    """Tell whether `step` adds no row, and no later write depends on the row that it finds."""
-    is_blind = isinstance(step, Delete) or (isinstance(step, Update) and step.where is None)
-    return is_blind and step.binding is None
+def _is_unobserved_write(operation: Operation, step: TableStatement | PrefixRead) -> bool:
+    """Tell whether `step` adds no row, and no later write depends on the row that it finds.
+
+    A guarded update can be one of a sequence, for which only a poller needs no further inputs.
+    """
+    if isinstance(step, Update) and step.where is not None and operation.poll is None:
+        return False
+    return isinstance(step, Update | Delete) and step.binding is None
 
 
 def _holds_only_own_rows(table: Table, accesses: list[_Access]) -> bool:

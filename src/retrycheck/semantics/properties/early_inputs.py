@@ -1,20 +1,35 @@
 """Which inputs an input can overtake, and through which tables (docs/semantics.md)."""
 
+import math
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import BindingMember, RowColumn
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    InputField,
+    RowColumn,
+    iter_nodes,
+    iter_subexpressions,
+)
 from retrycheck.model.steps import (
+    Call,
+    Delete,
     Insert,
     PrefixRead,
     Publish,
     Return,
+    Step,
     TableStatement,
+    Update,
     Write,
+    get_expressions,
     iter_steps,
+    map_steps,
 )
 from retrycheck.plan.continuations import find_continuations, map_effect_times
-from retrycheck.plan.nullability import iter_null_tests
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Semantics
 from retrycheck.semantics.bounds.cell_plans import CellPlanner
@@ -24,15 +39,18 @@ from retrycheck.semantics.execution.runtime import Condition, resolve_facts
 
 
 class AwaitedTable(NamedTuple):
-    """`handling_steps` handle an input that finds no row, as a tombstone does.
+    """`handling_steps` handle an input that comes first, as a tombstone does.
 
     With `enables_work`, any work counts that a new row enables, and not only a write of that row.
-    The same holds for a change of one of `flag_columns` that the input leaves as it is.
+    The same holds for a change of one of `tested_columns` that the input leaves as it is, and with
+    `has_delete` for a deletion. The input can move each of `status_columns` to a third value.
     """
 
     handling_steps: frozenset[int]
-    enables_work: bool = False
-    flag_columns: tuple[str, ...] = ()
+    enables_work: bool
+    has_delete: bool
+    tested_columns: tuple[str, ...]
+    status_columns: tuple[str, ...]
 
 
 def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTable]:
@@ -42,7 +60,7 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
     if other.poll is not None or is_continued:
         return {}
     planner = CellPlanner(slice_)
-    uses = planner.uses[other.name]
+    own, uses = planner.uses[operation.name], planner.uses[other.name]
     statements = [
         step
         for step in uses.steps
@@ -50,39 +68,72 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
         if other.name != operation.name or not uses.has_private_rows(step.table)
     ]
     read_tables = {step.table for step in statements if step.binding is not None}
-    own_steps = list(iter_steps(operation.steps))
-    own_tables = {step.table for step in own_steps if isinstance(step, TableStatement | PrefixRead)}
-    marked = {s.index for s in own_steps if isinstance(s, Return) and (s.rejected or s.abandoned)}
+    inboxes = {step.table for step in uses.writes if _is_inbox_insert(other, step)}
+    written_tables = {step.table for step in own.writes}
+    handling_steps = {s.index for s in own.steps if isinstance(s, Return) and _is_marked(s)} | {
+        step.index
+        for step in own.writes
+        if step.table in read_tables
+        if step.table not in inboxes or not _is_inbox_insert(operation, step)
+    }
     tables: dict[str, AwaitedTable] = {}
-    for step in statements:
-        if not isinstance(step, Write) or step.bookkeeping or step.table not in own_tables:
-            continue
-        moves_status = get_updates(step).keys() & set(list_status_columns(slice_, step.table))
-        can_be_late = not _precedes_message(slice_, other, step)
-        flags = {
-            column
-            for column in (get_updates(step) if can_be_late else ())
-            if Cell(step.table, column) in planner.uses[operation.name].tested_cells
-            if _is_flag(slice_, step.table, column)
-        }
-        if isinstance(step, Insert) or moves_status or flags:
-            names = read_tables | {step.table}
-            writes = (s.index for s in own_steps if isinstance(s, Write) and s.table in names)
-            known = tables.get(step.table, AwaitedTable(frozenset(marked.union(writes))))
-            tables[step.table] = known._replace(
-                enables_work=known.enables_work or (isinstance(step, Insert) and can_be_late),
-                flag_columns=tuple(sorted(flags.union(known.flag_columns))),
-            )
-    return dict(sorted(tables.items()))
+    for name in sorted({cell.table for cell in own.tested_cells}):
+        writes = [
+            step
+            for step in statements
+            if isinstance(step, Write) and step.table == name
+            if not step.bookkeeping or name not in written_tables
+        ]
+        late = [step for step in writes if not _precedes_message(slice_, other, step)]
+        updated = {Cell(name, column) for step in late for column in get_updates(step)}
+        table = AwaitedTable(
+            frozenset(handling_steps.union(s.index for s in own.writes if s.table == name)),
+            any(isinstance(step, Insert) for step in late),
+            name not in written_tables and any(isinstance(step, Delete) for step in late),
+            tuple(cell.column or "" for cell in own.tested_cells if cell in updated),
+            _list_status_columns(slice_, name, writes) if name in written_tables else (),
+        )
+        if any(table[1:]) or (name in written_tables and Insert in map(type, writes)):
+            tables[name] = table
+    return tables
 
 
-def _is_flag(slice_: Slice, table: str, column: str) -> bool:
-    """Tell whether `column` has a list or Boolean type, or the operation tests it for `null`."""
-    return slice_.tables[table].columns[column].kind in ("list", "bool") or any(
-        operand == RowColumn(column)
-        or (isinstance(operand, BindingMember) and operand.member == column)
-        for _, operand in iter_null_tests(slice_.operation)
-    )
+def convert_sending_pollers(slice_: Slice) -> Slice | None:
+    """Return `slice_` with a request for each poller whose write a reply can overtake, if any.
+
+    The updates that precede such a poller's first send do nothing, since no reply precedes them.
+    """
+    tables = {cell.table for cell in CellPlanner(slice_).uses[slice_.operation.name].tested_cells}
+
+    def convert_poller(peer: Operation) -> Operation:
+        if peer.poll is None:
+            return peer
+        steps, times = list(iter_steps(peer.steps)), map_effect_times(peer)
+        sends = (times[step.index] for step in steps if isinstance(step, Call | Publish))
+        start = min(sends, default=math.inf)
+        if not any(
+            isinstance(s, Write) and s.table in tables and times[s.index] > start for s in steps
+        ):
+            return peer
+
+        def clear_update(step: Step) -> Step:
+            is_earlier = isinstance(step, Update) and times[step.index] <= start
+            return replace(step, where=None, assignments={}) if is_earlier else step
+
+        return replace(peer, poll=None, steps=map_steps(peer.steps, clear_update))
+
+    peers = tuple(map(convert_poller, slice_.peers))
+    return None if peers == slice_.peers else replace(slice_, peers=peers, continuations=())
+
+
+def _is_marked(step: Return) -> bool:
+    return step.rejected or step.abandoned
+
+
+def _is_inbox_insert(operation: Operation, step: Write) -> bool:
+    """Tell whether `step` only records the identity of an input of `operation`."""
+    has_identity = set(map(InputField, operation.input.identity)) <= set(step.key)
+    return isinstance(step, Insert) and step.on_conflict != "update" and has_identity
 
 
 def _precedes_message(slice_: Slice, publisher: Operation, write: Write) -> bool:
@@ -94,12 +145,34 @@ def _precedes_message(slice_: Slice, publisher: Operation, write: Write) -> bool
     sources, times = slice_.topic_sources[topic], map_effect_times(publisher)
     source_count = len(sources.outboxes) + sources.has_direct_publisher
     is_ordered = all(times[send.index] >= times[write.index] for send in sends)
-    return is_ordered and source_count <= len({send.outbox for send in sends})
+    is_only_source = source_count <= len({send.outbox for send in sends})
+    return is_ordered and is_only_source and not sources.has_other_publisher
 
 
-def list_status_columns(slice_: Slice, table: str) -> list[str]:
-    """Return the columns of `table` that have a list type."""
-    return [name for name, type_ in slice_.tables[table].columns.items() if type_.kind == "list"]
+def _list_status_columns(slice_: Slice, table: str, writes: list[Write]) -> tuple[str, ...]:
+    """Return the columns that `writes` update and that have a list type, or are a version.
+
+    A version is an integer that the operation compares with a field by `==` or `!=`.
+    """
+    expressions = (e for step in iter_steps(slice_.operation.steps) for e in get_expressions(step))
+    comparisons = [
+        list(iter_subexpressions(node))
+        for node in iter_nodes(expressions)
+        if isinstance(node, Binary) and node.operator in ("==", "!=")
+    ]
+    versions = {
+        node.name if isinstance(node, RowColumn) else node.member
+        for nodes in comparisons
+        if InputField in map(type, nodes)
+        for node in nodes
+        if isinstance(node, RowColumn | BindingMember)
+    }
+    return tuple(
+        name
+        for name, type_ in slice_.tables[table].columns.items()
+        if type_.kind == "list" or (type_.kind == "int" and name in versions)
+        if any(name in get_updates(step) for step in writes)
+    )
 
 
 def find_order_condition(slice_: Slice, semantics: Semantics) -> Condition:

@@ -24,7 +24,6 @@ from retrycheck.semantics.properties.baseline import BaselineMachine
 from retrycheck.semantics.properties.early_inputs import (
     AwaitedTable,
     find_order_condition,
-    list_status_columns,
     map_awaited_tables,
 )
 from retrycheck.semantics.properties.failing_inputs import create_return_probe
@@ -96,7 +95,7 @@ class FirstAttemptJudge:
             if early_steps - {step.index for end in ends for _, step in end.history.executed}:
                 continue
             for end in ends:
-                tables.update(self._iter_continued_tables(start, end))
+                tables.update(self._iter_continued_tables(start, end, awaited))
                 work = {e.step.index for e in end.history.total if e.step and e.label.is_work}
                 if work - early_steps:
                     tables.update(self._iter_enabling_tables(start, end, awaited))
@@ -105,17 +104,20 @@ class FirstAttemptJudge:
     def _iter_enabling_tables(
         self, before: State, after: State, awaited: Mapping[str, AwaitedTable]
     ) -> Iterator[str]:
-        """Yield the tables with a new row in `before`, or a changed flag that `after` keeps."""
+        """Yield the tables with a new or deleted row in `before`, or a change that remains."""
         context = self._context
         for row_id, row in before.rows:
-            if row is None or (table := awaited.get(row_id.table)) is None:
+            initial = context.get_initial_row(row_id)
+            if row == initial or (table := awaited.get(row_id.table)) is None:
                 continue
-            if (initial := context.get_initial_row(row_id)) is None:
-                yield from [row_id.table] * table.enables_work
+            if initial is None or row is None:
+                yield from [row_id.table] * (
+                    table.has_delete if row is None else table.enables_work
+                )
                 continue
             final = context.get_committed_row(after, row_id) or row
             indexes = map(
-                list(context.slice.tables[row_id.table].columns).index, table.flag_columns
+                list(context.slice.tables[row_id.table].columns).index, table.tested_columns
             )
             if any(initial[index] != row[index] == final[index] for index in indexes):
                 yield row_id.table
@@ -131,7 +133,9 @@ class FirstAttemptJudge:
         )
         return pairs is not None and all(fields[0][a] == fields[1][b] for a, b in pairs)
 
-    def _iter_continued_tables(self, before: State, after: State) -> Iterator[str]:
+    def _iter_continued_tables(
+        self, before: State, after: State, awaited: Mapping[str, AwaitedTable]
+    ) -> Iterator[str]:
         """Yield the tables in which the input has built on what the peer did up to `before`."""
         context = self._context
         worked = {entry.label.target for entry in after.history.total - before.history.total}
@@ -142,14 +146,17 @@ class FirstAttemptJudge:
             )
             is_changed = row_id.table in worked and row is not None and new_row != row
             rows = (initial_row, row, new_row)
-            if is_changed and (initial_row is None or self._has_third_value(row_id.table, rows)):
+            names = awaited[row_id.table].status_columns if row_id.table in awaited else ()
+            if is_changed and (
+                initial_row is None or self._has_third_value(row_id.table, names, rows)
+            ):
                 yield row_id.table
 
-    def _has_third_value(self, table: str, rows: tuple[Row, ...]) -> bool:
+    def _has_third_value(self, table: str, names: tuple[str, ...], rows: tuple[Row, ...]) -> bool:
         columns = list(self._context.slice.tables[table].columns)
         return any(
             len({row[columns.index(name)] for row in rows if row is not None}) == len(rows)
-            for name in list_status_columns(self._context.slice, table)
+            for name in names
         )
 
 

@@ -1,0 +1,29 @@
+# The callee rejects the early cancellation, and the subscriber acknowledges it.
+# expect d.on_cancel/recoverability: not_proven
+# expected failure: A subscriber that acknowledges the rejection of its early request is proven recoverable
+topics:
+  t1: &o {fields: {order_id: string}, identity: order_id}
+  t2: *o
+services:
+  c:
+    tables:
+      orders: {key: order_id, columns: {status: [open, cancelled]}, initial: absent}
+    operations:
+      place:
+        subscribe: t1
+        steps: {insert: orders, key: input.order_id, values: {status: open}, on_conflict: ignore}
+      cancel:
+        request: *o
+        steps:
+          - {update: orders, key: input.order_id, set: {status: cancelled}, as: found}
+          - {if: not found, then: {return: missing, rejected: true}}
+  d:
+    operations:
+      on_cancel:
+        subscribe: t2
+        steps:
+          - {call: c.cancel, values: {order_id: input.order_id}, as: r}
+          - {if: r.outcome == missing, then: {return: ignored}}
+runtime:
+  operations:
+    d.on_cancel: {delivery: at_least_once, early_inputs: possible}
