@@ -8,6 +8,7 @@ from tests.support.runs import run_command
 EXAMPLES_DIRECTORY = REPOSITORY_ROOT / "examples"
 BENCHMARKS_DIRECTORY = REPOSITORY_ROOT / "benchmarks"
 DEFAULT_BOUNDS = "inputs=2,concurrency=2,retries=1,redeliveries=1"
+RESET_BUG_PATH = BENCHMARKS_DIRECTORY / "hot_recent_events_bug.yaml"
 THREE_INPUT_BUG_PATH = BENCHMARKS_DIRECTORY / "hot_three_input_bug.yaml"
 
 
@@ -43,8 +44,9 @@ def test_double_charge_is_disproven_and_its_suggested_fix_is_proven(tmp_path):
 )
 def test_hot_operation_holds_at_the_default_bounds(path):
     verdicts = get_verdicts(check_model(path, "--no-rules", "--bounds", DEFAULT_BOUNDS))
-    assert set(verdicts.values()) == {"proven"}
-    assert verdicts.keys() == read_expected_verdicts(path).keys()
+    expected = read_expected_verdicts(path)
+    # The sequences that reset a guard exceed `bounds.inputs`, and include that bug.
+    assert verdicts == (expected if path == RESET_BUG_PATH else dict.fromkeys(expected, "proven"))
 
 
 @pytest.mark.parametrize(

@@ -242,7 +242,7 @@ def test_fact_of_a_broker_is_an_error_on_a_poller(fact):
     ]
 
 
-def test_request_has_early_inputs_only_while_a_compensation_calls_it():
+def test_request_has_early_inputs_only_while_an_operation_calls_it():
     steps = """\
         - {call: psp, as: payment}
         - {call: rates.quote, values: {quote_id: input.from}, compensates: payment}"""
@@ -253,7 +253,7 @@ def test_request_has_early_inputs_only_while_a_compensation_calls_it():
     loader = ModelLoader()
     facts = load_files(files, loader).model.facts
     assert resolve_fact(facts, ("operations", "rates.quote", "early_inputs"), "must") == "possible"
-    files["a.yaml"] = files["a.yaml"].replace(", compensates: payment", "")
+    files["a.yaml"] = build_text(steps.splitlines()[0])
     assert [item.code for item in get_diagnostics(files, loader)] == ["inapplicable-fact"]
 
 

@@ -303,10 +303,11 @@ def _iter_enabling_changes(activity: Activity, name: str, table: AwaitedTable) -
             yield terms.conjoin(statement.has_key, -existed, exists)
         if table.has_delete:
             yield terms.conjoin(statement.has_key, existed, -exists)
-        for column in table.tested_columns:
+        for column, steps in table.tested_columns.items():
             initial, before, after = _read_versions(activity, statement, column)
             is_kept = terms.disjoin(-remains, terms.equate_values(before, after))
-            is_changed = -terms.equate_values(initial, before)
+            writes = (each.is_executed for each in activity.effects if each.step.index in steps)
+            is_changed = -terms.disjoin(terms.equate_values(initial, before), *writes)
             yield terms.conjoin(statement.has_key, existed, exists, is_changed, is_kept)
 
 

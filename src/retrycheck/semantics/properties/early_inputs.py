@@ -42,14 +42,15 @@ class AwaitedTable(NamedTuple):
     """`handling_steps` handle an input that comes first, as a tombstone does.
 
     With `enables_work`, any work counts that a new row enables, and not only a write of that row.
-    The same holds for a change of one of `tested_columns` that the input leaves as it is, and with
-    `has_delete` for a deletion. The input can move each of `status_columns` to a third value.
+    The same holds for a change of one of `tested_columns` if the input keeps it and executes none of
+    the steps that assign it, and with `has_delete` for a deletion. The input can move each of
+    `status_columns` to a third value.
     """
 
     handling_steps: frozenset[int]
     enables_work: bool
     has_delete: bool
-    tested_columns: tuple[str, ...]
+    tested_columns: dict[str, set[int]]
     status_columns: tuple[str, ...]
 
 
@@ -90,7 +91,13 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
             frozenset(handling_steps.union(s.index for s in own.writes if s.table == name)),
             any(isinstance(step, Insert) for step in late),
             name not in written_tables and any(isinstance(step, Delete) for step in late),
-            tuple(cell.column or "" for cell in own.tested_cells if cell in updated),
+            {
+                cell.column: {
+                    s.index for s in own.list_writes(cell) if cell.column in get_updates(s)
+                }
+                for cell in own.tested_cells
+                if cell in updated and cell.column
+            },
             _list_status_columns(slice_, name, writes) if name in written_tables else (),
         )
         if any(table[1:]) or (name in written_tables and Insert in map(type, writes)):

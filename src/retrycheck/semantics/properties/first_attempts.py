@@ -105,7 +105,7 @@ class FirstAttemptJudge:
         self, before: State, after: State, awaited: Mapping[str, AwaitedTable]
     ) -> Iterator[str]:
         """Yield the tables with a new or deleted row in `before`, or a change that remains."""
-        context = self._context
+        context, executed = self._context, {step.index for _, step in after.history.executed}
         for row_id, row in before.rows:
             initial = context.get_initial_row(row_id)
             if row == initial or (table := awaited.get(row_id.table)) is None:
@@ -116,9 +116,8 @@ class FirstAttemptJudge:
                 )
                 continue
             final = context.get_committed_row(after, row_id) or row
-            indexes = map(
-                list(context.slice.tables[row_id.table].columns).index, table.tested_columns
-            )
+            names = (name for name, steps in table.tested_columns.items() if not steps & executed)
+            indexes = map(list(context.slice.tables[row_id.table].columns).index, names)
             if any(initial[index] != row[index] == final[index] for index in indexes):
                 yield row_id.table
 
