@@ -15,12 +15,15 @@ from retrycheck.model.expressions import (
     iter_subexpressions,
 )
 from retrycheck.model.steps import (
+    Call,
     Delete,
     If,
     Insert,
     Let,
     PrefixRead,
+    Publish,
     Read,
+    Return,
     TableStatement,
     Write,
     get_expressions,
@@ -72,6 +75,19 @@ class _CellUses:
                         Cell(r.table, node.member) for r in reads if r.binding == node.binding
                     )
         return list(dict.fromkeys((*cells, *self.prefix_reads)))
+
+    @cached_property
+    def sent_cells(self) -> list[Cell]:
+        """Return the cells whose values a step sends or returns."""
+        senders = (step for step in self.steps if isinstance(step, Call | Publish | Return))
+        nodes = (node for step in senders for node in iter_nodes(get_expressions(step)))
+        return [
+            Cell(read.table, node.member)
+            for node in nodes
+            if isinstance(node, BindingMember)
+            for read in self.steps
+            if isinstance(read, Read) and read.binding == node.binding
+        ]
 
     @cached_property
     def prefix_reads(self) -> dict[Cell, list[PrefixRead]]:

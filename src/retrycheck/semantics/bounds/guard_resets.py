@@ -88,7 +88,7 @@ def _iter_resets(slice_: Slice, planner: CellPlanner) -> Iterator[_ResetPlan]:
     """Only a shortest path that ends in a peer's write is not sequential."""
     own = planner.uses[slice_.operation.name]
     max_length = MAX_RESET_INPUT_COUNT - _count_checked_inputs(slice_)
-    for cell in own.tested_cells:
+    for cell in dict.fromkeys((*own.tested_cells, *own.sent_cells)):
         if not own.list_writes(cell) or not planner.is_column(cell):
             continue
         writers = (name for name, uses in planner.uses.items() if uses.list_writes(cell))
@@ -100,11 +100,17 @@ def _iter_resets(slice_: Slice, planner: CellPlanner) -> Iterator[_ResetPlan]:
                 if steps := _collect_reset_steps(slice_, planner, cell, start, path[-1]):
                     is_own = path[-1].operation == slice_.operation.name
                     plans = planner.list_plans(path, visited)
+                    if cell not in own.tested_cells:
+                        plans = [plan for plan in plans if plan.total() <= max_length]
+                        yield from (_ResetPlan(cell, plan, frozenset(), True) for plan in plans)
+                        continue
                     yield from (_ResetPlan(cell, plan, steps, is_own) for plan in plans)
                     if plans[0].total() < min(max_length, 2) and _is_vague(slice_, cell, path[-1]):
                         for name, uses in planner.uses.items():
                             if any(step.table == cell.table for step in uses.writes):
                                 yield _ResetPlan(cell, plans[0] + Plan([name]), steps, True)
+            if cell not in own.tested_cells:
+                continue
             for path in planner.iter_alternative_paths(cell, start, max_length):
                 if steps := _collect_reset_steps(slice_, planner, cell, start, path[-1]):
                     plans = [
@@ -175,8 +181,9 @@ def _collect_reset_steps(
     before, after = (
         planner.run_operation(slice_.operation.name, cell, v) for v in (start, edge.target)
     )
-    # The run cannot tell what a column with an unknown value stops, or a prefix read.
+    # The run cannot tell what a column with an unknown value stops, a prefix read, or a sent value.
     is_opaque = start == Marker.UNKNOWN and cell.column is not None
+    is_opaque |= cell not in planner.uses[slice_.operation.name].tested_cells
     is_opaque |= planner.can_change_prefix_read(cell, start, edge.target)
     return frozenset(
         step.index

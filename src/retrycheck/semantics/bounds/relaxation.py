@@ -44,7 +44,7 @@ def relax_initial_rows(slice_: Slice) -> Slice:
             if isinstance(step, TableStatement | PrefixRead):
                 if isinstance(step, Write):
                     writes[step.table].append(step)
-                if operation is slice_.operation or not _is_unobserved_write(operation, step):
+                if operation is slice_.operation or not _is_unobserved_write(step):
                     key = step.key if isinstance(step, TableStatement) else ()
                     accesses[step.table].append(_Access(operation, key))
     tables = {
@@ -90,13 +90,8 @@ def add_setup_inputs(slice_: Slice, count: int = MAX_SETUP_INPUT_COUNT) -> Slice
     return replace(slice_, bounds=replace(slice_.bounds, inputs=slice_.bounds.inputs + count))
 
 
-def _is_unobserved_write(operation: Operation, step: TableStatement | PrefixRead) -> bool:
-    """Tell whether `step` adds no row, and no later write depends on the row that it finds.
-
-    A guarded update can be one of a sequence, for which only a poller needs no further inputs.
-    """
-    if isinstance(step, Update) and step.where is not None and operation.poll is None:
-        return False
+def _is_unobserved_write(step: TableStatement | PrefixRead) -> bool:
+    """Tell whether `step` adds no row, and no later step depends on the row that it finds."""
     return isinstance(step, Update | Delete) and step.binding is None
 
 

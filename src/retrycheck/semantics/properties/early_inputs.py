@@ -42,8 +42,8 @@ class AwaitedTable(NamedTuple):
     """`handling_steps` handle an input that comes first, as a tombstone does.
 
     With `enables_work`, any work counts that a new row enables, and not only a write of that row.
-    The same holds for a change of one of `tested_columns` if the input keeps it and executes none of
-    the steps that assign it, and with `has_delete` for a deletion. The input can move each of
+    The same holds for a change of one of `tested_columns` if the input keeps it and executes none
+    of the steps that assign it, and with `has_delete` for a deletion. The input can move each of
     `status_columns` to a third value.
     """
 
