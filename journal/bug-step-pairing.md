@@ -22,3 +22,5 @@
   totals for `atomic` would show the second loss as a finding, but changes three engines; the language reference states what such an `accept` covers.
 - **No bug.** A step under a condition that never holds is like a deleted step: it fails the gate if it is `required`.
 - **Tests.** tests/report/test_hidden_steps.py, test_seeded_edits.py and gate_cases; tests/bugs/gate.
+- **The lead on stand-in bases** did not reproduce: an edit of what a skipped check reads exits 4, and one that breaks its dependency exits 3
+  (tests/report/test_skipped_checks.py).

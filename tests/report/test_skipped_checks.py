@@ -1,0 +1,53 @@
+"""A run and its stand-in base skip the same slow check, which must hide no regression."""
+
+import pytest
+
+from retrycheck.plan.results import create_unknown
+from tests.support.reports import get_exit_code, render_files
+from tests.support.runs import InlineExecutor
+
+TEXT = """
+topics:
+  orders: {fields: {id: string}, identity: id}
+  receipts: {fields: {id: string}, identity: id}
+externals: {psp: {idempotency: by_key}, mailer: {idempotency: by_key}}
+services:
+  slow:
+    operations:
+      charge:
+        subscribe: orders
+        steps: [{call: psp, key: input.id}, {publish: receipts, values: {id: input.id}}]
+  mail:
+    operations:
+      send: {subscribe: receipts, steps: {call: mailer, key: input.id}}
+runtime:
+  operations:
+    slow.charge: {delivery: at_least_once}
+    mail.send: {delivery: at_most_once}
+"""
+
+
+class SkippingExecutor(InlineExecutor):
+    async def run_check(self, task_key, task):
+        if task.slice.goal.operation == "slow.charge":
+            return create_unknown("deadline", "It was skipped.")
+        return await super().run_check(task_key, task)
+
+
+def render_text(text):
+    text = text.replace("steps: {call", "requires: {recoverability: false}, steps: {call")
+    return render_files({"model.yaml": text.encode()}, SkippingExecutor())
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected_code"),
+    [
+        ("mailer, key: input.id", "mailer, key: [input.id, receipt]", 0),
+        ("mailer, key: input.id", "mailer", 3),
+        ("psp, key: input.id", "psp", 4),
+        ("psp: {idempotency: by_key}", "psp: {idempotency: by_key, retention: 1h}", 4),
+        ("at_least_once", "best_effort", 4),
+    ],
+)
+def test_edit_of_what_a_skipped_check_reads_or_needs_is_no_pass(old, new, expected_code):
+    assert get_exit_code(render_text(TEXT.replace(old, new)), render_text(TEXT)) == expected_code
