@@ -35,7 +35,7 @@ def search_slice(slice_, monkeypatch):
             {
                 "requires": "ordering: {key: order}",
                 "fields": "id: string, order: [one]",
-                "runtime": "topics: {events: {ordering: total}}",
+                "runtime": "topics: {events: {ordering: total, publish_order: preserved}}",
                 "facts": "delivery: at_most_once",
                 "inputs": 2,
             },

@@ -48,7 +48,7 @@ class Server:
             return probe.connect_ex((HOST, self.port)) == 0
 
     def has_started(self):
-        with contextlib.suppress(urllib.error.HTTPError):
+        with contextlib.suppress(urllib.error.URLError, ConnectionError):
             return self.is_listening() and urllib.request.urlopen(f"{self.url}/healthz").read()
 
 
