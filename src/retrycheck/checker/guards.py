@@ -10,6 +10,7 @@ from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.requirements import Bounds
 from retrycheck.semantics.bounds.guard_resets import MAX_RESET_INPUT_COUNT, find_unsearched_reset
+from retrycheck.semantics.properties.checks import build_checks
 
 
 def check_bounds(slice_: Slice) -> LocalResult | None:
@@ -31,6 +32,20 @@ def count_items(slice_: Slice) -> int:
     """Return the lowest bound on the length of a list, which also bounds the proofs of rules."""
     lists = (each for o in (slice_.operation, *slice_.peers) for each in o.input.lists.values())
     return min((len(field.elements) for field in lists), default=DEFAULT_ITEM_COUNT)
+
+
+def check_lagging_expiry(slice_: Slice) -> LocalResult | None:
+    """Return an unknown if a replica can keep an initial row that has expired, as in no search."""
+    if all(table.retention is None for table in slice_.tables.values()):
+        return None
+    checks = build_checks(slice_)
+    for table in (each for each in checks.expiring_tables if each in checks.lagging_tables):
+        return create_unknown(
+            "unconfirmed",
+            f"A `lagging` read of {table} can return a row whose `retention` has ended, and no "
+            "search includes that. Read the primary, without `lagging`.",
+        )
+    return None
 
 
 def check_guard_resets(slice_: Slice) -> LocalResult | None:

@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
-from retrycheck.checker.guards import count_items
+from retrycheck.checker.guards import check_lagging_expiry, count_items
 from retrycheck.checker.rule_proofs import prove_variants_by_rule
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
@@ -27,7 +27,7 @@ def check_by_rule(task: CheckTask) -> LocalResult | None:
     if not task.use_rules or count_items(task.slice) < DEFAULT_ITEM_COUNT:
         return None
     proof = prove_variants_by_rule(task.slice)
-    if proof is None or _may_mix_values(task.slice):
+    if proof is None or _may_mix_values(task.slice) or check_lagging_expiry(task.slice):
         return None
     result = LocalResult(
         verdict="proven",
@@ -90,6 +90,8 @@ def run_check(
     except BudgetSpentError as error:
         return error.pending
     result = cover_poller_values(task.slice, result)
+    if result.verdict == "proven":
+        result = check_lagging_expiry(task.slice) or result
     result = record_fault(task.slice, result, runner.fault)
     result = replace(result, covered_lists=tuple(runner.covered_lists.solved))
     return _add_assumptions(task.slice, result)
