@@ -6,6 +6,7 @@ from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.rules.runtime import create_early_input_fact
 from retrycheck.schema.facts import Fact, format_fact_path
+from retrycheck.semantics.bounds.lookups import convert_awaited_calls
 from retrycheck.semantics.execution.environment import resolve_environment
 from retrycheck.semantics.properties.early_inputs import convert_sending_pollers, map_awaited_tables
 
@@ -27,12 +28,13 @@ def find_early_input_facts(slice_: Slice) -> tuple[Fact, ...] | None:
 
 
 def describe_early_reply(slice_: Slice) -> LocalResult:
-    """Return the unknown for an early input that no finding shows, as its peer is a poller."""
+    """Return the unknown for an input that is early for a poller or a call, which has no finding."""
     path = create_early_input_fact(slice_).path
     reason = (
-        "A poller sends before it writes a row that this operation tests, so a reply may arrive "
-        "first, and be acknowledged without its work. Let the operation accept the earlier state "
-        f"too, or `fail` on it, or declare {format_fact_path(path)} as `excluded`."
+        "An input may be acknowledged without its work if it overtakes the write that a poller "
+        "makes after its send, or the call of a peer that its `lookup` awaits. Let the operation "
+        "accept the earlier state too, or `fail` on it, or declare "
+        f"{format_fact_path(path)} as `excluded`."
     )
     if any(fact.path == path for fact in slice_.facts):
         return create_unknown("unconfirmed", reason)
@@ -43,6 +45,11 @@ def _may_be_early(slice_: Slice) -> bool:
     if not resolve_environment(slice_, "may").has_early_inputs:
         return False
     slice_ = convert_sending_pollers(slice_) or slice_
+    variants = filter(None, (slice_, convert_awaited_calls(slice_)))
+    return any(map(_has_early_input, variants))
+
+
+def _has_early_input(slice_: Slice) -> bool:
     if not any(map_awaited_tables(slice_, other) for other in (slice_.operation, *slice_.peers)):
         return False
     # Importing the solver takes longer than a run that needs only rules.

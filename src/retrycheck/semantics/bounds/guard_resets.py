@@ -11,11 +11,13 @@ from typing import NamedTuple
 
 from retrycheck.model.steps import (
     Call,
+    Delete,
     Publish,
     Return,
     Step,
     Write,
 )
+from retrycheck.plan.continuations import map_effect_times
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.cell_plans import CellPlanner, Edge, Plan
 from retrycheck.semantics.bounds.cell_runs import Cell, CellValue, Marker
@@ -61,7 +63,12 @@ def list_guard_resets(slice_: Slice) -> list[GuardReset]:
     checked_inputs = Counter({slice_.operation.name: _count_checked_inputs(slice_)})
     resets: dict[tuple[str, ...], GuardReset] = {}
     plans = list(_iter_resets(slice_, planner := CellPlanner(slice_)))
-    for cell, plan, _, is_sequential in (*plans, *_iter_joint_resets(slice_, planner, plans)):
+    # An inbox tells only the inputs apart, and not the classes of several.
+    has_inboxes = bool(plans) and checked_inputs.total() == 1
+    inbox_steps = _collect_inbox_steps(slice_, planner) if has_inboxes else set()
+    for cell, plan, steps, is_sequential in (*plans, *_iter_joint_resets(slice_, plans)):
+        if is_sequential and steps and steps <= inbox_steps:
+            continue
         names = tuple(sorted((plan + checked_inputs).elements()))
         if len(names) > slice_.bounds.inputs and not (is_sequential and names in resets):
             resets[names] = GuardReset(cell, names, is_sequential)
@@ -125,24 +132,36 @@ def _is_vague(slice_: Slice, cell: Cell, edge: Edge) -> bool:
     return edge.target == Marker.UNKNOWN and type_ is not None and type_.kind in ("list", "bool")
 
 
-def _iter_joint_resets(
-    slice_: Slice, planner: CellPlanner, resets: list[_ResetPlan]
-) -> Iterator[_ResetPlan]:
-    """Yield the resets of two or three guards that stop one step, unless an inbox stops it too."""
-    name, max_length = slice_.operation.name, _MAX_JOINT_INPUT_COUNT - _count_checked_inputs(slice_)
-    reset_cells, inbox_steps = {each.cell for each in resets}, set[int]()
-    for cell in planner.uses[name].tested_cells if len(reset_cells) > 1 else ():
-        if cell.column is None and cell not in reset_cells and planner.is_inbox(name, cell):
+def _collect_inbox_steps(slice_: Slice, planner: CellPlanner) -> set[int]:
+    """Return the steps that no repeat performs, as a row that nothing resets is committed first."""
+    name, steps = slice_.operation.name, set[int]()
+    own, times = planner.uses[name], map_effect_times(slice_.operation)
+    for cell in own.tested_cells:
+        table, writes = slice_.tables[cell.table], own.list_writes(cell)
+        is_kept = table.unique and table.retention is None and Delete not in map(type, writes)
+        if cell.column is None and is_kept and planner.is_inbox(name, cell):
             first = planner.run_operation(name, cell, Marker.ABSENT)
-            inbox_steps |= first.keys() - planner.run_operation(name, cell, Marker.UNKNOWN).keys()
+            repeat = planner.run_operation(name, cell, Marker.UNKNOWN)
+            commit_time = max(times[step.index] for step in writes)
+            steps.update(
+                index
+                for index in first.keys() - repeat.keys()
+                if Marker.ABSENT not in first[index] and times[index] >= commit_time
+            )
+    return steps
+
+
+def _iter_joint_resets(slice_: Slice, resets: list[_ResetPlan]) -> Iterator[_ResetPlan]:
+    """Yield the resets of two or three guards that stop one step."""
+    max_length = _MAX_JOINT_INPUT_COUNT - _count_checked_inputs(slice_)
     distinct = {
         (each.cell, frozenset(each.plan.items()), each.step_indexes): each
         for each in resets
-        if each.plan.total() < max_length and each.step_indexes - inbox_steps
+        if each.plan.total() < max_length and each.step_indexes
     }
     for count in range(2, max_length + 1):
         for chosen in combinations(distinct.values(), count):
-            steps = frozenset.intersection(*(each.step_indexes for each in chosen)) - inbox_steps
+            steps = frozenset.intersection(*(each.step_indexes for each in chosen))
             if steps and _are_separate_guards([each.cell for each in chosen]):
                 plan = sum((each.plan for each in chosen), Plan())
                 if plan.total() <= max_length:

@@ -44,7 +44,7 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.semantics.bounds.call_results import can_repeat_values
 from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.bounds.generated_keys import add_input_fields
-from retrycheck.semantics.bounds.lookups import list_callers
+from retrycheck.semantics.bounds.lookups import list_callers, name_call_table
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
@@ -162,10 +162,6 @@ def _name_outcome(outcome: str, index: int) -> str:
     return f"{outcome} (result {index + 2})"
 
 
-def _name_table(lookup: Lookup) -> str:
-    return f"calls of {lookup.target} by {len(lookup.key)} values"
-
-
 def _name_alias(variable: BindingMember | Exists) -> str:
     if isinstance(variable, Exists):
         return f"exists({variable.binding})"
@@ -186,7 +182,7 @@ class _VariantBuilder:
         operations = [self._convert_operation(each) for each in (slice_.operation, *slice_.peers)]
         operation, *peers = add_input_fields(operations, self._fields)
         called = {s.target for o in operations for s in iter_steps(o.steps) if isinstance(s, Call)}
-        uncalled = {_name_table(step): step for step in lookups if step.target not in called}
+        uncalled = {name_call_table(step): step for step in lookups if step.target not in called}
         peers += map(self._create_caller, uncalled.values())
         externals, callees = dict(slice_.externals), dict(slice_.callees)
         for name in self._alternatives:
@@ -223,9 +219,9 @@ class _VariantBuilder:
 
     def _create_caller(self, lookup: Lookup) -> Operation:
         """Return a peer that applies the call while the scenario runs."""
-        names = self._tables[_name_table(lookup)].key
+        names = self._tables[name_call_table(lookup)].key
         return Operation(
-            f"{get_service_name(self._slice.operation.name)}.{_name_table(lookup)}",
+            f"{get_service_name(self._slice.operation.name)}.{name_call_table(lookup)}",
             None,
             Message(dict.fromkeys(names, FieldType("string")), names),
             (Call(0, lookup.target, tuple(map(InputField, names)), bookkeeping=True),),
@@ -315,7 +311,7 @@ class _VariantBuilder:
         return min(integers, key=lambda node: isinstance(node, Constant), default=Constant(1))
 
     def _create_table_read(self, lookup: Lookup, bound: list[BindingMember | Exists]) -> Step:
-        name, row = _name_table(lookup), f"{lookup.binding} as applied earlier"
+        name, row = name_call_table(lookup), f"{lookup.binding} as applied earlier"
         key = tuple(f"key_{index}" for index in range(len(lookup.key)))
         columns = dict(self._tables[name].columns) if name in self._tables else {}
         bindings: list[tuple[str, Expression]] = []

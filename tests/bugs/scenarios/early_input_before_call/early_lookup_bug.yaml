@@ -1,6 +1,5 @@
 # The refund overtakes the charge, finds none, and is acknowledged.
 # expect c.refund/recoverability: not_proven
-# expected failure: An input that overtakes the call which its `lookup` awaits is not found to be early
 topics:
   t1: &o {fields: {order_id: string}, identity: order_id}
   t2: *o
