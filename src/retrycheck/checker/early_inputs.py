@@ -28,7 +28,7 @@ def find_early_input_facts(slice_: Slice) -> tuple[Fact, ...] | None:
 
 
 def describe_early_reply(slice_: Slice) -> LocalResult:
-    """Return the unknown for an input that is early for a poller or a call, which has no finding."""
+    """Return the unknown for an input that overtakes a poller or a call. It has no finding."""
     path = create_early_input_fact(slice_).path
     reason = (
         "An input may be acknowledged without its work if it overtakes the write that a poller "

@@ -183,7 +183,8 @@ class _VariantBuilder:
         operation, *peers = add_input_fields(operations, self._fields)
         called = {s.target for o in operations for s in iter_steps(o.steps) if isinstance(s, Call)}
         uncalled = {name_call_table(step): step for step in lookups if step.target not in called}
-        peers += map(self._create_caller, uncalled.values())
+        # A lookup whose binding no step uses has no table.
+        peers += (self._create_caller(step) for n, step in uncalled.items() if n in self._tables)
         externals, callees = dict(slice_.externals), dict(slice_.callees)
         for name in self._alternatives:
             if (callee := callees.get(name)) is not None:
