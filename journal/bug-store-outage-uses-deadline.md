@@ -7,5 +7,8 @@
 - **Fix.** `OutageTimer` measures the periods of 2 s or more in which calls of the cache are pending
   and none ends, and the deadline moves by their length. Counting every call would stop the clock of
   a run on a merely busy store.
+  A second test showed that this misses a run that waits for its files, or whose partitioned search
+  waits for a commit. The server therefore times its heartbeats in the same way, and sends the total
+  with each poll of a planner. The longer of the two measurements counts.
 - **Cost.** A run can end later than its deadline by the length of the outages.
-- **Test.** `tests/pipeline/test_waiting.py`
+- **Test.** `tests/pipeline/test_waiting.py`, `tests/service/test_interrupted_work.py`

@@ -11,6 +11,7 @@ import pytest
 from retrycheck.cluster.messages import encode_raw
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.service.planner import checks
+from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.channel import CallError, open_channel
 from retrycheck.service.planner.checks import (
     CheckNotification,
@@ -116,7 +117,7 @@ async def test_mutated_submission_is_queued_or_disconnects_the_planner(caplog):
     link.stream.submit_checks(TASKS)
     (submission,) = link.to_server
     pool = WorkerPool(partitioned_search=None)
-    backend = SimpleNamespace(workers=pool, handle_request=None)
+    backend = PlannerBackend(database=None, workers=pool)
     process = SimpleNamespace(pid=1, kill=lambda: None)
     refusal_count = 0
     for _ in range(300):

@@ -32,8 +32,8 @@ downloads._WRITE_TIMEOUT_SECONDS = listener._HANDSHAKE_TIMEOUT_SECONDS = 3
 REFUSE_WITHOUT_BURST = """
 from retrycheck.service.http import throttle
 
-throttle.IN_PROGRESS_WRITE_COUNT = throttle.RETRY_BURST_SECONDS = 0
-throttle.RETRIES_PER_SECOND = 1 / 50
+throttle.IN_PROGRESS_WRITE_COUNT = throttle.RETRY_BURST_COUNT = 0
+throttle.MIN_RETRIES_PER_SECOND = 1 / 50
 """
 
 

@@ -5,6 +5,7 @@ import sqlite3
 import time
 
 from retrycheck.schema.options import RunOptions
+from tests.support.api import Api
 from tests.support.cluster import get_metric, wait_until
 from tests.support.models import REPOSITORY_ROOT
 from tests.support.nodes import create_unique_files, get_causes, submit_and_wait_for_checks
@@ -107,6 +108,33 @@ def test_successor_of_a_dead_server_gets_the_whole_deadline(sqlite_deployment):
     sqlite_deployment.start_server(predecessor=server)
     assert get_causes(client.wait_for_report(run_id)) == ["deadline"] * 2
     assert time.monotonic() - kill_time >= 20
+
+
+def test_outage_in_which_the_run_does_not_use_the_cache_costs_no_deadline(
+    sqlite_deployment, tmp_path
+):
+    marker = tmp_path / "cut"
+    server = sqlite_deployment.start_server(prelude=FAIL_HEARTBEATS.format(path=str(marker)))
+    client, start_time = sqlite_deployment.create_client(server), time.monotonic()
+    run_id = client.submit_run(create_unique_files(), deadline_seconds=10).id
+    marker.touch()
+    wait_until(lambda: get_metric(server.url, "retrycheck_store_available") == 0)
+    time.sleep(5)
+    marker.unlink()
+    assert get_causes(client.wait_for_report(run_id)) == ["deadline"] * 2
+    assert time.monotonic() - start_time >= 10 + 5
+
+
+def test_request_that_waits_for_the_store_is_refused_when_a_heartbeat_fails(sqlite_deployment):
+    prelude = "from retrycheck.service.storage import database\n"
+    prelude += "database.TRANSACTION_TIMEOUT_SECONDS = 3600"
+    server = sqlite_deployment.start_server(prelude=prelude)
+    api, files = Api(server.url, sqlite_deployment.token), create_unique_files()
+    path = sqlite_deployment.store_url.removeprefix("sqlite:")
+    with contextlib.closing(sqlite3.connect(path, timeout=60)) as connection:
+        connection.execute("BEGIN IMMEDIATE")
+        status, reply = api.submit(files)
+    assert (status, reply["retry_after_seconds"]) == (503, 1)
 
 
 def test_server_without_heartbeats_releases_its_workers(sqlite_deployment, tmp_path):

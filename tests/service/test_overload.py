@@ -125,7 +125,8 @@ def test_throttle_bounds_submissions_in_progress_but_not_reads():
 def test_hints_spread_the_retries_of_a_flood_and_spare_other_submitters(monkeypatch):
     now = 0.0
     monkeypatch.setattr(time, "monotonic", lambda: now)
-    schedule, remembered = throttle.RetrySchedule(), UnavailableError("the store is unavailable")
+    schedule = throttle.RetrySchedule(get_runs_per_second=lambda: 100)
+    remembered = UnavailableError("the store is unavailable")
 
     def get_hint(submitter):
         with pytest.raises(RequestError) as refusal, schedule.spread_refusal(submitter):
@@ -133,10 +134,10 @@ def test_hints_spread_the_retries_of_a_flood_and_spare_other_submitters(monkeypa
         return refusal.value.reply.retry_after_seconds
 
     counts = Counter(get_hint("alice") for _ in range(40_000))
-    assert counts[1] >= throttle.RETRIES_PER_SECOND * throttle.RETRY_BURST_SECONDS
+    assert counts[1] >= throttle.RETRY_BURST_COUNT
     assert set(counts) == set(range(1, throttle.MAX_RETRY_AFTER_SECONDS + 1))
     later_counts = [counts[hint] for hint in range(2, throttle.MAX_RETRY_AFTER_SECONDS)]
-    assert max(later_counts) <= throttle.RETRIES_PER_SECOND + 1
+    assert max(later_counts) <= 101
     assert get_hint("bob") == 1
     now = 11.0
     assert get_hint("alice") == 1

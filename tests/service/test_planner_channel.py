@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import socket
-from types import SimpleNamespace
 
 import msgspec
 import psutil
@@ -72,7 +71,7 @@ def test_paused_planner_without_runs_is_killed(monkeypatch, call_planner):
     monkeypatch.setattr("retrycheck.service.planner.handle._HANG_TIMEOUT_SECONDS", 0.05)
 
     async def call_paused_planner():
-        planner = await start_planner(SimpleNamespace(workers=None, handle_request=None))
+        planner = await start_planner(PlannerBackend(database=None, workers=None))
         try:
             planner._process.suspend()
             wait_until(lambda: planner._process.status() == psutil.STATUS_STOPPED)

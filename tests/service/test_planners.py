@@ -4,12 +4,12 @@ import asyncio
 import contextlib
 import os
 import signal
-from types import SimpleNamespace
 
 import psutil
 import pytest
 
 from retrycheck.client.manifest import build_manifest
+from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.pool import SMALL_PAGE_COUNT, PlannerPool
 from tests.support.cluster import get_metric, is_running, kill_process_tree, wait_until
 from tests.support.nodes import create_unique_files, get_causes, submit_and_wait_for_checks
@@ -206,7 +206,7 @@ def test_paused_planner_is_replaced_long_before_the_hang_timeout(sqlite_deployme
 
 
 def test_long_runs_leave_an_isolated_planner_to_other_runs():
-    pool = PlannerPool(SimpleNamespace(workers=None, handle_request=None), planner_count=1)
+    pool = PlannerPool(PlannerBackend(database=None, workers=None), planner_count=1)
 
     async def hold_planner(started):
         async with pool.use_planner(b"", is_isolated=True, is_long=True):

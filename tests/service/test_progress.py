@@ -2,12 +2,15 @@
 
 from types import SimpleNamespace
 
+from retrycheck.pipeline.outages import OutageTimer
 from retrycheck.service.execution import RunExecution
 from retrycheck.service.planner.messages import CheckProgress
 
 
 def test_state_count_keeps_the_searches_that_have_ended_or_started_again(store):
-    execution = RunExecution(store.start_run(), {}, lambda: None, has_peer_servers=False)
+    execution = RunExecution(
+        store.start_run(), {}, lambda: None, has_peer_servers=False, outages=OutageTimer()
+    )
 
     def get_state_count(counts):
         def get_search(key):

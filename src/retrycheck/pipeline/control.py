@@ -32,6 +32,7 @@ class RunControl:
         self.has_peer_servers = has_peer_servers
         self.overdue_task_keys: set[bytes] = set()
         self.unstarted_task_keys: set[bytes] = set()
+        self.outage_seconds = self.earlier_outage_seconds = 0.0
         self.is_cancelled = False
         self.check_count = 0
         self.running_task_keys: set[bytes] = set()
@@ -42,6 +43,10 @@ class RunControl:
         """End the run now, with its unfinished obligations unknown."""
         self.is_cancelled = True
         self.wakeup.set()
+
+    def record_outages(self, total_seconds: float) -> None:
+        """`total_seconds` is the length of all outages of the store, those before the run too."""
+        self.outage_seconds = max(total_seconds - self.earlier_outage_seconds, 0.0)
 
     def skip_checks(self, task_keys: set[bytes]) -> None:
         self.skipped_task_keys |= task_keys

@@ -159,7 +159,9 @@ class Resolver:
         deadline = self._control.deadline_seconds
         if deadline is None:
             return math.inf
-        outage_seconds = self._outages.measure_seconds() - self._earlier_outage_seconds
+        # Both usually measure the same outage.
+        cache_seconds = self._outages.measure_seconds() - self._earlier_outage_seconds
+        outage_seconds = max(cache_seconds, self._control.outage_seconds)
         return self._control.start_time + deadline + outage_seconds - time.monotonic()
 
     def _record_result(self, check: Check, result: LocalResult) -> None:

@@ -32,6 +32,7 @@ from retrycheck.service.storage.results import SECONDS_PER_DAY
 from retrycheck.service.storage.runs import StoredRun
 from retrycheck.service.storage.servers import Heartbeat, ServerActivity, ServerIdentity
 from retrycheck.service.storage.transactions import Mode, StoreError
+from retrycheck.service.store_waits import StoreWaits
 from retrycheck.service.tasks import TaskSet
 from retrycheck.service.waiting import POLL_INTERVAL_SECONDS, RunWatcher
 
@@ -87,6 +88,8 @@ class Coordinator:
         self._unknown_fences: set[Fence] = set()
         self._cancelling_fences: set[Fence] = set()
         self._heartbeat_time = time.monotonic()
+        # Open from the first attempt of a heartbeat until one commits.
+        self._pending_heartbeat = contextlib.ExitStack()
         self._damaged_digests = frozenset[bytes]()
         # The report chunks that a planner remembers as stored, although the store has lost them.
         self._lost_chunk_digests: set[bytes] = set()
@@ -97,6 +100,7 @@ class Coordinator:
         self._peers = PeerMonitor(identity)
         self._slow_checks = SlowCheckTracker(workers)
         self._tasks = TaskSet()
+        self.store_waits = StoreWaits()
         self.manifests = ManifestIndex(database)
         self.watcher = RunWatcher(database, self._active)
         metrics.active_runs.set_function(lambda: len(self._active))
@@ -248,6 +252,8 @@ class Coordinator:
     async def _send_heartbeat(self) -> None:
         # A run that started after this point may be missing from what the heartbeat reads.
         earlier_fences = {run.execution.lease.fence for run in self._active.values()}
+        if self.is_store_available:
+            self._pending_heartbeat.enter_context(self._planners.outages.track_call())
         try:
             heartbeat = await self._heartbeat_database.run(
                 Mode.WRITE,
@@ -260,8 +266,10 @@ class Coordinator:
         except StoreError:
             self.is_store_available = False
             self._database.reconnect_sessions()
+            self.store_waits.fail_requests()
             self._stop_runs_with_expired_leases()
             raise
+        self._pending_heartbeat.close()
         if not self.is_store_available:
             # A transaction that has outlasted the outage probably waits for the previous leader.
             self._database.interrupt_calls(HEARTBEAT_INTERVAL_SECONDS)
@@ -340,7 +348,9 @@ class Coordinator:
         if lease.interruption_count and not lease.is_cancelled:
             self._metrics.takeovers.inc()
         frames = self._frames.pop(run_id, {})
-        execution = RunExecution(lease, frames, self._request_claim, self._peers.has_peers)
+        execution = RunExecution(
+            lease, frames, self._request_claim, self._peers.has_peers, self._planners.outages
+        )
         task = self._tasks.start_task(self._execute_run(execution))
         run = self._active[run_id] = _ActiveRun(execution, task)
         task.add_done_callback(remove_run)

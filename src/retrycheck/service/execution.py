@@ -13,6 +13,7 @@ from collections.abc import Callable, Mapping
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.protocol import RunProgress
 from retrycheck.cluster.pool import WorkerPool
+from retrycheck.pipeline.outages import OutageTimer
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.planner.handle import Planner
 from retrycheck.service.planner.messages import (
@@ -49,6 +50,7 @@ class RunExecution:
         frames: Mapping[bytes, bytes],
         report_planned: Callable[[], None],
         has_peer_servers: bool,
+        outages: OutageTimer,
     ) -> None:
         self.lease = lease
         self.is_planning = not self._is_isolated()
@@ -58,6 +60,7 @@ class RunExecution:
         self._frames = frames
         self._head_manifest = b""
         self._has_peer_servers = has_peer_servers
+        self._outages, self._earlier_outage_seconds = outages, 0.0
         self._examined_task_keys: set[bytes] = set()
         self._report_planned = report_planned
         self._run_key = secrets.token_hex(16)
@@ -147,7 +150,10 @@ class RunExecution:
             if search := workers.get_progress(task_key):
                 searches.append(search)
                 self._count_states(task_key, search.state_count)
-        seconds = 0.0 if self._start_time is None else time.monotonic() - self._start_time
+        seconds = 0.0
+        if self._start_time is not None:
+            outage_seconds = self._outages.measure_seconds() - self._earlier_outage_seconds
+            seconds = max(time.monotonic() - self._start_time - outage_seconds, 0.0)
         return RunProgress(
             elapsed_seconds=self.lease.progress.elapsed_seconds + seconds,
             check_count=checks.check_count,
@@ -174,6 +180,7 @@ class RunExecution:
                 self._finish_planning()
 
             self._planner, self._start_time = assignment.planner, time.monotonic()
+            self._earlier_outage_seconds = self._outages.measure_seconds()
             request = self._build_request(options, self._start_time, damaged_digests)
             outcome = await assignment.planner.execute_run(request, finish_planning)
             if outcome.state == "finished":
@@ -226,6 +233,7 @@ class RunExecution:
             damaged_digests,
             lease.overdue_checks,
             self._has_peer_servers,
+            self._earlier_outage_seconds,
             lease.details.ownership,
             self._head_manifest,
         )

@@ -29,10 +29,17 @@ _LOGGER = logging.getLogger(__name__)
 def create_application(
     handlers: Handlers, authenticator: Authenticator, metrics: Metrics, listener: Listener
 ) -> web.Application:
-    throttle, retries = Throttle(), RetrySchedule()
+    throttle, retries = Throttle(), RetrySchedule(handlers.get_runs_per_second)
 
     def guard_handler(route: Route, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
+            def has_replied() -> bool:
+                return request.writer.output_size > 0
+
+            async with handlers.store_waits.guard_request(has_replied):
+                return await admit_request(request)
+
+        async def admit_request(request: web.Request) -> web.StreamResponse:
             token = request[TOKEN] = await authenticator.authenticate_request(request)
             with (
                 retries.spread_refusal(token.submitter) if route.is_write else nullcontext(),

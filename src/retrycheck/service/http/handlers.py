@@ -46,6 +46,7 @@ class Handlers:
         workers: WorkerPool,
         metrics: Metrics,
     ) -> None:
+        self.store_waits = coordinator.store_waits
         self._coordinator = coordinator
         self._database = database
         self._workers = workers
@@ -59,6 +60,9 @@ class Handlers:
     def check_started(self) -> None:
         if not self._coordinator.is_started:
             raise UnavailableError("this server is starting, and may be waiting for the store")
+
+    def get_runs_per_second(self) -> float:
+        return self._coordinator.get_queue_limit().runs_per_second
 
     async def submit_run(self, request: web.Request) -> web.StreamResponse:
         sender = parameters.get_sender(request)

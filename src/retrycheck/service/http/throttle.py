@@ -3,7 +3,7 @@
 import contextlib
 import time
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http import HTTPStatus
 
 from cachetools import TTLCache
@@ -18,9 +18,9 @@ IN_PROGRESS_BYTES = 256 * 2**20
 REQUEST_OVERHEAD_BYTES = 2**16
 # The submissions, publications and uploads in progress. Each waits for the store.
 IN_PROGRESS_WRITE_COUNT = 512
-# The refused writes that one server invites back in a second, once a burst of them is exceeded.
-RETRIES_PER_SECOND = 100
-RETRY_BURST_SECONDS = 5
+# Beyond a burst of refusals, clients return as fast as runs end, but at least at the minimum rate.
+RETRY_BURST_COUNT = 1000
+MIN_RETRIES_PER_SECOND = 25
 MAX_RETRY_AFTER_SECONDS = 300
 
 # A submitter without a refusal for this long starts with an empty schedule.
@@ -34,9 +34,10 @@ class RetrySchedule:
     With a constant hint, the rate of retries would grow with the number of waiting clients.
     """
 
-    def __init__(self) -> None:
-        # The time at which the last refused client of each submitter returns, plus the burst.
-        self._end_times: TTLCache[str, float] = TTLCache(
+    def __init__(self, get_runs_per_second: Callable[[], float]) -> None:
+        self._get_runs_per_second = get_runs_per_second
+        # The refused clients of each submitter that await their turn, and the time of that count.
+        self._backlogs: TTLCache[str, tuple[float, float]] = TTLCache(
             _SCHEDULED_SUBMITTER_COUNT, _SCHEDULE_RETENTION_SECONDS, time.monotonic
         )
 
@@ -57,11 +58,13 @@ class RetrySchedule:
 
     def _reserve_turn(self, submitter: str, now: float) -> int:
         """Return the seconds until that turn. The submitters share the rate evenly."""
-        seconds = max(self._end_times.get(submitter, now) - now, 0.0)
-        seconds += max(len(self._end_times), 1) / RETRIES_PER_SECOND
-        seconds = min(seconds, RETRY_BURST_SECONDS + MAX_RETRY_AFTER_SECONDS)
-        self._end_times[submitter] = now + seconds
-        return int(seconds) - RETRY_BURST_SECONDS
+        rate = max(self._get_runs_per_second(), MIN_RETRIES_PER_SECOND)
+        rate /= max(len(self._backlogs), 1)
+        count, count_time = self._backlogs.get(submitter, (0.0, now))
+        count = max(count - rate * (now - count_time), 0.0) + 1
+        count = min(count, RETRY_BURST_COUNT + rate * MAX_RETRY_AFTER_SECONDS)
+        self._backlogs[submitter] = (count, now)
+        return round((count - RETRY_BURST_COUNT) / rate)
 
 
 class Throttle:

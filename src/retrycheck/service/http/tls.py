@@ -34,23 +34,41 @@ class TlsAcceptor:
         incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
         session = self._context.wrap_bio(incoming, outgoing, server_side=True)
         while data := await loop.sock_recv(client_socket, _RECORD_BYTES):
+            if session.cipher() is None and _has_closed(client_socket):
+                break
             incoming.write(data)
-            self._step_count += 1
             try:
-                is_complete = await loop.run_in_executor(self._executor, _step_handshake, session)
+                is_complete = await self._run_step(session)
             except ssl.SSLError:
                 # The alert names the cause.
                 client_socket.send(outgoing.read())
                 raise
-            finally:
-                self._step_count -= 1
             await loop.sock_sendall(client_socket, outgoing.read())
             if is_complete:
                 return _TlsLayer(session, incoming, outgoing, application)
         raise ConnectionResetError("the client closed the connection during the TLS handshake")
 
+    async def _run_step(self, session: ssl.SSLObject) -> bool:
+        # In TLS 1.3, the steps after the server's signature take less time than the hand-over.
+        if (cipher := session.cipher()) and cipher[1] == "TLSv1.3":
+            return _step_handshake(session)
+        self._step_count += 1
+        try:
+            loop = asyncio.get_running_loop()
+            return await loop.run_in_executor(self._executor, _step_handshake, session)
+        finally:
+            self._step_count -= 1
+
     def close(self) -> None:
         self._executor.shutdown(cancel_futures=True)
+
+
+def _has_closed(client_socket: socket.socket) -> bool:
+    """A client that timed out while its socket was pending is not worth a signature."""
+    try:
+        return not client_socket.recv(1, socket.MSG_PEEK)
+    except BlockingIOError:
+        return False
 
 
 def _step_handshake(session: ssl.SSLObject) -> bool:

@@ -1,6 +1,7 @@
 """The server's answers to the requests of its planners."""
 
 from retrycheck.cluster.pool import WorkerPool
+from retrycheck.pipeline.outages import OutageTimer
 from retrycheck.service.planner.messages import (
     FindMissingChunks,
     GetEntries,
@@ -22,6 +23,8 @@ class PlannerBackend:
         self._database = database
         self._cache = SqlResultCache(database, should_wait=True)
         self.workers = workers
+        # The coordinator reports its heartbeats to this timer.
+        self.outages = OutageTimer()
 
     async def handle_request(self, request: ServerRequest) -> object:
         database = self._database

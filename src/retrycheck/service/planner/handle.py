@@ -211,7 +211,8 @@ class Planner:
                 self._has_work.clear()
             self._poll_start_time = time.monotonic()
             try:
-                reply = await self._call_or_kill(GetProgress(), dict[str, CheckProgress])
+                request = GetProgress(self._backend.outages.measure_seconds())
+                reply = await self._call_or_kill(request, dict[str, CheckProgress])
             except CallError:
                 return
             self._poll_start_time = None

@@ -34,6 +34,7 @@ class ExecuteRun(Request, frozen=True):
     damaged_digests: frozenset[bytes]
     overdue_checks: bytes
     has_peer_servers: bool
+    earlier_outage_seconds: float = 0.0
     ownership: Ownership | None = None
     head_manifest: bytes = b""
 
@@ -85,6 +86,9 @@ class GetVersion(Request, frozen=True):
 
 class GetProgress(Request, frozen=True):
     """`dict[str, CheckProgress]`, by run key."""
+
+    # The length of all outages of the store that the server has measured.
+    outage_seconds: float
 
 
 class CheckProgress(msgspec.Struct, frozen=True, array_like=True):

@@ -93,6 +93,7 @@ class Assignment:
 class PlannerPool:
     def __init__(self, backend: PlannerBackend, planner_count: int) -> None:
         self.planner_count = planner_count
+        self.outages = backend.outages
         self._backend = backend
         self._slots: list[_Slot] = []
         # The model size of each call that waits for a planner, in the order of arrival.

@@ -93,7 +93,9 @@ class PlannerSession:
                 control.skip_checks(task_keys & await self._preload_model(base))
             case GetVersion():
                 return get_checker_version()
-            case GetProgress():
+            case GetProgress(outage_seconds):
+                for control in self._controls.values():
+                    control.record_outages(outage_seconds)
                 return {key: _get_progress(control) for key, control in self._controls.items()}
         return None
 
@@ -102,6 +104,7 @@ class PlannerSession:
         control = RunControl(
             run.deadline_seconds, run.start_time, skipped_keys, run.has_peer_servers
         )
+        control.earlier_outage_seconds = run.earlier_outage_seconds
         self._controls[run.run_key] = control
         control.report_planned = lambda: self.channel.send_notification(RunPlanned(run.run_key))
         if run.is_cancelled:
