@@ -340,3 +340,12 @@ def ignores_rejection(steps: tuple[Step, ...], call: Call) -> bool:
         return False
     expressions = (each for step in iter_steps(steps) for each in get_expressions(step))
     return not call.binding or BindingMember(call.binding, "outcome") not in iter_nodes(expressions)
+
+
+def get_step_target(step: Step) -> str:
+    """Return the table, topic, external or callee of `step`, or an empty string."""
+    if isinstance(step, TableStatement | PrefixRead):
+        return step.table
+    if isinstance(step, Publish):
+        return step.topic
+    return step.target if isinstance(step, Call | Lookup) else ""

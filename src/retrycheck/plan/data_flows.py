@@ -131,3 +131,8 @@ class DataFlow:
         """Return the literal or the input field that `expression` is on every path, if any."""
         expression = self.resolve_binding(expression)
         return expression if isinstance(expression, Constant | InputField) else None
+
+    def find_definition(self, binding: str) -> Step | None:
+        """Return the step whose `as` is `binding`, unless several are."""
+        indexes = self._definitions[binding]
+        return self.steps[indexes[0]] if len(indexes) == 1 else None

@@ -155,6 +155,16 @@ class Footprint:
         }
 
     @functools.cached_property
+    def tested_tables(self) -> set[str]:
+        """The tables whose rows can decide what it does, other than by an insert's conflict."""
+        return {
+            step.table
+            for step in self.steps
+            if isinstance(step, _STATEMENTS)
+            and (getattr(step, "where", None) or (step.binding and not isinstance(step, Insert)))
+        }
+
+    @functools.cached_property
     def waits(self) -> dict[str | None, set[tuple[str, bool]]]:
         return map_waits(self._operation.steps)
 

@@ -24,13 +24,13 @@ from retrycheck.model.steps import (
     Step,
     Update,
     Write,
+    get_step_target,
     iter_steps,
 )
 from retrycheck.plan.facts import is_replay_path
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
-from retrycheck.report.marks import get_step_target
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.step_signatures import list_signatures
 from retrycheck.schema.findings import FindingReport, FindingStep

@@ -8,17 +8,15 @@ from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.steps import (
-    Call,
     Fail,
     Insert,
-    Lookup,
     PrefixRead,
-    Publish,
     Return,
     Step,
     TableStatement,
     Write,
     get_expressions,
+    get_step_target,
 )
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.report.digests import compute_short_digest
@@ -34,15 +32,6 @@ _CODE_MEMBERS = frozenset(
     | {"for_update", "isolation", "lifetime", "retry", "rollback", "reason"}
     | {"required", "lagging", "rejected"}
 )
-
-
-def get_step_target(step: Step) -> str:
-    """Return the table, topic, external or callee of `step`, or an empty string."""
-    if isinstance(step, TableStatement | PrefixRead):
-        return step.table
-    if isinstance(step, Publish):
-        return step.topic
-    return step.target if isinstance(step, Call | Lookup) else ""
 
 
 def describe_subject(step: Step) -> str:

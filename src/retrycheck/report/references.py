@@ -12,8 +12,7 @@ from retrycheck.model.expressions import (
     RowColumn,
     iter_nodes,
 )
-from retrycheck.model.steps import Call, Let, Lookup, Publish, Step
-from retrycheck.report.marks import get_step_target
+from retrycheck.model.steps import Call, Let, Lookup, Publish, Step, get_step_target
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import Reference
 

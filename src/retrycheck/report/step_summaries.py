@@ -17,10 +17,11 @@ from retrycheck.model.steps import (
     Write,
     get_blocks,
     get_expressions,
+    get_step_target,
 )
 from retrycheck.plan.footprints import Column, Footprint
 from retrycheck.report.digests import compute_short_digest, erase_name
-from retrycheck.report.marks import describe_subject, get_step_target, list_step_marks
+from retrycheck.report.marks import describe_subject, list_step_marks
 from retrycheck.report.references import get_declaration_key
 from retrycheck.report.step_signatures import (
     digest_field_uses,

@@ -157,7 +157,7 @@ class AccessAnalysis:
             columns = {use.member} & self._tables[step.table].columns.keys()
         else:
             return []
-        return [self._create_cell(step, column) for column in (EXISTENCE, *columns)]
+        return [self.create_cell(step, column) for column in (EXISTENCE, *columns)]
 
     def collect_tests(self, step: Step) -> tuple[set[Cell], set[Cell]]:
         """Return the cells that `step` itself tests, and those that it compares for equality."""
@@ -175,8 +175,8 @@ class AccessAnalysis:
         tested.update(() if is_blind else (EXISTENCE,))
         compared = _collect_row_columns(self._iter_compared_operands(where))
         return (
-            {self._create_cell(step, column) for column in tested},
-            {self._create_cell(step, column) for column in compared},
+            {self.create_cell(step, column) for column in tested},
+            {self.create_cell(step, column) for column in compared},
         )
 
     def collect_guards(self, step: Step, first_index: int = 0) -> tuple[set[Cell], set[Cell]]:
@@ -216,7 +216,7 @@ class AccessAnalysis:
             kinds, values = self._map_assignments(step), get_assignments(step)
             writes = [
                 CellWrite(
-                    self._create_cell(step, column),
+                    self.create_cell(step, column),
                     kind,
                     self.flow.resolve_value(values[column]) if column in values else None,
                     frozenset(kinds),
@@ -277,7 +277,7 @@ class AccessAnalysis:
                 operands = (node.left, node.right)
                 yield from () if Constant in map(type, operands) else operands
 
-    def _create_cell(self, step: Read | PrefixRead | Write, column: str) -> Cell:
+    def create_cell(self, step: Read | PrefixRead | Write, column: str) -> Cell:
         return Cell(f"{self._service}.{step.table}", self._resolve_key(get_key(step)), column)
 
     def _resolve_key(self, key: Iterable[Expression]) -> Key:
@@ -328,3 +328,21 @@ def locate_lock(lock: HeldLock, key: Key) -> tuple[object, ...] | None:
         return None
     positions = (part if isinstance(part, Constant) else key.index(part) for part in lock.key)
     return (lock.service, lock.description, *positions)
+
+
+def order_write(write: CellWrite) -> str:
+    """Return a sort key, as the order of a set would make the reported write vary."""
+    members = (sorted(map(repr, each)) for each in (write.tested, write.compared, write.locks))
+    return repr((write.cell, write.kind, write.value, *members))
+
+
+def can_share_row(identity: tuple[str, ...] | None, first: Cell, second: Cell) -> bool:
+    """With `identity`, the two cells belong to different inputs of one operation."""
+    pairs = list(zip(first.key, second.key, strict=False))
+    return (
+        first.table == second.table
+        and not any(
+            isinstance(a, Constant) and isinstance(b, Constant) and a != b for a, b in pairs
+        )
+        and not (identity and all((InputField(n), InputField(n)) in pairs for n in identity))
+    )

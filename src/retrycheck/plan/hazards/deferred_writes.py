@@ -1,121 +1,440 @@
-"""Races between a test of a cell and the subscriber or poller that changes it later."""
+"""Races between a read of a cell and the subscriber or poller that acts on it later.
 
-from collections.abc import Iterator, Mapping
+No lock or member spans the read and the later write, so only a claim or a repeated test excludes
+them. See "Deferred writes" in docs/dependencies.md.
+"""
 
-from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Constant, Expression, InputField, iter_nodes
+import functools
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+
+from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import (
+    Call,
     Insert,
-    PrefixRead,
     Publish,
-    Read,
     Step,
+    Write,
     get_expressions,
+    get_step_target,
     iter_steps,
 )
-from retrycheck.plan.data_flows import is_marked_as_work
-from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, Cell
+from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
+from retrycheck.plan.hazards.cell_accesses import Cell, CellWrite, can_share_row
+from retrycheck.plan.hazards.chains import (
+    Chains,
+    Stage,
+    StageWrite,
+    is_handoff,
+    is_same_cell,
+    list_keying_reads,
+)
+from retrycheck.plan.hazards.missed_writes import find_conditional_steps
+from retrycheck.plan.hazards.preconditions import OTHER_VALUE, Subject, get_written_value
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
 
 
-def feeds_own_writer(profile: ServiceProfile, operation: str) -> bool:
-    """Tell whether a consumer of `operation` in its service writes a table that it reads."""
-    footprint = profile.footprints[operation]
-    for name, other in profile.service.operations.items():
-        is_fed = (
-            other.poll.table in footprint.written_tables
-            if other.poll
-            else profile.footprints[name].input_channel in footprint.sends
+def iter_deferred_writes(chains: Chains, name: str, reporters: list[str]) -> Iterator[Hazard]:
+    """`reporters` are those of the callees of the operation `name` that can report a cell."""
+    profiles = chains.relations.profiles
+    tables: dict[str, set[str]] = defaultdict(set)
+    for reader in (name, *reporters):
+        service = get_service_name(reader)
+        tables[service] |= profiles[service].footprints[reader].tested_tables
+    if not any(tables.values()):
+        return
+    own = profiles[get_service_name(name)]
+    footprint, followed = own.footprints[name], set[str]()
+    for service, tested_tables in tables.items():
+        for writer in _list_related_writers(profiles[service], tested_tables):
+            followed |= chains.return_paths.collect_operations(name, writer)
+    for table in footprint.written_tables:
+        readers = (n for n, each in own.footprints.items() if table in each.tested_tables)
+        followed.update(each for each in readers if list_keying_reads(own, each, table))
+    if not followed:
+        return
+    source = _Source(chains, chains.get_first_stage(name), frozenset(followed), set(tables))
+    for handoff in source.handoffs:
+        if not chains.feeds_any(source.first, handoff, source.followed):
+            continue
+        cells = [
+            (cell, is_sent)
+            for is_sent in (False, True)
+            for cell in sorted(source.collect_cells(handoff, is_sent), key=repr)
+        ]
+        later_writes = source.list_later_writes(handoff) if cells else []
+        races = (_Race(source, handoff, later_writes, *each) for each in cells if later_writes)
+        if reason := next(filter(None, map(_Race.find_reason, races)), None):
+            yield Hazard(name, "repeats_test", get_step_target(handoff), reason)
+
+
+class _Source:
+    """The operation of `first`. Its `handoffs` can lead, through `followed`, back to `services`."""
+
+    def __init__(
+        self, chains: Chains, first: Stage, followed: frozenset[str], services: set[str]
+    ) -> None:
+        self.chains, self.first, self.followed, self._services = chains, first, followed, services
+        self.handoffs = list(
+            filter(is_handoff, filter(is_marked_as_work, first.analysis.flow.steps))
         )
-        tables = profile.footprints[name].written_tables
-        if is_fed and any(
-            isinstance(s, Read | PrefixRead) and s.table in tables for s in footprint.steps
-        ):
-            return True
-    return False
+        self._stages: dict[tuple[int, bool], list[Stage]] = {}
+        self._writes: dict[int, list[CellWrite]] = {}
+
+    @functools.cached_property
+    def _inserted_rows(self) -> set[Cell]:
+        """An insert settles its own test of the row, unless a `read` has seen that row too."""
+        analysis = self.first.analysis
+        steps = analysis.flow.steps
+        inserted = {analysis.create_cell(s, EXISTENCE) for s in steps if isinstance(s, Insert)}
+        return inserted - analysis.collect_cells(e for s in steps for e in get_expressions(s))
+
+    def collect_cells(self, handoff: Step, is_sent: bool) -> frozenset[Cell]:
+        """Return the cells that `handoff` tests, or with `is_sent` those whose values it has.
+
+        A copy within one table only saves a value, which a later write may restore.
+        """
+        if not is_sent:
+            return self.first.preconditions.get_tests(handoff) - self._inserted_rows
+        own_table = self.first.qualify_table(getattr(handoff, "table", ""))
+        cells = self.first.analysis.collect_cells(get_expressions(handoff))
+        return frozenset(cell for cell in cells if cell.column and cell.table != own_table)
+
+    def list_stages(self, handoff: Step, has_leaves: bool = False) -> list[Stage]:
+        key = (handoff.index, has_leaves)
+        if key not in self._stages:
+            stages = self.chains.list_stages(self.first, [handoff], self.followed, has_leaves)
+            self._stages[key] = stages
+        return self._stages[key]
+
+    def list_later_writes(self, handoff: Step) -> list[StageWrite]:
+        """An operation that only reads a row of the first can have any purpose, unless it adds."""
+        return [
+            each
+            for stage in self.list_stages(handoff)
+            if stage.is_deferred and get_service_name(stage.name) in self._services
+            for each in stage.iter_writes()
+            if not stage.is_optional or (each.is_increment and all(each.cell.key))
+        ]
+
+    def list_own_writes(self, handoff: Step) -> list[CellWrite]:
+        """Return the writes that the first stage can make on a path with `handoff`."""
+        if handoff.index not in self._writes:
+            flow, get_writes = self.first.analysis.flow, self.first.preconditions.get_writes
+            steps = (s for s in flow.steps if get_writes(s) and flow.can_both_run(s, handoff))
+            self._writes[handoff.index] = [write for step in steps for write in get_writes(step)]
+        return self._writes[handoff.index]
 
 
-def iter_deferred_writes(
-    profiles: Mapping[str, ServiceProfile], analysis: AccessAnalysis
-) -> Iterator[Hazard]:
-    """No lock or member spans the test and the change, so nothing excludes this race."""
-    operation, steps = analysis.operation, analysis.flow.steps
-    identity = set(map(InputField, operation.input.identity))
-    for step in (s for s in steps if isinstance(s, Publish | Insert) and not s.bookkeeping):
-        uses = analysis.collect_deciding_uses(step)
-        for cell in sorted({c for use in uses for c in analysis.list_cells(use)}, key=repr):
-            if not cell.column or identity <= set(cell.key):
+def _list_writers(owner: ServiceProfile, table: str) -> list[str]:
+    return sorted({name for name, _ in owner.table_writers.get(table.rpartition(".")[2], ())})
+
+
+def _list_related_writers(owner: ServiceProfile, tables: set[str]) -> list[str]:
+    """Return the operations that write one of `tables`, or a table that such a writer tests."""
+    writers = (owner.footprints[name] for table in tables for name in _list_writers(owner, table))
+    related = tables.union(*(each.tested_tables for each in writers))
+    return sorted({name for table in related for name in _list_writers(owner, table)})
+
+
+def _can_overlap(first: Cell, second: Cell) -> bool:
+    return first.column == second.column and can_share_row(None, first, second)
+
+
+class _Race:
+    """`handoff` tests `cell`, or with `is_sent` has its value, and leads to `later_writes`."""
+
+    def __init__(
+        self,
+        source: _Source,
+        handoff: Step,
+        later_writes: list[StageWrite],
+        cell: Cell,
+        is_sent: bool,
+    ) -> None:
+        first = source.first
+        self._source, self._first, self._cell, self._is_sent = source, first, cell, is_sent
+        self._handoff, self._later_writes = handoff, later_writes
+        self._column = (cell.table, cell.column)
+        self._condition = first.get_condition(handoff)
+        self._key_fields = {part.name for part in cell.key if isinstance(part, InputField)}
+        self._is_shared = not self._key_fields.issuperset(first.analysis.operation.input.identity)
+
+    def find_reason(self) -> str | None:
+        cell = self._cell
+        subject = f"{cell.table}.{cell.column}" if cell.column else f"the rows of {cell.table}"
+        verb = "sends" if self._is_sent else "tests"
+        for later in self._later_writes:
+            if get_service_name(later.cell.table) != get_service_name(cell.table):
                 continue
-            owner = profiles[get_service_name(cell.table)]
-            for consumer, values in _iter_consumers(owner, operation, step):
-                is_deferred = _changes_untested(owner, consumer, values, cell, analysis)
-                if is_deferred and not any(
-                    write.cell == cell for each in steps for write in analysis.iter_writes(each)
-                ):
-                    reason = (
-                        f"It tests {cell.table}.{cell.column}, which {consumer.name} changes only "
-                        "later, so another input can pass the same test. Change it in the "
-                        "statement that tests it, or test it again in the `where` of that write."
-                    )
-                    target = step.topic if isinstance(step, Publish) else step.table
-                    yield Hazard(operation.name, "repeats_test", target, reason)
+            if not is_same_cell(later.cell, cell):
+                race = self._describe_write_skew(later)
+            elif self._is_sent:
+                race = self._describe_lost_update(later)
+            else:
+                race = self._describe_second_input(later) or self._describe_overwrite(later)
+            if race:
+                return f"It {verb} {subject}, {race}"
+        return None
 
+    def _has_shared_key(self, cell: Cell) -> bool:
+        """Tell whether all inputs that name the row of the tested cell also name that of `cell`."""
+        return all(isinstance(part, Constant) or part in self._cell.key for part in cell.key)
 
-def _iter_consumers(
-    owner: ServiceProfile, source: Operation, step: Step
-) -> Iterator[tuple[Operation, dict[str, Expression]]]:
-    """Yield each operation of `owner` to which `step` gives an input, with the fields of that."""
-    is_local = source.name in owner.footprints
-    for consumer in owner.service.operations.values():
-        if isinstance(step, Publish) and consumer.topic == step.topic:
-            yield consumer, step.values
-        elif (
-            isinstance(step, Insert)
-            and is_local
-            and consumer.poll
-            and consumer.poll.table == step.table
-        ):
-            key = owner.service.tables[step.table].key
-            yield consumer, step.values | dict(zip(key, step.key, strict=True))
+    @functools.cached_property
+    def _stored_values(self) -> dict[tuple[str, str], Constant]:
+        """What the first stage leaves in the cells that every rival for the tested row names."""
+        return {
+            (write.cell.table, write.cell.column): get_written_value(write) or OTHER_VALUE
+            for write in self._source.list_own_writes(self._handoff)
+            if write.kind != "increment" and self._has_shared_key(write.cell)
+        }
 
+    def _is_excluded(self, stage: Stage, step: Step, value: Constant | None = None) -> bool:
+        """Tell whether `step` of another input cannot run now, if the tested cell has `value`."""
+        values = {self._column: value} | self._stored_values
 
-def _changes_untested(
-    owner: ServiceProfile,
-    consumer: Operation,
-    values: dict[str, Expression],
-    cell: Cell,
-    source: AccessAnalysis,
-) -> bool:
-    """Return whether `consumer` increments `cell`, or sets it as a claim, without a test."""
-    flow = owner.get_data_flow(consumer.name)
-    analysis = AccessAnalysis(consumer, flow, owner.service.tables, {})
-    for write in (write for step in flow.steps for write in analysis.iter_writes(step)):
-        key = tuple(
-            source.flow.resolve_value(values.get(part.name, Constant(None)))
-            if isinstance(part, InputField)
-            else part
-            for part in write.cell.key
+        def get_value(subject: Subject) -> Constant | None:
+            return values.get((subject.table, subject.column)) if type(subject) is Cell else None
+
+        return not stage.get_condition(step).admits_values(get_value)
+
+    @functools.cached_property
+    def _is_reserved(self) -> bool:
+        """Whether the first stage computes the cell anew, or one that is compared along with it."""
+        cells = {self._cell}.union(
+            *(each for each in self._condition.iter_comparisons() if self._cell in each)
         )
-        is_same_cell = write.cell._replace(key=key) == cell
+        return any(
+            write.cell.column
+            and get_written_value(write) is None
+            and any(type(each) is Cell and is_same_cell(write.cell, each) for each in cells)
+            for write in self._source.list_own_writes(self._handoff)
+        ) or any(
+            write.cell.column == EXISTENCE
+            and len(self._cell.key) < len(write.cell.key)
+            and is_same_cell(write.cell._replace(column=self._cell.column), self._cell)
+            for write in self._source.list_own_writes(self._handoff)
+        )
+
+    @functools.cached_property
+    def _has_second_input(self) -> bool:
+        """Whether another input of the operation can pass the same tests before the later write."""
+        return self._is_shared and not self._is_excluded(self._first, self._handoff)
+
+    @functools.cached_property
+    def _changes(self) -> list[StageWrite]:
+        return list(self._iter_changes())
+
+    def _iter_changes(self) -> Iterator[StageWrite]:
+        """Yield the writes by which inputs outside the chain can change the cell meanwhile."""
+        cell = self._cell
+        owner = self._source.chains.relations.profiles[get_service_name(cell.table)]
+        type_ = owner.service.tables[cell.table.partition(".")[2]].columns.get(cell.column)
+        literals = (True, False) if type_ is None or type_.kind == "bool" else type_.literals
+        values = [
+            value
+            for value in [
+                *map(Constant, literals),
+                *[Constant(None)] * bool(type_ and type_.optional),
+            ]
+            if self._condition.admits_value(cell, value)
+        ]
+        skipped = {
+            stage.name for stage in self._source.list_stages(self._handoff) if not stage.is_optional
+        }
+        skipped = skipped - {self._first.name} if self._is_shared else skipped | {self._first.name}
+        for name in (each for each in _list_writers(owner, cell.table) if each not in skipped):
+            for change in self._source.chains.list_writes(name):
+                if _can_overlap(change.cell, cell) and not all(
+                    self._is_excluded(change.stage, change.step, value)
+                    for value in (values if literals else [None])
+                ):
+                    yield change
+
+    def _describe_second_input(self, later: StageWrite) -> str | None:
         if (
-            is_same_cell
-            and write.cell not in write.tested
-            and (write.kind == "increment" or _works_for_each_input(consumer, values, source))
+            not self._has_second_input
+            or self._is_reserved
+            or (later.value is not None and later.value == self._stored_values.get(self._column))
+            or not self._condition.can_fail_after(self._cell, later.value)
         ):
-            return True
-    return False
+            return None
+        is_tested = later.has_test(self._cell)
+        is_repeated = later.is_increment and not is_tested
+        if is_repeated and not any(
+            map(self._has_shared_key, later.stage.collect_claims(later.step))
+        ):
+            return (
+                f"which {later.stage.name} changes only later, so another input can pass the same "
+                "test. Change it in the statement that tests it, or test it again in the `where` "
+                "of that write."
+            )
+        if work := self._find_untested_work(later, is_second_input=True):
+            return (
+                f"which {later.stage.name} changes only later, so another input can pass the same "
+                f"test, and both do their work on {work}. Change it in the statement that tests "
+                "it, or claim it with a conditional write and do that work only if it matched."
+            )
+        return None
+
+    def _describe_overwrite(self, later: StageWrite) -> str | None:
+        cell, is_tested = self._cell, later.has_test(self._cell)
+        is_claimed = self._is_reserved or self._column in self._stored_values
+        if is_claimed and (is_tested or not later.is_overwrite):
+            return None
+        for change in self._changes:
+            is_relied_on = change.has_test(change.cell)
+            is_commuting = not (later.is_overwrite or change.is_overwrite or is_relied_on)
+            if (
+                is_commuting
+                or (later.value is not None and later.value == change.value)
+                or (is_claimed and not is_relied_on)
+                or (
+                    is_claimed
+                    and change.value == self._stored_values.get(self._column, OTHER_VALUE)
+                )
+                or not (is_claimed or self._condition.can_fail_after(cell, change.value))
+            ):
+                continue
+            if not is_tested:
+                return (
+                    f"and {change.stage.name} can change that before {later.stage.name} writes it "
+                    "without a test. Test it again in the `where` of that write, and do all other "
+                    "work only if it matched."
+                )
+            if is_relied_on and (work := self._find_untested_work(later, is_second_input=False)):
+                return (
+                    f"and {change.stage.name} can change that before {later.stage.name} tests it "
+                    f"again, when the work on {work} is done all the same. Claim it with a "
+                    "conditional write, and do that work only if it matched."
+                )
+        return None
+
+    def _describe_lost_update(self, later: StageWrite) -> str | None:
+        write, condition = later.write, later.stage.get_condition(later.step)
+        is_guarded = not condition.admits_value(write.cell, OTHER_VALUE) or any(
+            is_same_cell(self._cell, cell) for cell in later.stage.tested
+        )
+        if not later.is_overwrite or is_guarded:
+            return None
+        versions = {cell.column for cell in write.compared if cell.table == write.cell.table}
+        rivals = [c.stage.name for c in self._changes if versions.isdisjoint(c.write.columns)]
+        if self._has_second_input and versions.isdisjoint(write.columns):
+            rivals.append(f"another input of {self._first.name}")
+        if not rivals:
+            return None
+        return (
+            f"and {rivals[0]} can change that before {later.stage.name} overwrites it. Add the "
+            "difference to `row` there, or send the version that was read and compare it in the "
+            "`where` of that write."
+        )
+
+    def _describe_write_skew(self, later: StageWrite) -> str | None:
+        cell = self._cell
+        if self._is_sent or later.step.bookkeeping or later.stage.is_optional:
+            return None
+        if self._is_reserved or self._column in self._stored_values:
+            return None
+        rivals = [
+            change.stage.name
+            for change in self._changes
+            if self._condition.can_fail_after(cell, change.value)
+            and not any(
+                write.cell.table == tested.table and write.cell.column == tested.column
+                for write in self._source.list_own_writes(self._handoff)
+                for tested in change.write.tested - change.stage.collect_claims(change.step)
+            )
+            and any(
+                _can_overlap(later.cell, tested)
+                and change.stage.get_condition(change.step).can_fail_after(tested, later.value)
+                for tested in change.write.tested
+            )
+        ]
+        if (
+            (later.is_overwrite or not later.cell.column)
+            and _can_overlap(later.cell, cell)
+            and self._condition.can_fail_after(cell, later.value)
+        ):
+            rivals.append(f"another input of {self._first.name}")
+        if not rivals or later.has_test(cell):
+            return None
+        return (
+            f"and {rivals[0]} can change that before {later.stage.name} makes the write to "
+            f"{later.cell.table} that would have stopped it. Test it again there, with "
+            "`for_update` in the transaction of that write."
+        )
+
+    def _find_untested_work(self, later: StageWrite, is_second_input: bool) -> str | None:
+        """Return the target of work that is done whatever the cell holds by then.
+
+        With `is_second_input`, the work must differ between two inputs that name the cell. If
+        `later` tests the cell, only increments and the calls of externals count, unless its miss
+        leads to a call that may undo them.
+        """
+        is_tested = later.has_test(self._cell)
+        if is_tested and self._is_miss_compensated(later):
+            return None
+        source, flow = self._source, self._first.analysis.flow
+        stages = [
+            stage
+            for step in source.handoffs
+            if flow.can_both_run(step, self._handoff)
+            and self._cell in source.collect_cells(step, is_sent=False)
+            for stage in source.list_stages(step, has_leaves=True)
+        ]
+        for stage in (self._first, *(each for each in stages if not each.is_optional)):
+            for step in filter(is_marked_as_work, stage.analysis.flow.steps):
+                if stage is self._first:
+                    is_untested = stage.analysis.flow.can_both_run(step, self._handoff) and (
+                        self._cell in stage.preconditions.get_tests(step)
+                    )
+                else:
+                    is_untested = (
+                        stage.can_run(step)
+                        and not stage.has_test(step, self._cell)
+                        and not (
+                            is_second_input
+                            and any(map(self._has_shared_key, stage.collect_claims(step)))
+                        )
+                    )
+                if is_untested and self._is_repeated_work(stage, step, is_tested, is_second_input):
+                    return get_step_target(step)
+        return None
+
+    def _is_repeated_work(
+        self, stage: Stage, step: Step, is_tested: bool, is_second_input: bool
+    ) -> bool:
+        relations, expressions = self._source.chains.relations, get_expressions(step)
+        if isinstance(step, Write):
+            if any(write.kind == "increment" for write in stage.preconditions.get_writes(step)):
+                return stage is not self._first or not is_tested
+            is_work = not is_tested
+        elif isinstance(step, Publish):
+            is_work = not is_tested and not relations.subscribing_services.get(step.topic)
+        elif isinstance(step, Call) and not step.calls_operation:
+            idempotency = relations.externals[step.target].idempotency
+            is_work = idempotency != "read_only" and not (is_tested and idempotency == "overwrite")
+            if idempotency == "none" or not step.key:
+                expressions = tuple(map(InputField, stage.analysis.operation.input.identity))
+            elif idempotency == "by_key":
+                expressions = step.key
+        else:
+            is_work = stage.name not in self._source.followed and stage is not self._first
+        differs = not self._key_fields.issuperset(stage.collect_origins(expressions))
+        return is_work and (differs or not is_second_input)
+
+    def _is_miss_compensated(self, later: StageWrite) -> bool:
+        stage, steps = later.stage, later.stage.analysis.flow.steps
+        block = stage.analysis.operation.steps
+        missed = [steps[i] for i in sorted(find_conditional_steps(block, later.step, False))]
+        missed += iter_steps(later.step.on_error or ())
+        successors = self._source.chains.list_stages(stage, missed, self._source.followed, True)
+        later_steps = (s for e in successors for s in e.analysis.flow.steps if e.can_run(s))
+        return _has_call([*missed, *later_steps])
 
 
-def _works_for_each_input(
-    consumer: Operation, values: dict[str, Expression], source: AccessAnalysis
-) -> bool:
-    """Return whether work of `consumer` holds the identity of the input that has sent `values`.
-
-    Otherwise a second input that passes the test only makes it do the same again.
-    """
-    identity = set(map(InputField, source.operation.input.identity))
-    fields = {InputField(n) for n, v in values.items() if source.flow.resolve_value(v) in identity}
-    steps = filter(is_marked_as_work, iter_steps(consumer.steps))
-    return any(not fields.isdisjoint(iter_nodes(get_expressions(step))) for step in steps)
+def _has_call(steps: Iterable[Step]) -> bool:
+    return any(isinstance(step, Call) and not step.bookkeeping for step in steps)

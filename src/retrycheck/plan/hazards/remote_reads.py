@@ -9,7 +9,7 @@ import itertools
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
-from retrycheck.model.expressions import Constant, Expression, InputField
+from retrycheck.model.expressions import Expression, InputField
 from retrycheck.model.steps import (
     Call,
     Delete,
@@ -30,10 +30,13 @@ from retrycheck.plan.hazards.cell_accesses import (
     Accesses,
     Cell,
     CellWrite,
+    can_share_row,
     get_assignments,
     locate_lock,
+    order_write,
 )
-from retrycheck.plan.hazards.deferred_writes import feeds_own_writer, iter_deferred_writes
+from retrycheck.plan.hazards.chains import Chains
+from retrycheck.plan.hazards.deferred_writes import iter_deferred_writes
 from retrycheck.plan.hazards.missed_writes import (
     can_end_match,
     can_end_miss,
@@ -78,6 +81,7 @@ class RemoteReads:
     def __init__(self, relations: Relations) -> None:
         self._relations = relations
         self._accesses: dict[str, Accesses] = {}
+        self._chains = Chains(relations, self._analyze_with_callees)
 
     def iter_hazards(self, operation: str) -> Iterator[Hazard]:
         callees = list_transitive_callees(self._relations, operation)[:-1]
@@ -87,17 +91,14 @@ class RemoteReads:
         has_remote_read = any(
             get_service_name(name) == service or self._can_report(name) for name in callees
         )
-        can_defer = has_remote_read or feeds_own_writer(profile, operation)
+        reporters = list(filter(self._can_report, callees))
+        yield from iter_deferred_writes(self._chains, operation, reporters)
         can_copy = _can_store_copy(profile.footprints[operation])
         matches = list(iter_match_work(profile, operation))
         can_store = can_store_read(profile.footprints[operation])
-        if not (misses or matches or can_defer or can_copy or can_store):
+        if not (misses or matches or has_remote_read or can_copy or can_store):
             return
-        for name in callees:
-            self._get_accesses(name)
-        analysis = self._create_analysis(operation)
-        if can_defer:
-            yield from iter_deferred_writes(self._relations.profiles, analysis)
+        analysis = self._analyze_with_callees(operation)
         if can_store:
             yield from iter_stored_values(self._relations.profiles, analysis)
         for dependent in (
@@ -132,6 +133,11 @@ class RemoteReads:
         operation, flow = profile.service.operations[name], profile.get_data_flow(name)
         return AccessAnalysis(operation, flow, profile.service.tables, self._accesses)
 
+    def _analyze_with_callees(self, operation: str) -> AccessAnalysis:
+        for name in list_transitive_callees(self._relations, operation)[:-1]:
+            self._get_accesses(name)
+        return self._create_analysis(operation)
+
     def _get_accesses(self, operation: str) -> Accesses:
         if operation not in self._accesses:
             for name in list_transitive_callees(self._relations, operation):
@@ -161,22 +167,22 @@ class RemoteReads:
     ) -> Iterator[Hazard]:
         operation, cell, write = analysis.operation, dependent.cell, dependent.write
         identity = operation.input.identity if rival == operation.name else None
-        can_share_row = functools.partial(_can_share_row, identity)
+        can_overlap = functools.partial(can_share_row, identity)
         accesses = self._get_accesses(rival)
         changes = [
             other
             for other in accesses.writes
             if other.cell.column == cell.column
-            and can_share_row(other.cell, cell)
+            and can_overlap(other.cell, cell)
             and (dependent.miss is None or can_end_miss(dependent.miss, other))
             and (dependent.match is None or can_end_match(dependent.match, other))
             and not _is_change_noticed(analysis.flow, dependent, other)
         ]
         has_conflict = any(
-            can_share_row(write.cell, other) and write.cell.column == other.column
+            can_overlap(write.cell, other) and write.cell.column == other.column
             for other in accesses.relied
         ) or any(
-            can_share_row(write.cell, other.cell) and _are_conflicting(write, other)
+            can_overlap(write.cell, other.cell) and _are_conflicting(write, other)
             for other in accesses.writes
         )
         if not changes or not has_conflict:
@@ -272,7 +278,7 @@ def _iter_dependent_writes(
             reader, cells = flow.steps[use.step_index], analysis.list_cells(use)
             if not cells or not (isinstance(work, Call) or isinstance(reader, Call)):
                 continue
-            for write in sorted(analysis.iter_writes(work, reader.index + 1), key=_order_write):
+            for write in sorted(analysis.iter_writes(work, reader.index + 1), key=order_write):
                 for cell in sorted(cells, key=repr):
                     if isinstance(reader, Call) or write.cell.table == cell.table:
                         is_sent = use in sent and cell.column != EXISTENCE
@@ -301,8 +307,8 @@ def _iter_copies(analysis: AccessAnalysis) -> Iterator[_DependentWrite]:
     for source, target in itertools.combinations(work, 2):
         if isinstance(source, Write) and _can_copy(analysis.flow, source, target):
             assert isinstance(target, Write | Call)
-            originals = sorted(analysis.iter_writes(source), key=_order_write)
-            copies = sorted(analysis.iter_writes(target, target.index), key=_order_write)
+            originals = sorted(analysis.iter_writes(source), key=order_write)
+            copies = sorted(analysis.iter_writes(target, target.index), key=order_write)
             for original, copy in itertools.product(originals, copies):
                 if (
                     isinstance(copy.value, InputField)
@@ -333,7 +339,7 @@ def _iter_misses(
     analysis: AccessAnalysis, misses: list[tuple[Update | Delete, Write]]
 ) -> Iterator[_DependentWrite]:
     for miss, work in misses:
-        for write in sorted(analysis.iter_writes(work, miss.index + 1), key=_order_write):
+        for write in sorted(analysis.iter_writes(work, miss.index + 1), key=order_write):
             for cell in sorted(analysis.collect_tests(miss)[0], key=repr):
                 yield _DependentWrite(miss, cell, False, work, write, False)
 
@@ -343,16 +349,10 @@ def _iter_matches(
 ) -> Iterator[_DependentWrite]:
     for test, work in matches:
         ignored_columns = {EXISTENCE, *get_assignments(test)}
-        for write in sorted(analysis.iter_writes(work, test.index + 1), key=_order_write):
+        for write in sorted(analysis.iter_writes(work, test.index + 1), key=order_write):
             for cell in sorted(analysis.collect_tests(test)[0], key=repr):
                 if cell.column not in ignored_columns:
                     yield _DependentWrite(test, cell, False, work, write, False, needs_match=True)
-
-
-def _order_write(write: CellWrite) -> str:
-    """Return a sort key, as the order of a set would make the reported write vary."""
-    members = (sorted(map(repr, each)) for each in (write.tested, write.compared, write.locks))
-    return repr((write.cell, write.kind, write.value, *members))
 
 
 def _is_change_noticed(flow: DataFlow, dependent: _DependentWrite, change: CellWrite) -> bool:
@@ -381,15 +381,3 @@ def _are_conflicting(write: CellWrite, other: CellWrite) -> bool:
         return False
     is_delete = other.cell.column == EXISTENCE and other.kind == "set"
     return is_delete or write.cell.column in (EXISTENCE, other.cell.column)
-
-
-def _can_share_row(identity: tuple[str, ...] | None, first: Cell, second: Cell) -> bool:
-    """With `identity`, the two cells belong to different inputs of one operation."""
-    pairs = list(zip(first.key, second.key, strict=False))
-    return (
-        first.table == second.table
-        and not any(
-            isinstance(a, Constant) and isinstance(b, Constant) and a != b for a, b in pairs
-        )
-        and not (identity and all((InputField(n), InputField(n)) in pairs for n in identity))
-    )

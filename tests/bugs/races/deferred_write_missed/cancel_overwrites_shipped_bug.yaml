@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: a write that a later consumer makes is not compared with the read that caused it
 # Cancel tests the status, and a job overwrites shipped and refunds.
 topics:
   e:

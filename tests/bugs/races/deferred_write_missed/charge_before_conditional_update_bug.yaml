@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: a write that a later consumer makes is not compared with the read that caused it
 # The same with a status, and a conditional mark after the charge.
 topics:
   cmd:

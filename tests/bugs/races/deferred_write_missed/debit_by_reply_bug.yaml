@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: a write that a later consumer makes is not compared with the read that caused it
 # Balance is tested, the payout is sent, and the debit comes with the reply two topics later.
 topics:
   cmd:

@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: a write that a later consumer makes is not compared with the read that caused it
 # Checkout tests that no payment row exists, and enqueues; the worker charges and inserts.
 topics:
   cmd:

@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: a write that a later consumer makes is not compared with the read that caused it
 # The job has only its identifier; the worker loads the account from the withdrawal row.
 topics:
   ship:

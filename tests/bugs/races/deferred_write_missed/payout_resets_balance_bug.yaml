@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: a write that a later consumer makes is not compared with the read that caused it
 # Payout publishes the read balance, and the reply zeroes it; a deposit in between is lost.
 topics:
   e:

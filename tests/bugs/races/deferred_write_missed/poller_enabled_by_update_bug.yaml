@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: a write that a later consumer makes is not compared with the read that caused it
 # A status is tested under a lock, and a job row is re-armed by an update; the poller debits later.
 topics:
   a_events:

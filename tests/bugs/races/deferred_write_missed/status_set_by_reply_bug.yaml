@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: a write that a later consumer makes is not compared with the read that caused it
 # Checkout tests the status and sends a charge command; only the reply sets the status. Two clicks charge twice.
 topics:
   cmd:

@@ -1,0 +1,67 @@
+# The test only saves a message: the worker claims before it sends.
+# expect shop.start/race_freedom: proven
+topics:
+  commands:
+    fields: {id: string, account: string}
+    identity: id
+  replies:
+    fields: {id: string, account: string}
+    identity: id
+services:
+  shop:
+    tables:
+      accounts:
+        key: account
+        columns:
+          balance: int
+          held: int
+          status: [new, pending, paid, cancelled]
+          owner: {optional: string}
+        initial: present
+      inbox:
+        key: [handler, id]
+        bookkeeping: true
+        initial: absent
+    operations:
+      start:
+        request:
+          fields: {id: string, account: string}
+          identity: id
+        steps:
+        - transaction:
+          - insert: inbox
+            key: [start, input.id]
+            on_conflict: ignore
+            as: is_new
+          - if: is_new
+            then:
+            - {read: accounts, key: input.account, for_update: true, as: seen}
+            - if: seen.status == new
+              then:
+              - publish: commands
+                outbox: events
+                values: {id: input.id, account: input.account}
+      charge:
+        subscribe: commands
+        steps:
+        - transaction:
+          - insert: inbox
+            key: [charge, input.id]
+            on_conflict: ignore
+            as: is_new
+          - if: is_new
+            then:
+            - update: accounts
+              key: input.account
+              where: row.status == new
+              set: {status: paid}
+              as: is_claimed
+            - if: is_claimed
+              then:
+              - publish: replies
+                outbox: events
+                values: {id: input.id, account: input.account}
+runtime:
+  operations:
+    shop.start: {routing: round_robin}
+    shop.charge: {routing: round_robin, delivery: at_least_once}
