@@ -19,7 +19,7 @@ INVALID_TEXT = b"services: [\n"
 _SERVICE_NAMES = re.compile(rb"\b(billing|capacity|dispatch|tracking)(?=[:.])")
 # Edits of the model in freight/, as the old and the new text.
 FACT_REMOVALS = (
-    (b"parcel_scans: {ordering: {key: parcel_id}}", b"parcel_scans: {}"),
+    (b"{ordering: {key: parcel_id}, publish_order: preserved}", b"{}"),
     (b"billing.charge: {delivery: at_least_once}", b"billing.charge: {}"),
     (b"dispatch.book: {delivery: at_least_once}", b"dispatch.book: {}"),
     (b"      after_failure: block", b"      # after_failure: block"),
@@ -27,7 +27,7 @@ FACT_REMOVALS = (
     (b"      routing: {key: parcel_id}", b"      # routing: {key: parcel_id}"),
 )
 TOPIC_EDITS = (
-    (b"{ordering: {key: parcel_id}}", b"{ordering: {key: scan_id}}"),
+    (b"{ordering: {key: parcel_id}, publish", b"{ordering: {key: scan_id}, publish"),
     (b"    identity: order_id # Two", b"    identity: amount # Two"),
     (b"    identity: scan_id", b"    identity: location"),
 )

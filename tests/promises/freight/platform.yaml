@@ -26,4 +26,4 @@ externals:
 
 runtime:
   topics:
-    parcel_scans: {ordering: {key: parcel_id}}
+    parcel_scans: {ordering: {key: parcel_id}, publish_order: preserved}
