@@ -64,8 +64,12 @@ class ServiceContext(Value, frozen=True):
 
 
 def build_service_context(
-    relations: Relations, profile: ServiceProfile, bounds_override: Mapping[str, int]
+    relations: Relations,
+    profile: ServiceProfile,
+    bounds_override: Mapping[str, int],
+    finds_hazards: bool = True,
 ) -> ServiceContext:
+    """A caller that builds only slices needs no hazards, which take most of the time."""
     topic_sources = {topic: relations.topic_sources[topic] for topic in profile.subscribers}
     operations = profile.service.operations
     operation_facts = {
@@ -95,7 +99,7 @@ def build_service_context(
             if collision.operation in operations
         },
         merged_sends=tuple(sorted(set(_iter_merged_sends(relations, profile)))),
-        hazards=merge_hazards(iter_hazards(relations, profile)),
+        hazards=merge_hazards(iter_hazards(relations, profile)) if finds_hazards else (),
         compensations=tuple(name for name in profile.callees if _can_be_early(relations, name)),
         model_bounds=relations.bounds[None],
         bounds_override=dict(bounds_override),

@@ -82,6 +82,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `separates_keys` | a subscriber | an external, whose keys no other service sends |
     | `owns_keys` | a caller | an `overwrite` external, whose keys no other service sends |
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
+    | `reads_writes` | a reader | a table or a callee, whose lag makes it skip no work |
     | `shares_job_key` | a writer of polled rows | a target, to which the poller sends its key |
     | `scopes_sequence` | a receiver | a `sequence`, which no key has without the whole identity |
     | `invariants` | a writer of a table with an `invariant` | |
@@ -135,6 +136,8 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "counts_by" | "owns_keys" | "commits_first" | "shares_job_key" | "scopes_sequence":
             return None
+        case "reads_writes":
+            return None
         case _:
             assert_never(premise.kind)
 
@@ -179,6 +182,8 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"no other service overwrites its keys of {names}"
         case "commits_first":
             return f"{names} needs no row that it commits after the call"
+        case "reads_writes":
+            return f"no lag of {names} makes it skip work"
         case "shares_job_key":
             return f"each poller that finishes its job sends {names} the same key"
         case "retries_within":

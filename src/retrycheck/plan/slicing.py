@@ -170,9 +170,8 @@ def iter_obligation_ids(model: Model) -> Iterator[str]:
 
 def build_goal_slice(index: ModelIndex, goal: Goal, bounds_override: Mapping[str, int]) -> Slice:
     profile = index.profiles[get_service_name(goal.operation)]
-    return build_slice(
-        profile, build_service_context(index.relations, profile, bounds_override), goal
-    )
+    context = build_service_context(index.relations, profile, bounds_override, finds_hazards=False)
+    return build_slice(profile, context, goal)
 
 
 def build_requirement_slice(
@@ -186,6 +185,8 @@ def build_requirement_slice(
     operation_name, _, name = obligation_id.rpartition("/")
     profile = index.profiles[get_service_name(operation_name)]
     operation = profile.service.operations[operation_name]
-    context = build_service_context(index.relations, profile, bounds_override or {})
+    context = build_service_context(
+        index.relations, profile, bounds_override or {}, finds_hazards=False
+    )
     goal = create_requirement_goal(profile, context, operation, cast(RequirementName, name))
     return build_slice(profile, context, goal)

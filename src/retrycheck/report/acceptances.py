@@ -15,6 +15,7 @@ _ACCEPTING_REQUIREMENTS = {
     "ends_calls": "recoverability",
     "publishes_late": "recoverability",
     "commits_first": "recoverability",
+    "reads_writes": "recoverability",
     "owns_keys": "idempotency",
     "shares_job_key": "idempotency",
     "orders_locks": "recoverability",

@@ -2,7 +2,11 @@
 
 from collections.abc import Iterator
 
-from retrycheck.plan.hazards.call_cycles import iter_call_cycles, iter_lock_cycles
+from retrycheck.plan.hazards.call_cycles import (
+    iter_call_cycles,
+    iter_lock_cycles,
+    list_transitive_callees,
+)
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
 from retrycheck.plan.hazards.remote_reads import RemoteReads
@@ -31,6 +35,11 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
     remote_reads = RemoteReads(relations)
     finder = RouteFinder(relations.profiles, relations.sending_services)
     uncommitted_rows = UncommittedRows(finder)
+
+    def has_lagging_read(operation: str) -> bool:
+        steps = finder.get_profile(operation).footprints[operation].steps
+        return any(getattr(step, "lagging", False) for step in steps)
+
     for name, footprint in profile.footprints.items():
         if footprint.callees:
             yield from iter_call_cycles(relations, name)
@@ -39,6 +48,8 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_message_cycles(relations, name)
         yield from iter_early_callbacks(relations, name)
         yield from uncommitted_rows.iter_hazards(name)
+        if any(map(has_lagging_read, list_transitive_callees(relations, name))):
+            yield from uncommitted_rows.iter_lagging_reads(name)
         yield from iter_repeated_jobs(relations, finder, name)
         yield from _iter_partial_identities(relations, profile, name)
         yield from iter_shared_lookups(relations, name)

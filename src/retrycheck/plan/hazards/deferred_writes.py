@@ -47,7 +47,9 @@ def iter_deferred_writes(chains: Chains, name: str, reporters: list[str]) -> Ite
         return
     own = profiles[get_service_name(name)]
     footprint, followed = own.footprints[name], set[str]()
-    for service, tested_tables in tables.items():
+    polled_tables = {each.poll.table for each in own.service.operations.values() if each.poll}
+    can_send = footprint.sends or not polled_tables.isdisjoint(footprint.written_tables)
+    for service, tested_tables in tables.items() if can_send else ():
         for writer in _list_related_writers(profiles[service], tested_tables):
             followed |= chains.return_paths.collect_operations(name, writer)
     for table in footprint.written_tables:

@@ -13,6 +13,7 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import (
+    Call,
     Delete,
     Fail,
     If,
@@ -25,15 +26,16 @@ from retrycheck.model.steps import (
     Update,
     Write,
     get_blocks,
+    get_step_target,
     iter_steps,
 )
-from retrycheck.plan.data_flows import EXISTENCE
+from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
 from retrycheck.plan.hazards.cell_accesses import CellWrite, get_assignments
 from retrycheck.plan.profiles import ServiceProfile
 
 
 def iter_miss_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Update | Delete, Write]]:
-    """Yield each write with the work that needs its miss, on another table that some step tests.
+    """Yield each write with the work that needs its miss, on its table or on a tested one.
 
     A serializable transaction names the key of a miss, so it is left out if it has both steps.
     """
@@ -44,14 +46,77 @@ def iter_miss_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Update 
             if (
                 isinstance(work, Write)
                 and not work.bookkeeping
-                and work.table != miss.table
-                and _is_tested(profile, work.table)
+                and not _is_fallback_insert(miss, work)
+                and (work.table == miss.table or _is_tested(profile, work.table))
                 and not any(_is_serializable(step, miss, work) for step in steps)
             ):
                 yield miss, work
 
 
-def iter_match_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Write, Write]]:
+def _is_fallback_insert(miss: Update | Delete, work: Write) -> bool:
+    """Tell whether `work` inserts the missed row, and on a conflict fails or does the same."""
+    return (
+        isinstance(work, Insert)
+        and work.table == miss.table
+        and (work.on_conflict != "update" or get_assignments(work) == get_assignments(miss))
+    )
+
+
+def iter_hidden_writes(
+    profile: ServiceProfile, name: str
+) -> Iterator[tuple[Update | Delete, Write]]:
+    """Yield each write whose miss skips work, with the writes that are not committed by then.
+
+    Another input can miss those in turn, so that neither does the work on that target.
+    """
+    steps, block = profile.footprints[name].steps, profile.service.operations[name].steps
+    writes = [step for step in steps if isinstance(step, Write) and not step.bookkeeping]
+    for miss in (s for s in writes if isinstance(s, Update | Delete) and len(writes) > 1):
+        skipped = find_conditional_steps(block, miss, is_matched=True)
+        targets = {get_step_target(steps[i]) for i in skipped if is_marked_as_work(steps[i])}
+        if not targets:
+            continue
+        flow = profile.get_data_flow(name)
+        skipped |= {miss.index, *find_conditional_steps(block, miss, is_matched=False)}
+        for work in (each for each in writes if each.index not in skipped):
+            is_locked = (work.table, work.key) == (miss.table, miss.key)
+            if (
+                (work.index > miss.index or (flow.share_transaction(work, miss) and not is_locked))
+                and flow.can_both_run(work, miss)
+                and set(flow.list_conditions(work)) <= set(flow.list_conditions(miss))
+                and not any(_is_serializable(step, miss, work) for step in steps)
+                and not _is_rolled_back(steps, block, miss)
+                and _has_counterpart(profile, work.table, targets)
+            ):
+                yield miss, work
+
+
+def _has_counterpart(profile: ServiceProfile, table: str, targets: set[str]) -> bool:
+    """Tell whether work on one of `targets` can depend on a test of `table`."""
+    return any(
+        isinstance(test, Read | PrefixRead | Update | Delete)
+        and test.table == table
+        and test.binding is not None
+        and _decides_work(profile, name, test, targets)
+        for name, footprint in profile.footprints.items()
+        if table in footprint.tested_tables
+        for test in footprint.steps
+    )
+
+
+def _decides_work(profile: ServiceProfile, name: str, test: Step, targets: set[str]) -> bool:
+    flow = profile.get_data_flow(name)
+    work = (step for step in flow.steps if is_marked_as_work(step))
+    return any(get_step_target(step) in targets and flow.depends_on(step, test) for step in work)
+
+
+def _is_rolled_back(steps: tuple[Step, ...], block: tuple[Step, ...], miss: Write) -> bool:
+    """Tell whether a miss ends the attempt with a `fail` or a `rollback`."""
+    missed = (steps[index] for index in find_conditional_steps(block, miss, is_matched=False))
+    return any(isinstance(s, Fail) or (isinstance(s, Return) and s.rollback) for s in missed)
+
+
+def iter_match_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Write, Write | Call]]:
     """Yield each write that tests a column without assigning it, with the writes behind its match.
 
     Its row lock covers those of its own transaction.
@@ -65,9 +130,9 @@ def iter_match_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Write,
             continue
         flow = profile.get_data_flow(name)
         for work in (steps[i] for i in sorted(find_conditional_steps(block, test, True))):
-            is_work = isinstance(work, Write) and not work.bookkeeping
-            if is_work and not flow.share_transaction(test, work):
-                assert isinstance(work, Write)
+            is_work = isinstance(work, Write | Call) and not work.bookkeeping
+            if is_work and (isinstance(work, Call) or not flow.share_transaction(test, work)):
+                assert isinstance(work, Write | Call)
                 yield test, work
 
 

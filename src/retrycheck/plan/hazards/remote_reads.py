@@ -9,6 +9,8 @@ import itertools
 from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from retrycheck.model.expressions import Expression, InputField
 from retrycheck.model.steps import (
     Call,
@@ -21,6 +23,7 @@ from retrycheck.model.steps import (
     Update,
     Write,
     get_expressions,
+    get_step_target,
 )
 from retrycheck.plan.data_flows import EXISTENCE, DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import Channel, Footprint
@@ -40,9 +43,11 @@ from retrycheck.plan.hazards.deferred_writes import iter_deferred_writes
 from retrycheck.plan.hazards.missed_writes import (
     can_end_match,
     can_end_miss,
+    iter_hidden_writes,
     iter_match_work,
     iter_miss_work,
 )
+from retrycheck.plan.hazards.projections import Projection, can_project, iter_projections
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
@@ -56,7 +61,7 @@ class _DependentWrite(NamedTuple):
 
     With `is_sent`, the cell's value is among those of `work`, and not only in a condition. If
     `reader` is a write and the value is not sent, `work` depends on its miss, or with
-    `needs_match` on its match.
+    `needs_match` on its match. With `is_hidden`, it only is not committed at that miss.
     """
 
     reader: Step
@@ -66,6 +71,7 @@ class _DependentWrite(NamedTuple):
     write: CellWrite
     fails_on_miss: bool
     needs_match: bool = False
+    is_hidden: bool = False
 
     @property
     def miss(self) -> Update | Delete | None:
@@ -96,15 +102,22 @@ class RemoteReads:
         can_copy = _can_store_copy(profile.footprints[operation])
         matches = list(iter_match_work(profile, operation))
         can_store = can_store_read(profile.footprints[operation])
-        if not (misses or matches or has_remote_read or can_copy or can_store):
+        hidden_writes = list(iter_hidden_writes(profile, operation))
+        has_projection = can_project(profile.footprints[operation])
+        if not any(
+            (misses, matches, hidden_writes, has_remote_read, can_copy, can_store, has_projection)
+        ):
             return
         analysis = self._analyze_with_callees(operation)
         if can_store:
             yield from iter_stored_values(self._relations.profiles, analysis)
+        for projection in iter_projections(analysis) if has_projection else ():
+            yield from self._check_projection(analysis, projection)
         for dependent in (
             *(_iter_dependent_writes(analysis, self._can_fail) if has_remote_read else ()),
             *(_iter_copies(analysis) if can_copy else ()),
             *_iter_misses(analysis, misses),
+            *(each._replace(is_hidden=True) for each in _iter_misses(analysis, hidden_writes)),
             *_iter_matches(analysis, matches),
         ):
             for rival in self._list_rivals(dependent.cell):
@@ -183,30 +196,23 @@ class RemoteReads:
             for other in accesses.relied
         ) or any(
             can_overlap(write.cell, other.cell) and _are_conflicting(write, other)
-            for other in accesses.writes
+            for other in (() if dependent.is_hidden else accesses.writes)
         )
         if not changes or not has_conflict:
             return
-        target = dependent.work.target if isinstance(dependent.work, Call) else dependent.work.table
-        hazard = functools.partial(Hazard, operation.name, "repeats_test", target)
-        is_lagging = self._can_lag(dependent)
-        exclusions = (
-            () if is_lagging else self._iter_exclusions(analysis, dependent, rival, changes)
-        )
-        missing_facts: tuple[FactPath, ...] = ()
-        for facts in exclusions:
-            declared = {path: self._relations.facts.get(path) for path in facts}
-            if declared == facts:
-                yield hazard("", consumed_facts=tuple(Fact(*item) for item in facts.items()))
-                return
-            if all(declared[path] in (None, value) for path, value in facts.items()):
-                missing_facts = missing_facts or tuple(p for p in facts if declared[p] is None)
+        hazard = self._create_hazard(analysis, dependent, rival, changes)
+        if not hazard.reason:
+            yield hazard
+            return
         subject = f"{cell.table}.{cell.column}" if cell.column else f"the rows of {cell.table}"
         source = f" through {dependent.reader.target}" if isinstance(dependent.reader, Call) else ""
         verb = "writes" if isinstance(dependent.reader, Write) and dependent.is_sent else "reads"
         remedy = (
             "A write that misses locks nothing: read the row with `for_update` first, in one "
             "transaction with both writes."
+            if dependent.miss and not dependent.is_hidden
+            else "Each can miss the other's write, so that neither does the work. Commit that "
+            "write before the test, or lock one common row first."
             if dependent.miss
             else "Its row lock ends at the commit: put both writes in one transaction, or test it "
             "again in the `where` of the second."
@@ -220,11 +226,69 @@ class RemoteReads:
             if dependent.is_sent and write.kind == "set"
             else "Replace the read by a call that tests and reserves in one statement."
         )
+        relation = "commits" if dependent.is_hidden else "that depends on it"
         reason = (
             f"It {verb} {subject}{source}, and another input of {rival} can change that before the "
-            f"write to {write.cell.table} that depends on it. {remedy}"
+            f"write to {write.cell.table} {relation}. {remedy}"
         )
-        yield hazard(reason, missing_facts)
+        yield replace(hazard, reason=reason)
+
+    def _check_projection(
+        self, analysis: AccessAnalysis, projection: Projection
+    ) -> Iterator[Hazard]:
+        """An input that changes the source and also writes the copy is seen by the other checks."""
+        operation, (reader, cell, work, write) = analysis.operation, projection
+        dependent = _DependentWrite(reader, cell, True, work, write, False)
+
+        def list_writes(name: str, written: Cell) -> list[CellWrite]:
+            identity = operation.input.identity if name == operation.name else None
+            return [
+                each
+                for each in self._get_accesses(name).writes
+                if each.cell.column == written.column
+                and can_share_row(identity, each.cell, written)
+            ]
+
+        rivals = (name for name in self._list_rivals(cell) if list_writes(name, cell))
+        changer = next((name for name in rivals if not list_writes(name, write.cell)), None)
+        for copier in dict.fromkeys(
+            [operation.name, *self._list_rivals(write.cell)] if changer else ()
+        ):
+            copies = list_writes(copier, write.cell)
+            relied = self._get_accesses(copier).relied
+            if copies and any((c.table, c.column) == (cell.table, cell.column) for c in relied):
+                target = dependent._replace(cell=cell._replace(key=write.cell.key))
+                hazard = self._create_hazard(analysis, target, copier, copies)
+                reason = (
+                    f"Its write to {write.cell.table} stores what it has read of {cell.table}. "
+                    f"If {changer} changes that meanwhile, and another input of {copier} stores "
+                    "the new value first, the older one stays. Store the source's version too, "
+                    "and let the write ignore an older one, or lock the written row first."
+                )
+                yield replace(hazard, reason=reason) if hazard.reason else hazard
+
+    def _create_hazard(
+        self,
+        analysis: AccessAnalysis,
+        dependent: _DependentWrite,
+        rival: str,
+        changes: list[CellWrite],
+    ) -> Hazard:
+        """Its `reason` is empty if a lock or a member excludes `changes`, and else a stand-in."""
+        target = get_step_target(dependent.work)
+        hazard = functools.partial(Hazard, analysis.operation.name, "repeats_test", target)
+        is_lagging = self._can_lag(dependent)
+        exclusions = (
+            () if is_lagging else self._iter_exclusions(analysis, dependent, rival, changes)
+        )
+        missing_facts: tuple[FactPath, ...] = ()
+        for facts in exclusions:
+            declared = {path: self._relations.facts.get(path) for path in facts}
+            if declared == facts:
+                return hazard("", consumed_facts=tuple(Fact(*item) for item in facts.items()))
+            if all(declared[path] in (None, value) for path, value in facts.items()):
+                missing_facts = missing_facts or tuple(p for p in facts if declared[p] is None)
+        return hazard(f"{rival} can interfere.", missing_facts)
 
     def _iter_exclusions(
         self,
@@ -235,14 +299,15 @@ class RemoteReads:
     ) -> Iterator[dict[FactPath, FactValue]]:
         """Yield the facts of each mechanism that keeps `changes` from the read until the write."""
         key, name = dependent.cell.key, analysis.operation.name
-        for lock in sorted(analysis.collect_locks(dependent.reader, dependent.work), key=repr):
+        steps = sorted((dependent.reader, dependent.work), key=lambda step: step.index)
+        for lock in sorted(analysis.collect_locks(*steps), key=repr):
             positions = locate_lock(lock, key)
             if positions and all(
                 positions in (locate_lock(each, other.cell.key) for each in other.locks)
                 for other in changes
             ):
                 path = ("services", lock.service, "connection_loss")
-                is_local = isinstance(dependent.reader, Write) and isinstance(dependent.work, Write)
+                is_local = Call not in map(type, steps)
                 yield {path: "excluded"} if lock.needs_connection and not is_local else {}
         facts = self._relations.facts
         pool, routing = (facts.get(("operations", name, each)) for each in ("pool", "routing"))
@@ -345,7 +410,7 @@ def _iter_misses(
 
 
 def _iter_matches(
-    analysis: AccessAnalysis, matches: list[tuple[Write, Write]]
+    analysis: AccessAnalysis, matches: list[tuple[Write, Write | Call]]
 ) -> Iterator[_DependentWrite]:
     for test, work in matches:
         ignored_columns = {EXISTENCE, *get_assignments(test)}
@@ -356,8 +421,14 @@ def _iter_matches(
 
 
 def _is_change_noticed(flow: DataFlow, dependent: _DependentWrite, change: CellWrite) -> bool:
-    """Tell whether the write misses after `change`, and no other stale work ignores that."""
+    """Tell whether the write misses after `change`, and no other stale work ignores that.
+
+    A hidden write is harmless if `change` is made only after a test of its cell.
+    """
     cell, write, work = dependent.cell, dependent.write, dependent.work
+    if dependent.is_hidden:
+        tested = {(each.table, each.column) for each in change.tested - {change.cell}}
+        return (write.cell.table, write.cell.column) in tested
     is_compared = any(cell._replace(column=name) in write.compared for name in change.columns)
     if not is_compared and (dependent.is_sent or cell not in write.tested):
         return False

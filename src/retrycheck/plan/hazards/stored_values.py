@@ -23,9 +23,13 @@ _Carrier = Insert | Update | Publish
 
 
 def can_store_read(footprint: Footprint) -> bool:
-    """Tell whether a row or a message gets a value from a binding."""
-    values = (value for step in footprint.steps for _, value in _list_stored_values(step))
-    return any(isinstance(node, Binding | BindingMember) for node in iter_nodes(values))
+    """Tell whether a row or a message gets a value from a binding, or from another column."""
+    return any(
+        isinstance(node, Binding | BindingMember) or (type(node) is RowColumn and node.name != name)
+        for step in footprint.steps
+        for name, value in _list_stored_values(step)
+        for node in iter_nodes([value])
+    )
 
 
 def iter_stored_values(
@@ -37,7 +41,11 @@ def iter_stored_values(
     for step in (step for step in analysis.flow.steps if isinstance(step, _Carrier)):
         target = step.topic if isinstance(step, Publish) else step.table
         for name, value in _list_stored_values(step):
-            for cell in sorted(analysis.collect_cells([value]), key=repr):
+            cells = analysis.collect_cells([value])
+            for node in iter_nodes([value]):
+                if isinstance(node, RowColumn) and isinstance(step, Write) and node.name != name:
+                    cells.add(analysis.create_cell(step, node.name))
+            for cell in sorted(cells, key=repr):
                 is_moved = cell.table.endswith(f".{target}") and not _is_computed(analysis, value)
                 if not cell.column or identity <= set(cell.key) or is_moved:
                     continue
@@ -92,15 +100,19 @@ def _writes_back(
         if (value := get_assignments(step).get(cell.column)) is None:
             continue
         sources = [flow.steps[u.step_index] for u in flow.collect_uses([value]) if u.member == name]
-        is_carried = (is_input and name in flow.collect_fields([value])) or any(
-            isinstance(source, Read) and source.table == table for source in sources
+        is_carried = (
+            (is_input and name in flow.collect_fields([value]))
+            or (step.table == table and RowColumn(name) in flow.iter_nodes([value]))
+            or any(isinstance(source, Read) and source.table == table for source in sources)
         )
         # A value that also uses the cell is computed anew, and the search of `writer` covers it.
         if is_carried and any(
             (write.cell.table, write.cell.column) == (cell.table, cell.column)
             and RowColumn(cell.column) not in flow.iter_nodes([value])
             and write.cell not in write.tested | analysis.collect_cells([value])
-            and not any(each.table == cell.table for each in write.compared)
+            and not any(
+                each.table == cell.table and each.column in write.columns for each in write.compared
+            )
             for write in analysis.iter_writes(step)
         ):
             return True

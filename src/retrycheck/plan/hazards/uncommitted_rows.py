@@ -29,6 +29,7 @@ from retrycheck.model.steps import (
     Step,
     Update,
     Write,
+    get_step_target,
 )
 from retrycheck.plan.continuations import map_effect_times
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
@@ -117,6 +118,53 @@ class UncommittedRows:
                         yield from self._iter_blocked_commits(write, change, reaction)
                     if indexes & queued and self._loses_work(reaction):
                         yield from self._iter_lost_jobs(name, indexes, key, write, reaction)
+
+    def iter_lagging_reads(self, name: str) -> Iterator[Hazard]:
+        """Yield each replica's answer for which `name` skips work, though the write has preceded.
+
+        The write is its own or a callee's, or that of a sender on the way to its input.
+        """
+        finder = self._finder
+        for called in finder.iter_called_steps(name):
+            read = called.step
+            if not (isinstance(read, Read | PrefixRead) and read.lagging):
+                continue
+            start = Route(name, called.entry.index, finder.resolve_terms(called, get_key(read)))
+            for route in finder.list_routes(start):
+                for write in self._iter_preceding_writes(route, called):
+                    reactions = (
+                        reaction
+                        for change in self._iter_changes(write)
+                        for reaction in self._list_reactions(write.operation, change)
+                        if reaction.reader == called.operation
+                        and reaction.route[:2] == (name, called.entry.index)
+                    )
+                    if any(self._loses_work(each, route.length == 0) for each in reactions):
+                        reason = (
+                            f"It acts on a `lagging` read of {read.table} in {called.operation}, "
+                            f"which can miss the write that {route.operation} has made before, "
+                            "and then skips its work. Read the primary, or `fail` until the "
+                            "write shows."
+                        )
+                        yield Hazard(name, "reads_writes", get_step_target(called.entry), reason)
+                        return
+
+    def _iter_preceding_writes(self, route: Route, reader: CalledStep) -> Iterator[CalledStep]:
+        """Yield the writes of the row that `reader` reads, up to the first step of `route`."""
+        finder, profile = self._finder, self._finder.get_profile(route.operation)
+        times = map_effect_times(profile.service.operations[route.operation])
+        flow = profile.get_data_flow(route.operation)
+        for called in finder.iter_called_steps(route.operation):
+            if (
+                isinstance(called.step, Insert | Update)
+                and called.step.table == get_step_target(reader.step)
+                and finder.get_profile(called.operation) is finder.get_profile(reader.operation)
+                and times[called.entry.index] <= times[route.step_index]
+                and (route.length > 0 or called.entry.index != route.step_index)
+                and flow.can_both_run(called.entry, flow.steps[route.step_index])
+                and finder.resolve_terms(called, called.step.key)[: len(route.key)] == route.key
+            ):
+                yield called
 
     def _gives_input(self, called: CalledStep, is_queued: bool = False) -> bool:
         step, service = called.step, self._finder.get_profile(called.operation).service
@@ -217,14 +265,14 @@ class UncommittedRows:
         is_start = route.operation == name and route.step_index in indexes
         return is_start and route.length > 0 and route.key == key[: len(route.key)]
 
-    def _loses_work(self, reaction: _Reaction) -> bool:
-        """Tell whether an early attempt settles an input that no caller can repeat."""
+    def _loses_work(self, reaction: _Reaction, counts_requests: bool = False) -> bool:
+        """Tell whether an early attempt settles an input. A caller can repeat a request."""
         name = reaction.route.operation
         profile = self._finder.get_profile(name)
         operation, steps = profile.service.operations[name], profile.footprints[name].steps
         return (
             reaction.skips_work
-            and operation.kind != "request"
+            and (counts_requests or operation.kind != "request")
             and "recoverability" not in operation.opt_outs
             and bool(_collect_statuses(steps, reaction.early))
             and (

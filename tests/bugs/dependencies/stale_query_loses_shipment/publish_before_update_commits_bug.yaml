@@ -1,5 +1,4 @@
-# expect u.b/recoverability: not_proven
-# expected failure: every answer of a bookkeeping query is in the baseline
+# expect s.a/recoverability: not_proven
 # Publish before the commit of an update; the subscriber queries the status and skips.
 topics:
   ship:

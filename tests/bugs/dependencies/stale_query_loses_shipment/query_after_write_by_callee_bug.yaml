@@ -1,5 +1,4 @@
 # expect s.a/recoverability: not_proven
-# expected failure: every answer of a bookkeeping query is in the baseline
 # Write by a callee, then query its replica and skip the shipment.
 topics:
   a_events:

@@ -1,5 +1,4 @@
 # expect u.b/recoverability: not_proven
-# expected failure: every answer of a bookkeeping query is in the baseline
 # Outbox publish; the subscriber's query reads a replica and skips.
 topics:
   ship:

@@ -1,5 +1,4 @@
 # expect s.a/race_freedom: not_proven
-# expected failure: work that a missed update skips is not judged
 # Join by conditional writes on two tables in read committed; nobody ships.
 topics:
   ship:

@@ -1,5 +1,4 @@
 # expect c.b/race_freedom: not_proven
-# expected failure: an older projection can overwrite a newer one
 # Thin event in one service: read the source, store the copy.
 topics:
   e:

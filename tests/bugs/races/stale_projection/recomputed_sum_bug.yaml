@@ -1,5 +1,4 @@
 # expect s.b/race_freedom: not_proven
-# expected failure: an older projection can overwrite a newer one
 # Recompute a total from its rows and store it; an older total overwrites a newer.
 topics:
   e:

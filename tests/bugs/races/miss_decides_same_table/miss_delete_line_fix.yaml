@@ -1,0 +1,51 @@
+# The row is locked first.
+# expect shop.remove/race_freedom: proven
+services:
+  shop:
+    tables:
+      lines:
+        key: sku
+        columns: {count: int}
+        initial: any
+      inbox: {key: request_id, initial: absent, bookkeeping: true}
+    operations:
+      add:
+        request:
+          fields: {request_id: string, sku: string}
+          identity: request_id
+        steps:
+        - transaction:
+          - {insert: inbox, key: input.request_id, on_conflict: ignore, as: is_new}
+          - if: is_new
+            then:
+            - insert: lines
+              key: input.sku
+              values: {count: 1}
+              on_conflict: update
+              set: {count: row.count + 1}
+      remove:
+        request:
+          fields: {request_id: string, sku: string}
+          identity: request_id
+        steps:
+        - transaction:
+          - {insert: inbox, key: input.request_id, on_conflict: ignore, as: is_new}
+          - if: not is_new
+            then:
+            - {return: ok}
+          - {read: lines, key: input.sku, for_update: true, as: line}
+          - if: not exists(line)
+            then:
+            - {return: ok}
+          - update: lines
+            key: input.sku
+            where: row.count > 1
+            set: {count: row.count - 1}
+            as: is_reduced
+          - if: not is_reduced
+            then:
+            - {delete: lines, key: input.sku}
+runtime:
+  operations:
+    shop.add: {routing: round_robin}
+    shop.remove: {routing: round_robin}

@@ -1,0 +1,40 @@
+# The copy ignores an older version.
+# expect shop.refresh/race_freedom: proven
+topics:
+  changes:
+    fields: {id: string, account: string}
+    identity: id
+  edits:
+    fields: {id: string, account: string, address: string, version: sequence}
+    identity: id
+services:
+  shop:
+    tables:
+      accounts:
+        key: account
+        columns: {address: string, version: int, is_active: bool}
+        initial: present
+      copies:
+        key: account
+        columns: {address: string, version: int, is_listed: bool}
+        initial: present
+    operations:
+      edit:
+        subscribe: edits
+        steps:
+        - update: accounts
+          key: input.account
+          where: row.version < input.version
+          set: {address: input.address, version: input.version}
+      refresh:
+        subscribe: changes
+        steps:
+        - {read: accounts, key: input.account, as: seen}
+        - update: copies
+          key: input.account
+          where: row.version < seen.version
+          set: {address: seen.address, version: seen.version}
+runtime:
+  operations:
+    shop.edit: {routing: round_robin, delivery: at_least_once}
+    shop.refresh: {routing: round_robin, delivery: at_least_once}
