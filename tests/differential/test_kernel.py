@@ -208,3 +208,8 @@ def test_upsert_that_ignores_its_values_is_caught(monkeypatch):
     monkeypatch.setattr(PointLowering, "_lower_statement", lower_faulty_statement)
     with pytest.raises(DisagreementError):
         compare_focused_slices("upserts")
+
+
+@pytest.mark.xfail(strict=True, raises=DisagreementError, reason="the kernel has fewer states")
+def test_counter_in_an_expiring_table_has_equal_states():
+    assert compare_random_model(6_001_774)["states"]
