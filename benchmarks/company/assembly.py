@@ -17,12 +17,12 @@ from benchmarks.company.designs import (
     iter_steps,
 )
 from benchmarks.company.files import render_service_files, render_shared_files, render_topic_files
+from benchmarks.company.forwarding import iter_forwards
 from benchmarks.company.fragments import (
     MAX_CALL_DEPTH,
     Callee,
     Catalog,
     choose_topic,
-    get_forward_targets,
 )
 from benchmarks.company.handlers import render_steps
 from benchmarks.company.patterns import PATTERNS, get_pattern_bugs
@@ -121,8 +121,7 @@ def generate_company(seed: int, scale: float = 1, **options: Any) -> Company:
             designer.design_service_facts()
         _add_operations(designer, topics, operation_count)
         _register_callees(service, catalog)
-        if not is_legacy:
-            _register_forward_targets(service, catalog)
+        catalog.forwards += iter_forwards(service, service.handlers)
         services.append(service)
     for aggregate in wide_aggregates:
         add_wide_aggregate(rng.choice(services), aggregate)
@@ -249,13 +248,6 @@ def _declare_publish_orders(topics: list[Topic], services: list[Service]) -> Non
     for topic in topics:
         if publisher_counts[topic.name] > 1:
             topic.publish_order = "none"
-
-
-def _register_forward_targets(service: Service, catalog: Catalog) -> None:
-    for handler in service.handlers:
-        if handler.topic:
-            targets = catalog.forward_targets.setdefault(handler.topic, set())
-            targets.update(get_forward_targets(handler))
 
 
 def _register_callees(service: Service, catalog: Catalog) -> None:

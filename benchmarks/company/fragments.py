@@ -17,6 +17,13 @@ from benchmarks.company.designs import (
     Topic,
     iter_fragment_steps,
 )
+from benchmarks.company.forwarding import (
+    Forward,
+    collect_colliding_targets,
+    get_channel,
+    get_forward_targets,
+    iter_forwards,
+)
 from benchmarks.company.handlers import reads_current_row
 from benchmarks.company.vocabulary import (
     EXTERNALS,
@@ -41,24 +48,13 @@ class Callee:
 class Catalog:
     """What a handler can use from other services, by the name of an identifier field.
 
-    `forward_targets` has, for each topic, the receivers to which a subscriber forwards the identity
-    of its messages. A second such subscriber would send other fields under the same identity.
+    `forwards` has those of the services that are complete.
     """
 
     options: CompanyOptions
     topics: dict[str, list[Topic]] = field(default_factory=dict)
     callees: dict[str, list[Callee]] = field(default_factory=dict)
-    forward_targets: dict[str, set[str]] = field(default_factory=dict)
-
-
-def get_forward_targets(handler: Handler) -> set[str]:
-    """Return the topics and operations to which `handler` sends the identity of its input."""
-    return {
-        step.get("publish") or step["call"]
-        for step in iter_fragment_steps(handler)
-        if "." in step.get("call", "")
-        or ("publish" in step and step["values"]["event_id"] != "fresh()")
-    }
+    forwards: list[Forward] = field(default_factory=list)
 
 
 def _list_upstream_topics(service: Service, topic: str | None) -> set[str]:
@@ -90,7 +86,14 @@ class FragmentGenerator:
         self.used_targets: set[str | None] = {
             target for other in service.handlers for target in get_forward_targets(other)
         }
-        self.colliding_targets = catalog.forward_targets.get(handler.topic or "", set())
+        # Their subscribers use the handler's rows, and could get a message before its commit.
+        self._overtaking_topics = {
+            other.topic
+            for other in service.handlers
+            if other.aggregate is handler.aggregate and not service.is_legacy
+        }
+        self._channel = get_channel(service, handler)
+        self._forwards = [*catalog.forwards, *iter_forwards(service, [*service.handlers, handler])]
         self.used_targets.add(handler.topic)
         if not service.is_legacy:
             self.used_targets.update(_list_upstream_topics(service, handler.topic))
@@ -106,6 +109,9 @@ class FragmentGenerator:
     def build_provider_key(self, purpose: str) -> list[str]:
         """Return a key that no other subscriber of the handler's topic sends."""
         return [*([] if self.is_legacy else [self.service_name]), purpose, self.identity]
+
+    def _collect_colliding_targets(self) -> set[str]:
+        return set() if self.is_legacy else collect_colliding_targets(self._forwards, self._channel)
 
     def flip_coin(self, probability: float) -> bool:
         return self.rng.random() < probability
@@ -206,19 +212,26 @@ class FragmentGenerator:
         available = {*handler.fields, "event_id"}
         if has_fresh_id and handler.aggregate.has_version and reads_current_row(handler):
             available.add("version")
+        is_forward = not (has_fresh_id or self.is_legacy)
         topics = [
             topic
             for identifier in self.identifiers
             for topic in self.catalog.topics.get(identifier, ())
             if topic.entity.key == identifier
             and topic.name not in self.used_targets
-            and (has_fresh_id or topic.name not in self.colliding_targets)
+            and not (is_forward and (self._channel, topic.name) in self.catalog.forwards)
             and (topic.accepts_direct_publish or not is_direct)
             and self._can_fill_fields(topic.fields, available)
         ]
         if not topics:
             return []
         topic = choose_topic(topics, self.rng)
+        if is_direct and topic.name in self._overtaking_topics:
+            return []
+        if not has_fresh_id:
+            if topic.name in self._collect_colliding_targets():
+                return []
+            self._forwards.append((self._channel, topic.name))
         self.used_targets.add(topic.name)
         values = self._fill_fields(topic.fields, "fresh()" if has_fresh_id else self.identity)
         return [{"publish": topic.name, "values": values}]
@@ -282,6 +295,7 @@ class FragmentGenerator:
     def _generate_operation_call(self, may_decline: bool, earlier_steps: list[Step]) -> list[Step]:
         candidates = self.catalog.callees.get(self.rng.choice(self.identifiers))
         available = {*self.handler.fields, "request_id"} - {"version"}
+        colliding_targets = self._collect_colliding_targets()
         for _ in range(CALLEE_SAMPLE_SIZE if candidates else 0):
             assert candidates
             # Older operations have more callers.
@@ -289,7 +303,7 @@ class FragmentGenerator:
             refusals = [status for status in callee.statuses if status != "ok"]
             if (
                 callee.name not in self.used_targets
-                and callee.name not in self.colliding_targets
+                and callee.name not in colliding_targets
                 and not callee.name.startswith(f"{self.service_name}.")
                 and (may_decline or not refusals)
                 and self._can_fill_fields(callee.handler.fields, available)
@@ -298,6 +312,7 @@ class FragmentGenerator:
         else:
             return []
         self.used_targets.add(callee.name)
+        self._forwards.append((self._channel, callee.name))
         self.handler.call_depth = max(self.handler.call_depth, callee.handler.call_depth + 1)
         values = self._fill_fields(callee.handler.fields, self.identity)
         call: Step = {"call": callee.name, "values": values}

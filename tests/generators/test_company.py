@@ -14,8 +14,9 @@ from benchmarks.company.patterns import PATTERNS, get_pattern_bugs
 from benchmarks.company.summary import compute_statistics
 from benchmarks.company.wide.bugs import WIDE_BUGS
 from retrycheck.model.loader import ModelLoader
+from retrycheck.plan.contexts import build_service_context
 from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.plan.slicing import build_slice, create_requirement_goal, iter_obligation_ids
 from retrycheck.schema.findings import CHAIN_KIND
 from tests.support.models import REPOSITORY_ROOT
 from tests.support.runs import get_obligations, run_model
@@ -34,7 +35,14 @@ def small_company():
 def build_slices(files):
     model = ModelLoader().load(files).model
     index = ModelIndex(model)
-    return {name: build_requirement_slice(index, name) for name in iter_obligation_ids(model)}
+    slices = {}
+    for profile in index.profiles.values():
+        context = build_service_context(index.relations, profile, {})
+        for operation in profile.service.operations.values():
+            for name in operation.requirements:
+                goal = create_requirement_goal(profile, context, operation, name)
+                slices[f"{operation.name}/{name}"] = build_slice(profile, context, goal)
+    return slices
 
 
 def test_company_has_the_customers_size(company):
@@ -60,6 +68,10 @@ def test_one_handler_in_ten_is_wide_in_each_shape_and_design(company):
     aggregates = [each for service in company.services for each in service.wide_aggregates]
     assert len({(each.shape, each.design) for each in aggregates}) == 18
     assert {each.is_bug_rare for each in aggregates if each.bug} == {False, True}
+
+
+def test_no_identity_reaches_a_receiver_on_two_routes(company):
+    assert ModelIndex(ModelLoader().load(company.files).model).relations.identity_collisions == {}
 
 
 def test_wide_edit_changes_one_operation(small_company):

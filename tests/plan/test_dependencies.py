@@ -217,6 +217,33 @@ def test_a_receiver_duplicates_only_with_values_that_its_sender_sends(condition,
     assert check_obligation(text, "shop.place/idempotency").verdict == verdict
 
 
+@pytest.mark.parametrize(
+    ("function", "verdicts"),
+    [
+        ("cascades.constrain_sender", {"shop.place/idempotency": "unknown"}),
+        ("hazards.collection.iter_message_cycles", {"shop.place/recoverability": "unknown"}),
+    ],
+)
+def test_an_error_in_one_analysis_costs_only_the_verdicts_that_need_it(
+    function, verdicts, monkeypatch
+):
+    def raise_error(*arguments):
+        if "audit.log" not in arguments:
+            raise KeyError("defect")
+        return ()
+
+    monkeypatch.setattr(f"retrycheck.plan.{function}", raise_error)
+    document = yaml.safe_load(CASCADE.replace("CONDITION", "input.amount > 0"))
+    request = {"fields": {"id": "string"}, "identity": "id"}
+    document["services"]["audit"] = {
+        "operations": {"log": {"request": request, "steps": {"call": "psp"}}}
+    }
+    report = run_model(load_document(document))
+    unaffected = {"audit.log/idempotency": "disproven", "audit.log/race_freedom": "proven"}
+    assert get_verdicts(report).items() >= (verdicts | unaffected).items()
+    assert all("KeyError('defect')" in get_obligations(report)[name].reason for name in verdicts)
+
+
 CASES_DIRECTORY = REPOSITORY_ROOT / "tests" / "cases" / "plan"
 
 

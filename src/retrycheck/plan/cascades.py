@@ -5,6 +5,7 @@ from retrycheck.plan.fixpoint import Fixpoint
 from retrycheck.plan.graph import PremiseGraph
 from retrycheck.plan.groups import RepeatEdge
 from retrycheck.plan.premises import Premise
+from retrycheck.plan.results import create_unknown
 from retrycheck.plan.segments import constrain_sender, get_sent_literals
 from retrycheck.schema.values import Scalar
 
@@ -81,7 +82,11 @@ class CascadeFinder:
         receiver = rest[0] if rest else None
         if receiver is None or receiver.result.verdict != "disproven":
             return rest
-        all_constraints = constrain_sender(edge, constraints, receiver)
+        try:
+            all_constraints = constrain_sender(edge, constraints, receiver)
+        except Exception as error:  # A defect must cost only the verdicts that need this chain.
+            reason = f"A fault prevented a counterexample across operations: {error!r}."
+            return (edge.check.create_outcome(create_unknown("fault", reason)),)
         if all_constraints is None:
             return ()
         first = self._get_segment(edge.check.get_segment_check(all_constraints, edge.step))

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from retrycheck.plan.assumptions import ASSUMPTIONS
 from retrycheck.plan.blockers import Blocker
+from retrycheck.plan.doubts import Doubt, apply_doubts
 from retrycheck.plan.facts import is_replay_path
 from retrycheck.plan.features import CORE_FEATURES, get_fact_feature, parse_features
 from retrycheck.plan.footprints import Footprint
@@ -131,12 +132,13 @@ class Check:
     """One task. `outcome` is set only to a durable, cacheable result, and then never changes.
 
     `task` has the reduced slice, and the premises follow from the whole one, which is `source`.
-    `context_premises` follow from the
+    `context_premises` and `doubts` follow from the
     context of the service rather than from the slice.
     """
 
     __slots__ = (
         "_derived_checks",
+        "doubts",
         "facts_digest",
         "key",
         "outcome",
@@ -153,7 +155,9 @@ class Check:
         goal: Goal,
         layers: Layers,
         context_premises: frozenset[Premise] = frozenset(),
+        doubts: tuple[Doubt, ...] = (),
     ) -> None:
+        self.doubts = doubts
         self.source = slice_ = replace(shared.slice, goal=goal)
         reduced, digest = shared.get_reduced_slice(goal)
         self.task = CheckTask(reduced, *layers)
@@ -214,7 +218,7 @@ class Check:
         )
         required = self.static_premises if result.method == "rule" else premises
         declared_facts = tuple(fact for fact in facts if not is_replay_path(fact.path))
-        result = replace(result, consumed_facts=declared_facts)
+        result = apply_doubts(replace(result, consumed_facts=declared_facts), self.doubts)
         # The marker is no consumed fact, so a proof can carry over from a slice without it.
         deliveries = {fact.path[1] for fact in facts if fact.path[2] in ("delivery", "drop")}
         if any(f.path[2] == "message_expiry" and f.path[1] in deliveries for f in slice_.facts):
@@ -241,7 +245,9 @@ class Check:
         if name not in self._derived_checks:
             goal = replace(self.source.goal, input_constraints=constraints, repeat_step=repeat_step)
             layers = self.layers._replace(use_rules=False)
-            self._derived_checks[name] = Check(self.shared, goal, layers, self.static_premises)
+            self._derived_checks[name] = Check(
+                self.shared, goal, layers, self.static_premises, self.doubts
+            )
         return self._derived_checks[name]
 
 

@@ -13,6 +13,8 @@ import msgspec
 from retrycheck.model.declarations import External, Message, Operation
 from retrycheck.plan.callee_values import iter_shared_values
 from retrycheck.plan.collisions import IdentityCollision
+from retrycheck.plan.doubt_sources import iter_doubts
+from retrycheck.plan.doubts import Doubt
 from retrycheck.plan.facts import create_replay_fact, is_replay_path, iter_declarable_paths
 from retrycheck.plan.footprints import Channel, Footprint, get_output_channel
 from retrycheck.plan.hazards.collection import iter_hazards
@@ -49,6 +51,7 @@ class ServiceContext(Value, frozen=True):
     operation_facts: dict[str, tuple[Fact, ...]]
     identity_collisions: dict[tuple[Channel, IdentityCollision], str]
     hazards: tuple[Hazard, ...]
+    doubts: tuple[Doubt, ...]
     merged_sends: tuple[Premise, ...]
     compensations: tuple[str, ...]
     model_bounds: Bounds
@@ -101,6 +104,7 @@ def build_service_context(
         merged_sends=tuple(sorted(set(_iter_merged_sends(relations, profile)))),
         hazards=merge_hazards(iter_hazards(relations, profile)) if finds_hazards else (),
         compensations=tuple(name for name in profile.callees if _can_be_early(relations, name)),
+        doubts=tuple(sorted({d for n in operations for d in iter_doubts(relations, profile, n)})),
         model_bounds=relations.bounds[None],
         bounds_override=dict(bounds_override),
     )

@@ -1,8 +1,8 @@
 """The continuations of an operation: the pollers and subscribers that finish its work."""
 
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping, Set
 
-from retrycheck.model.declarations import Operation
+from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Constant, RowColumn, iter_subexpressions
 from retrycheck.model.steps import (
     Call,
@@ -18,24 +18,31 @@ from retrycheck.model.steps import (
 
 
 def find_continuations(
-    operation: Operation, service_operations: Collection[Operation]
+    operation: Operation, service_operations: Collection[Operation], tables: Mapping[str, Table]
 ) -> list[str]:
     """Return the sorted names of the other operations that `operation` feeds, transitively."""
+    final_tables = {name for name, table in tables.items() if table.final_state}
     found, pending = {operation.name}, [operation]
     while pending:
         source = pending.pop()
         for other in service_operations:
-            if other.name not in found and _is_continued_by(source, other):
+            if other.name not in found and _is_continued_by(source, other, final_tables):
                 found.add(other.name)
                 pending.append(other)
     return sorted(found - {operation.name})
 
 
-def _is_continued_by(source: Operation, consumer: Operation) -> bool:
-    """A subscriber continues `source` only if it can run before a write that it depends on."""
+def _is_continued_by(source: Operation, consumer: Operation, final_tables: Set[str]) -> bool:
+    """A subscriber must be able to overtake a write that it needs, or to finish a written row."""
     feeding_steps = list_feeding_steps(source, consumer)
     if consumer.poll is not None or not feeding_steps:
         return bool(feeding_steps)
+    own, other = (
+        {step.table for step in iter_steps(each.steps) if isinstance(step, Write)}
+        for each in (source, consumer)
+    )
+    if own & other & final_tables:
+        return True
     tables = {
         step.table
         for step in iter_steps(consumer.steps)

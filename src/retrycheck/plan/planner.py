@@ -135,6 +135,7 @@ class ServicePlan:
                     footprints = footprints | {o.name: compute_footprint(o) for o in members}
                 self._slices[slice_key] = SharedSlice(slice_, footprints, self._key_salt)
             shared, premises = self._slices[slice_key], self._static.collect_goal_premises(goal)
+            doubts = tuple(each for each in self.context.doubts if each.operation == goal.operation)
             # The last two are all that a check reads of the service's other operations.
             key = (
                 name[0],
@@ -142,11 +143,12 @@ class ServicePlan:
                 shared.facts_digest,
                 self._layers,
                 premises,
+                doubts,
                 collect_invariant_premises(replace(shared.slice, goal=goal), shared.footprints),
                 frozenset(iter_lock_premises(shared.slice.operation, shared.footprints)),
             )
             self._members[name] = self._known_members.get(key) or self._create_member(
-                Check(shared, goal, self._layers, premises)
+                Check(shared, goal, self._layers, premises, doubts)
             )
             self._known_members[key] = self._members[name]
         return self._members[name]

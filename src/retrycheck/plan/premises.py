@@ -85,6 +85,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `reads_writes` | a reader | a table or a callee, whose lag makes it skip no work |
     | `shares_job_key` | a writer of polled rows | a target, to which the poller sends its key |
     | `scopes_sequence` | a receiver | a `sequence`, which no key has without the whole identity |
+    | `is_analyzed` | an operation, whose analysis of hazards raises no error | the same |
     | `invariants` | a writer of a table with an `invariant` | |
     """
 
@@ -136,7 +137,7 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "counts_by" | "owns_keys" | "commits_first" | "shares_job_key" | "scopes_sequence":
             return None
-        case "reads_writes":
+        case "reads_writes" | "is_analyzed":
             return None
         case _:
             assert_never(premise.kind)
@@ -178,6 +179,8 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"{senders} counts {names} " + (f"per {scope}" if scope else "in one row")
         case "scopes_sequence":
             return f"each key with {names} tells its inputs apart"
+        case "is_analyzed":
+            return "its steps have no hazard"
         case "owns_keys":
             return f"no other service overwrites its keys of {names}"
         case "commits_first":

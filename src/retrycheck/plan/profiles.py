@@ -116,7 +116,11 @@ class ServiceProfile:
                 else other.poll and other.poll.table in footprint.written_tables
                 for other in self._consumers
             )
-            names = find_continuations(operation, self._consumers) if can_feed else ()
+            names = (
+                find_continuations(operation, self._consumers, self.service.tables)
+                if can_feed
+                else ()
+            )
             self._continuations[operation.name] = tuple(names)
         return self._continuations[operation.name]
 

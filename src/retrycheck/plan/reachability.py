@@ -1,7 +1,7 @@
 """The steps that an attempt can reach if the values of some fields and bindings are known."""
 
 import operator
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Container, Mapping
 from typing import Any
 
 from retrycheck.model.expressions import Binary, Constant, Expression, Unary
@@ -90,3 +90,9 @@ def collect_reached_steps(
     if visit_block(flow.top_steps, start is None):
         reached.add(END_INDEX)
     return reached
+
+
+def collect_statuses(flow: DataFlow, reached: Container[int]) -> set[str]:
+    """Return the statuses of the ways to return among the indexes `reached`."""
+    returns = (step for step in flow.steps if isinstance(step, Return) and step.index in reached)
+    return {step.status for step in returns} | ({"ok"} if END_INDEX in reached else set())

@@ -3,12 +3,15 @@
 The receiver's segment may use only values that the sender can send.
 """
 
+import itertools
+
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binding,
     BindingMember,
     Constant,
     Expression,
+    Fresh,
     InputField,
     iter_subexpressions,
 )
@@ -17,7 +20,7 @@ from retrycheck.plan.checks import Outcome
 from retrycheck.plan.groups import RepeatEdge
 from retrycheck.plan.slices import Slice
 from retrycheck.plan.value_sets import create_literal_set
-from retrycheck.schema.traces import Symbol
+from retrycheck.schema.traces import SampleValue, Symbol
 from retrycheck.schema.values import Scalar
 
 
@@ -36,13 +39,23 @@ def constrain_sender(
     step, constraints = edge.send, dict(constraints)
     tested = _collect_tested_values(received.operation)
     inputs = receiver.result.get_counterexample().trace.scenario.inputs
+    # A trace lacks the fields that its reduced slice has dropped, even constrained ones.
+    messages = [
+        {**received.goal.input_constraints, **each.fields}
+        for each in inputs
+        if each.operation == received.operation.name
+    ]
+    if not all(_can_send_both(step, *pair) for pair in itertools.combinations(messages, 2)):
+        return None
     for field, value in step.values.items():
+        received_values = {message[field] for message in messages if field in message}
         is_needed = InputField(field) in tested or field in received.goal.input_constraints
-        if isinstance(value, Constant) or not is_needed or _is_unconstrained(value, sender):
+        is_free = None not in received_values and (
+            not is_needed or _is_unconstrained(value, sender)
+        )
+        if isinstance(value, Constant) or is_free or not received_values:
             continue
-        needed, *others = {
-            i.fields[field] for i in inputs if i.operation == received.operation.name
-        }
+        needed, *others = received_values
         if (
             others
             or isinstance(needed, Symbol)
@@ -53,6 +66,18 @@ def constrain_sender(
         ):
             return None
     return dict(sorted(constraints.items()))
+
+
+def _can_send_both(
+    step: Publish | Call, first: dict[str, SampleValue], second: dict[str, SampleValue]
+) -> bool:
+    """Fields of one expression agree or differ together, and a `fresh()` value is sent once."""
+    values = {
+        name: value for name, value in step.values.items() if name in first and name in second
+    }
+    equal = {value for name, value in values.items() if first[name] == second[name]}
+    differing = {value for name, value in values.items() if first[name] != second[name]}
+    return equal.isdisjoint(differing) and not (differing and Fresh in map(type, equal))
 
 
 def _collect_tested_values(operation: Operation) -> set[Expression]:

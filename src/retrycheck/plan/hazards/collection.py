@@ -40,7 +40,8 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         steps = finder.get_profile(operation).footprints[operation].steps
         return any(getattr(step, "lagging", False) for step in steps)
 
-    for name, footprint in profile.footprints.items():
+    def iter_operation_hazards(name: str) -> Iterator[Hazard]:
+        footprint = profile.footprints[name]
         if footprint.callees:
             yield from iter_call_cycles(relations, name)
             yield from iter_lock_cycles(relations, name)
@@ -55,6 +56,13 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_shared_lookups(relations, name)
         if len(footprint.externals) > 1:
             yield from iter_external_reads(relations, name)
+
+    for name in profile.footprints:
+        try:
+            yield from iter_operation_hazards(name)
+        except Exception as error:  # A defect must cost only the proofs of this operation.
+            reason = f"A fault prevented the analysis of its steps: {error!r}. Please report it."
+            yield Hazard(name, "is_analyzed", name, reason)
 
 
 def _iter_partial_identities(

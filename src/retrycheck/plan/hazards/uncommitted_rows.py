@@ -25,7 +25,6 @@ from retrycheck.model.steps import (
     PrefixRead,
     Publish,
     Read,
-    Return,
     Step,
     Update,
     Write,
@@ -42,6 +41,7 @@ from retrycheck.plan.reachability import (
     UNLISTED_VALUE,
     KnownValues,
     collect_reached_steps,
+    collect_statuses,
     decide_condition,
 )
 from retrycheck.plan.routes import CalledStep, Route, RouteFinder
@@ -246,7 +246,7 @@ class UncommittedRows:
         profile = self._finder.get_profile(name)
         if not profile.footprints[name].is_request:
             return
-        steps = profile.footprints[name].steps
+        callee_flow = profile.get_data_flow(name)
         for send in self._finder.list_sends_to(name):
             call, route = send.step, self._finder.extend_route(reaction.route, send)
             assert isinstance(call, Call)
@@ -254,7 +254,9 @@ class UncommittedRows:
                 continue
             outcome = BindingMember(call.binding or "", "outcome")
             early, late = (
-                list[KnownValues]({outcome: status} for status in _collect_statuses(steps, reached))
+                list[KnownValues](
+                    {outcome: status} for status in collect_statuses(callee_flow, reached)
+                )
                 for reached in (reaction.early, reaction.late)
             )
             flow = self._finder.get_profile(send.operation).get_data_flow(send.operation)
@@ -274,7 +276,7 @@ class UncommittedRows:
             reaction.skips_work
             and (counts_requests or operation.kind != "request")
             and "recoverability" not in operation.opt_outs
-            and bool(_collect_statuses(steps, reaction.early))
+            and bool(collect_statuses(profile.get_data_flow(name), reaction.early))
             and (
                 operation.poll is None
                 or any(
@@ -376,11 +378,6 @@ def _follow_step(
         skips_work=reaction.skips_work or any(map(is_marked_as_work, skipped)),
         fails=reaction.fails or any(isinstance(s, Fail) and not s.abandoned for s in added),
     )
-
-
-def _collect_statuses(steps: tuple[Step, ...], reached: frozenset[int]) -> list[str]:
-    returns = (step for step in steps if isinstance(step, Return) and step.index in reached)
-    return sorted({step.status for step in returns} | ({"ok"} if END_INDEX in reached else set()))
 
 
 def _list_bound_values(

@@ -21,6 +21,7 @@ HazardKind = Literal[
     "owns_keys",
     "shares_job_key",
     "scopes_sequence",
+    "is_analyzed",
 ]
 
 # The properties whose proofs need each premise, or `None` if all do.
@@ -36,6 +37,7 @@ _REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
     "owns_keys": ("idempotency", "absorbs_duplicates", "ordering"),
     "shares_job_key": ("idempotency", "absorbs_duplicates"),
     "scopes_sequence": None,
+    "is_analyzed": None,
 }
 
 

@@ -57,7 +57,8 @@ class AwaitedTable(NamedTuple):
 def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTable]:
     """Return the tables through which an input of `other` can make one of the operation early."""
     operation = slice_.operation
-    is_continued = operation.name in find_continuations(other, (operation, *slice_.peers))
+    # A subscriber that only finishes a `final_state` can get an early input of another sender.
+    is_continued = operation.name in find_continuations(other, (operation, *slice_.peers), {})
     if other.poll is not None or is_continued:
         return {}
     planner = CellPlanner(slice_)

@@ -1,0 +1,25 @@
+# A crash after the commit loses the job, since the retry finds the row.
+# expect dispatch.create/invariants: disproven
+topics:
+  jobs: {fields: {booking_id: string}, identity: booking_id}
+externals:
+  carrier: {idempotency: by_key}
+services:
+  dispatch:
+    tables:
+      bookings: {key: booking_id, columns: {status: [new, booked]}, initial: absent, final_state: row.status == booked}
+    operations:
+      create:
+        request: {fields: {booking_id: string}, identity: booking_id}
+        steps:
+          - {insert: bookings, key: input.booking_id, values: {status: new}, on_conflict: ignore, as: is_new}
+          - {if: is_new, then: {publish: jobs, values: {booking_id: input.booking_id}}}
+      book:
+        subscribe: jobs
+        steps:
+          - {call: carrier, key: input.booking_id}
+          - {update: bookings, key: input.booking_id, set: {status: booked}}
+runtime:
+  operations:
+    dispatch.create: {delivery: at_least_once}
+    dispatch.book: {delivery: at_least_once, early_inputs: excluded}
