@@ -13,7 +13,7 @@ from retrycheck.checker.may_loop import MayLoop
 from retrycheck.checker.verdicts import add_findings, join_proofs
 from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
-from retrycheck.semantics.bounds.input_lists import create_sequential_slice
+from retrycheck.semantics.bounds.input_lists import create_narrow_slice
 
 
 def check_by_search(slice_: Slice, search: LayeredSearch) -> LocalResult:
@@ -60,9 +60,9 @@ def _find_all_findings(collector: FindingCollector, search: LayeredSearch) -> Lo
     if facts is None:
         return describe_early_reply(collector.slice)
     result = join_proofs(collector.slice, result, replace(result, consumed_facts=facts))
-    if (sequential := create_sequential_slice(collector.slice)) is None:
+    if (narrow := create_narrow_slice(collector.slice)) is None:
         return result
-    collector.replace_slice(sequential)
+    collector.replace_slice(narrow)
     other = MayLoop(collector, search).find_all_findings()
     first, second = (result, other) if other.verdict == "proven" else (other, result)
-    return join_proofs(sequential, first, second)
+    return join_proofs(narrow, first, second)

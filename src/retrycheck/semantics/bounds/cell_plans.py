@@ -166,7 +166,7 @@ class CellPlanner:
         absent: list[CellValue] = [Marker.ABSENT]
         return {"absent": absent, "present": present, "any": absent + present}[table.initial]
 
-    def _list_edges(self, name: str, cell: Cell, source: CellValue) -> list[Edge]:
+    def list_edges(self, name: str, cell: Cell, source: CellValue) -> list[Edge]:
         if not (writes := self.uses[name].list_writes(cell)):
             return []
         results = self.run_operation(name, cell, source)
@@ -177,11 +177,16 @@ class CellPlanner:
             if target != source or (target == Marker.UNKNOWN and cell.column in get_updates(step))
         ]
 
-    def list_stored_values(self, cell: Cell) -> list[CellValue]:
-        """Return the values that the checked operation can leave in `cell`."""
+    def list_possible_values(self, cell: Cell) -> list[CellValue]:
+        """Return the initial values of `cell`, and those that any inputs can leave in it."""
         sources = self._list_initial_values(cell)
         sources += (edge.target for s in sources[:] for *_, edge in self.iter_paths(cell, s))
-        edges = (e for s in dict.fromkeys(sources) for e in self._list_edges(self._name, cell, s))
+        return list(dict.fromkeys(sources))
+
+    def list_stored_values(self, cell: Cell) -> list[CellValue]:
+        """Return the values that the checked operation can leave in `cell`."""
+        sources = self.list_possible_values(cell)
+        edges = (e for s in sources for e in self.list_edges(self._name, cell, s))
         return list(dict.fromkeys(edge.target for edge in edges))
 
     def iter_paths(
@@ -195,7 +200,7 @@ class CellPlanner:
         sources, seen_edges = [start], set()
         for source in sources:
             for name in reversed(self.uses):
-                for edge in self._list_edges(name, cell, source):
+                for edge in self.list_edges(name, cell, source):
                     if visited is not None and not self._list_enablers(edge, visited):
                         continue
                     if edge not in seen_edges:
@@ -216,7 +221,7 @@ class CellPlanner:
         visited, settled, labels = frozenset((cell,)), {start}, set()
         for path in paths:
             source, values = path[-1].target if path else start, {edge.target for edge in path}
-            for edge in (e for name in self.uses for e in self._list_edges(name, cell, source)):
+            for edge in (e for name in self.uses for e in self.list_edges(name, cell, source)):
                 if edge.target in settled | values or not self._list_enablers(edge, visited):
                     continue
                 yield (longer := (*path, edge))
@@ -234,7 +239,7 @@ class CellPlanner:
         A run ignores fields, so `edge` may also join two writes that no one attempt performs.
         """
         uses = self.uses[edge.operation]
-        if self._list_edges(edge.operation, cell, source)[0].step_index != edge.step_index:
+        if self.list_edges(edge.operation, cell, source)[0].step_index != edge.step_index:
             return True
         for other in uses.tested_cells:
             if other in (cell, Cell(cell.table, None)) or not self.is_column(other):

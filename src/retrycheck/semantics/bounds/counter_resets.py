@@ -18,19 +18,20 @@ from retrycheck.semantics.bounds.guard_resets import REPEAT_PROPERTIES
 
 
 def accelerate_counters(slice_: Slice) -> Slice | None:
-    """Return `slice_` with a field in place of each literal step of a counter that is a guard.
+    """Return `slice_` with a field in place of each literal step of a counter that some step tests.
 
     Return `None` if there is no such step. One input undoes a step of 1, which needs no variant.
     An input that arises has no further field, so its step is the literal of the checked operation.
     """
     if slice_.goal.property not in REPEAT_PROPERTIES:
         return None
-    own = CellPlanner(slice_).uses[slice_.operation.name]
+    uses = CellPlanner(slice_).uses
+    own, tested = uses[slice_.operation.name], {c for u in uses.values() for c in u.tested_cells}
     guards = {
         Cell(step.table, column): value.right if isinstance(value, Binary) else value
         for step in own.writes
         for column, value in iter_assignments(step, slice_.tables[step.table])
-        if Cell(step.table, column) in own.tested_cells and _get_increment(value) != 1
+        if Cell(step.table, column) in tested and _get_increment(value) != 1
     }
     fields = defaultdict[str, dict[str, FieldType]](dict)
 

@@ -17,11 +17,13 @@ from retrycheck.model.steps import (
     Step,
     Write,
 )
-from retrycheck.plan.continuations import map_effect_times
+from retrycheck.plan.continuations import list_feeding_steps, map_effect_times
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.cell_plans import CellPlanner, Edge, Plan
 from retrycheck.semantics.bounds.cell_runs import Cell, CellValue, Marker
+from retrycheck.semantics.bounds.domain_types import create_type_domain
 from retrycheck.semantics.bounds.memo import memoize_analysis
+from retrycheck.semantics.continuations.relations import count_capacity
 
 MAX_RESET_INPUT_COUNT = 5
 _MAX_JOINT_INPUT_COUNT = 4
@@ -66,10 +68,12 @@ def list_guard_resets(slice_: Slice) -> list[GuardReset]:
     # An inbox tells only the inputs apart, and not the classes of several.
     has_inboxes = bool(plans) and checked_inputs.total() == 1
     inbox_steps = _collect_inbox_steps(slice_, planner) if has_inboxes else set()
+    stage_counts = _count_unsearched_stages(slice_)
     for cell, plan, steps, is_sequential in (*plans, *_iter_joint_resets(slice_, plans)):
         if is_sequential and steps and steps <= inbox_steps:
             continue
-        names = tuple(sorted((plan + checked_inputs).elements()))
+        stages = Plan({name: stage_counts[name] for name in plan if not steps <= inbox_steps})
+        names = tuple(sorted(((plan | stages) + checked_inputs).elements()))
         if len(names) > slice_.bounds.inputs and not (is_sequential and names in resets):
             resets[names] = GuardReset(cell, names, is_sequential)
     return [resets[names] for names in sorted(resets, key=lambda names: (len(names), names))]
@@ -130,6 +134,17 @@ def _is_vague(slice_: Slice, cell: Cell, edge: Edge) -> bool:
     """Tell whether `edge` stores a status that only another input may make a resetting one."""
     type_ = slice_.tables[cell.table].columns.get(cell.column or "")
     return edge.target == Marker.UNKNOWN and type_ is not None and type_.kind in ("list", "bool")
+
+
+def _count_unsearched_stages(slice_: Slice) -> Plan:
+    """Count the stages of each poller that advances a row more often than its inputs can arise."""
+    counts = Plan()
+    for peer in (each for each in slice_.peers if each.poll and list_feeding_steps(each, each)):
+        types = (peer.input.fields[name] for name in peer.input.identity)
+        sizes = (len(create_type_domain(each).literals) for each in types if each.kind == "list")
+        if (count := max(sizes, default=0)) > count_capacity(slice_, peer):
+            counts[peer.name] = count
+    return counts
 
 
 def _collect_inbox_steps(slice_: Slice, planner: CellPlanner) -> set[int]:

@@ -14,6 +14,7 @@ from retrycheck.semantics.bounds.guard_resets import (
     GuardReset,
     list_guard_resets,
 )
+from retrycheck.semantics.bounds.guard_returns import list_aba_operations
 from retrycheck.semantics.bounds.lookups import list_awaited_callers
 
 MAX_LIST_COUNT = 20_000
@@ -44,14 +45,20 @@ def list_input_lists(slice_: Slice) -> list[InputList]:
 
 def count_max_inputs(slice_: Slice) -> int:
     longer = (*(each.operations for each in _list_resets(slice_)), *_list_triples(slice_))
-    return max([slice_.bounds.inputs, *map(len, longer)])
+    return max([slice_.bounds.inputs, *map(len, (*longer, *list_aba_operations(slice_)))])
 
 
-def create_sequential_slice(slice_: Slice) -> Slice | None:
-    """Return `slice_` with a concurrency of 1, if that has further lists."""
+def create_narrow_slice(slice_: Slice) -> Slice | None:
+    """Return `slice_` without repeats or with a concurrency of 1, if that has further lists."""
+    if _has_repeats(slice_) and list_aba_operations(slice_):
+        return replace(slice_, bounds=replace(slice_.bounds, retries=0, redeliveries=0))
     if slice_.bounds.concurrency == 1 or not any(r.is_sequential for r in _list_resets(slice_)):
         return None
     return replace(slice_, bounds=replace(slice_.bounds, concurrency=1))
+
+
+def _has_repeats(slice_: Slice) -> bool:
+    return slice_.bounds.retries + slice_.bounds.redeliveries > 0
 
 
 def _list_resets(slice_: Slice) -> list[GuardReset]:
@@ -85,6 +92,7 @@ def _iter_input_lists(slice_: Slice) -> Iterator[InputList]:
             yield _create_input_list(messages)
     is_sequential = slice_.bounds.concurrency == 1
     longer = [r.operations for r in _list_resets(slice_) if is_sequential or not r.is_sequential]
+    longer += () if _has_repeats(slice_) else list_aba_operations(slice_)
     for names in dict.fromkeys((*longer, *_list_triples(slice_))):
         alphabet = [
             receivers

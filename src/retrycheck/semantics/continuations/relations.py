@@ -31,6 +31,12 @@ class Consumer(NamedTuple):
     has_other_publisher: bool
 
 
+def count_capacity(slice_: Slice, consumer: Operation) -> int:
+    sources = (slice_.operation, *slice_.peers)
+    step_count = sum(len(list_feeding_steps(source, consumer)) for source in sources)
+    return slice_.bounds.inputs * max(step_count, 1)
+
+
 def find_consumers(slice_: Slice, monitor: str, delivers_messages: bool) -> dict[str, Consumer]:
     """`delivers_messages` tells whether the goal depends on what subscribers do."""
     operations, checked = (slice_.operation, *slice_.peers), slice_.operation
@@ -50,7 +56,6 @@ def find_consumers(slice_: Slice, monitor: str, delivers_messages: bool) -> dict
             operation.requirements.get("idempotency") if monitor == "idempotency" else None
         )
         key = slice_.goal.key if is_member else requirement.key if requirement else None
-        step_count = sum(len(list_feeding_steps(source, operation)) for source in operations)
         consumers[operation.name] = Consumer(
             operation,
             is_continuation,
@@ -61,7 +66,7 @@ def find_consumers(slice_: Slice, monitor: str, delivers_messages: bool) -> dict
                 and not checked.poll
                 and does_same_job(checked, operation)
             ),
-            capacity=slice_.bounds.inputs * max(step_count, 1),
+            capacity=count_capacity(slice_, operation),
             class_key=None
             if key == operation.input.identity and not (is_member and slice_.goal.joined)
             else key,
