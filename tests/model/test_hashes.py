@@ -86,3 +86,16 @@ def test_edit_of_newer_construct_changes_hash(old, new):
 def test_equivalent_spelling_keeps_hash(old, new):
     assert WHOLE_LANGUAGE.count(old) == 1
     assert compute_hash(WHOLE_LANGUAGE.replace(old, new)) == compute_hash(WHOLE_LANGUAGE)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="The first release hashed these facts in place of the preset"
+)
+def test_preset_without_settings_differs_from_its_former_facts():
+    template = """
+topics: {t: {fields: {id: string}, identity: id}}
+services: {s: {operations: {o: {subscribe: t, steps: []}}}}
+runtime: {operations: {s.o: {%s}}}
+"""
+    preset, fact = (template % text for text in ("preset: sqs_fifo", "delivery: at_least_once"))
+    assert compute_hash(preset) != compute_hash(fact)

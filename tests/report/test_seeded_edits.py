@@ -125,3 +125,10 @@ def test_loss_is_reported_although_the_only_applied_work_has_a_known_atomic_find
         for bugs in (known_bugs, known_bugs | {"stock": "lost"})
     )
     assert get_exit_code(report_json, base_json) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="Under `atomic`, work on a closed target counts as not done")
+def test_second_loss_under_atomic_is_a_finding():
+    bugs = {"credit": "lost", "stock": "lost"}
+    report_json = render_renamed(create_document(["stock", "credit", "debit"], bugs, "atomic"))
+    assert {"accounts", "stocks"} <= {entry["target"] for entry in list_accept_entries(report_json)}
