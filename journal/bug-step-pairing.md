@@ -7,6 +7,9 @@
   - Behind a known finding on a table, a guard tested another column, lost its write, or its inbox gained a `retention`.
   - One of two calls moved to a new `read_only` external.
   - Under `atomic`, a new loss hid behind a known loss on another target.
+  - After the first fix, by a third test: behind a known finding, a transaction was split, a guard row was written before the call or gained
+    `on_conflict: ignore`, or a call gained `on_timeout: []`. An `abandoned` mark moved from a branch to a timeout. New seeds of the seeded
+    test added a call that moved behind a guard, which protects against a duplicate and loses the call.
   - In the other direction, an unchanged model was "weakened" against its report of 34d13c1, which lists no steps.
 - **Causes.** Findings were compared by their number, and the cited step covered any step. Signatures and protections erased all names, so
   two columns were one, and the digest "kept rows" of the written table stood in for that of the guard. An external counted as replaced only
@@ -14,7 +17,8 @@
   one that did nothing.
 - **Fix.** Signatures and protections carry references to fields and columns, to which the comparison applies the renames.
   `step_pairs.py` is the one pairing for marks and findings. It pairs by values and conditions before keys, and an ambiguous step with every
-  candidate. Under `atomic`, every step with work lies behind a known loss.
+  candidate. Under `atomic`, every step with work lies behind a known loss. `step_relations.py` adds the handlers, the order and the
+  transaction of guard writes, and the ways to skip a step. An `abandoned` step must keep all conditions of one in the base.
 - **The lead on `atomic`.** Of 200 seeds of the seeded test, 9 passed the gate, all with two losses under `atomic`. In 8, judged from the
   order of their steps, the edited step precedes the known one, so losing it loses all work, which `atomic` allows. In one (seed 83) a
   third step had applied work on the closed target, and the loss was real. All 9 now exit 3. The 18 models of the lead were not kept.

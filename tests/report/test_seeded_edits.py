@@ -132,3 +132,11 @@ def test_second_loss_under_atomic_is_a_finding():
     bugs = {"credit": "lost", "stock": "lost"}
     report_json = render_renamed(create_document(["stock", "credit", "debit"], bugs, "atomic"))
     assert {"accounts", "stocks"} <= {entry["target"] for entry in list_accept_entries(report_json)}
+
+
+def test_call_that_moves_behind_a_guard_is_reported_although_the_known_loss_is_fixed():
+    base_json, report_json = (
+        render_renamed(create_document(["fee", "freight"], {name: "lost"}, "guaranteed"))
+        for name in ("freight", "fee")
+    )
+    assert get_exit_code(report_json, base_json) == 3

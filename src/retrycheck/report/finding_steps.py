@@ -32,6 +32,7 @@ from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
+from retrycheck.report.step_relations import RelationFinder
 from retrycheck.report.step_signatures import list_signatures
 from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.locations import Location
@@ -54,6 +55,7 @@ class FindingStepLister:
     def __init__(self, slice_: Slice, locations: Mapping[str, OperationLocations]) -> None:
         self._slice, self._locations = slice_, locations
         self._finders: dict[str, ProtectionFinder] = {}
+        self._relations = RelationFinder(slice_.operation)
 
     def attach_steps(
         self, finding: FindingReport, findings: tuple[FindingReport, ...]
@@ -75,8 +77,10 @@ class FindingStepLister:
         cited_locations = {self._locations[s.operation].steps[s.index] for s in cited if s}
         steps: dict[Location, FindingStep] = {}
         guard_tables = set[str]()
+        locations = self._locations[operation.name].steps
+        cited_indexes = {index for index, each in enumerate(locations) if each in cited_locations}
         for step in iter_steps(operation.steps):
-            location = self._locations[operation.name].steps[step.index]
+            location = locations[step.index]
             is_cited = location in cited_locations
             if location not in steps and self._can_violate(step, finding, is_cited):
                 protections = self._get_finder(operation).collect_protections(step)
@@ -85,6 +89,8 @@ class FindingStepLister:
                 digests = {protection.digest for protection in protections} | self._fact_digests
                 named = {protection.named for protection in protections if protection.named}
                 named.update(list(self._iter_guard_digests(tables, named)))
+                tested_tables = set[str]().union(*(p.tables for p in protections if p.named))
+                named.update(self._iter_relations(step, finding, tested_tables, cited_indexes))
                 steps[location] = FindingStep(
                     location,
                     tuple(sorted(digests)),
@@ -104,6 +110,17 @@ class FindingStepLister:
         if operation.name not in self._finders:
             self._finders[operation.name] = ProtectionFinder(operation)
         return self._finders[operation.name]
+
+    def _iter_relations(
+        self, step: Step, finding: FindingReport, guard_tables: set[str], cited_indexes: set[int]
+    ) -> Iterator[NamedDigest]:
+        yield from self._relations.iter_handler_digests(step)
+        yield from self._relations.iter_write_digests(step, guard_tables, cited_indexes)
+        # A further guard prevents a duplicate, but it can cause any other violation.
+        if finding.kind != "duplicate-work":
+            yield self._relations.digest_skips(step)
+        if self._slice.goal.level == "atomic":
+            yield from self._relations.iter_transaction_digests(step)
 
     def _iter_guard_digests(
         self, tables: set[str], protections: set[NamedDigest]

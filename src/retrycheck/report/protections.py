@@ -21,7 +21,6 @@ from retrycheck.model.expressions import (
     iter_subexpressions,
 )
 from retrycheck.model.steps import (
-    Fail,
     If,
     Insert,
     Let,
@@ -29,7 +28,6 @@ from retrycheck.model.steps import (
     PrefixRead,
     Publish,
     Read,
-    Return,
     Step,
     TableStatement,
     Transaction,
@@ -38,6 +36,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.report.digests import compute_short_digest, erase_identifiers, erase_name
 from retrycheck.report.references import ReferenceResolver
+from retrycheck.report.step_paths import ends_attempt
 from retrycheck.schema.steps import NamedDigest
 
 
@@ -86,7 +85,7 @@ class ProtectionFinder:
                     for block, is_true in branches
                 ]
                 ends = [(block, self._visit_block(block, inner)) for block, inner in ends]
-                open_ends = [after for block, after in ends if not _ends_attempt(block)]
+                open_ends = [after for block, after in ends if not ends_attempt(block)]
                 protections = open_ends[0] if len(open_ends) == 1 else protections
             elif isinstance(step, Transaction | Lock):
                 scope = frozenset(self._iter_scope_protections(step))
@@ -200,7 +199,3 @@ class ProtectionFinder:
 
 def _get_tables(step: Step) -> frozenset[str]:
     return frozenset([step.table] if isinstance(step, TableStatement | PrefixRead) else ())
-
-
-def _ends_attempt(steps: tuple[Step, ...]) -> bool:
-    return bool(steps) and isinstance(steps[-1], Return | Fail)

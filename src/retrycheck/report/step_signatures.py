@@ -17,6 +17,7 @@ from retrycheck.model.steps import If, Read, Return, Step, get_blocks, get_expre
 from retrycheck.report.digests import compute_short_digest, erase_identifiers, erase_name
 from retrycheck.report.marks import describe_subject, list_step_marks
 from retrycheck.report.references import ReferenceResolver
+from retrycheck.report.step_paths import map_step_paths
 from retrycheck.schema.steps import NamedDigest, StepSignature
 
 
@@ -59,7 +60,16 @@ def list_flagged_signatures(
         flags[step.index].append(kind)
     subjects = {describe_subject(s) for s in steps if flags[s.index] or isinstance(s, Return)}
     signatures = list_signatures(operation, steps, lambda s: describe_subject(s) in subjects)
-    return tuple(replace(each, flags=tuple(flags[each.index])) for each in signatures)
+    abandoning = {index for index, names in flags.items() if "abandoned" in names}
+    paths = map_step_paths(operation) if abandoning else {}
+    return tuple(
+        replace(
+            each,
+            flags=tuple(flags[each.index]),
+            conditions=paths[each.index].conditions if each.index in abandoning else (),
+        )
+        for each in signatures
+    )
 
 
 def list_signatures(

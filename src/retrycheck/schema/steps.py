@@ -19,6 +19,7 @@ class StepSignature(Record, frozen=True, omit_defaults=True):
 
     `values` covers what it sends, stores or returns, `options` its other expressions, and `context`
     the conditions around it. `flags` holds its marks, and `required`, `lagging` or `rejected`.
+    `conditions` is set with `abandoned`, and holds each condition under which the step runs.
     """
 
     subject: str
@@ -27,3 +28,4 @@ class StepSignature(Record, frozen=True, omit_defaults=True):
     options: NamedDigest
     context: NamedDigest
     flags: tuple[str, ...] = ()
+    conditions: tuple[NamedDigest, ...] = ()

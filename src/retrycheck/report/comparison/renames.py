@@ -107,6 +107,7 @@ class Renames:
             values=self.rename_references(old_operation, step.values),
             options=self.rename_references(old_operation, step.options),
             context=self.rename_references(old_operation, step.context),
+            conditions=tuple(self.rename_references(old_operation, c) for c in step.conditions),
         )
 
     def rename_references(self, old_operation: str, named: NamedDigest) -> NamedDigest:

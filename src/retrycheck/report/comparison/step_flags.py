@@ -19,3 +19,15 @@ def collect_weakened_flags(
         for flag in {*old.flags} ^ {*new.flags}
         if (flag in old.flags) == (flag in DEMANDING_FLAGS)
     }
+
+
+def collect_wider_abandonments(
+    old_steps: Sequence[StepSignature], steps: Sequence[StepSignature]
+) -> set[str]:
+    """Return the subject of each step with `abandoned` that can run where no such step did."""
+    old_conditions = [set(old.conditions) for old in old_steps if "abandoned" in old.flags]
+    return {
+        step.subject
+        for step in steps
+        if "abandoned" in step.flags and not any(c <= set(step.conditions) for c in old_conditions)
+    }

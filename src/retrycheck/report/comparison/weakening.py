@@ -13,7 +13,11 @@ from retrycheck.report.comparison.field_renames import get_field_types
 from retrycheck.report.comparison.fields import Members, list_predecessors
 from retrycheck.report.comparison.hidden_steps import iter_hidden_steps
 from retrycheck.report.comparison.renames import STEP_NAMESPACES, Renames
-from retrycheck.report.comparison.step_flags import DEMANDING_FLAGS, collect_weakened_flags
+from retrycheck.report.comparison.step_flags import (
+    DEMANDING_FLAGS,
+    collect_weakened_flags,
+    collect_wider_abandonments,
+)
 from retrycheck.report.facts import format_names
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.locations import Location
@@ -148,6 +152,9 @@ class WeakeningFinder:
         """Yield the flags that are on another step now, which their counts do not show."""
         old_steps = [self._renames.rename_signature(old_name, s) for s in old.step_signatures]
         flags = collect_weakened_flags(old_steps, new.step_signatures)
+        if old_steps or old.shape != new.shape:
+            subjects = collect_wider_abandonments(old_steps, new.step_signatures)
+            flags |= {("abandoned", subject) for subject in subjects}
         if not old_steps and old.shape != new.shape:
             # The report of an earlier release does not say which step is required.
             subjects = {self._renames.rename_subject(old_name, s) for s in old.required_steps}
@@ -167,7 +174,8 @@ class WeakeningFinder:
                 if not _list_new_rejections(old, new):
                     yield "another `return` is now `rejected`"
             elif (flag, subject) in kept_marks:
-                yield f"the `{flag}` mark moved to another `{subject}`"
+                suffix = ", or has other conditions" if flag == "abandoned" else ""
+                yield f"the `{flag}` mark moved to another `{subject}`{suffix}"
 
     def _list_joined(
         self, old: Requirement, old_operation: OperationSummary, is_serialization: bool
