@@ -7,4 +7,4 @@
 - **Options.** A search of the whole chain needs slices with several services, which no engine has.
 - **Wrong guesses.** Following every path did not finish in 500 s on the generated company, whose topics form a cycle of about 125 operations. Joining the paths to one operation, and following only those that carry the key, still took about 20 s. `return_paths.py` now limits the paths to three sends or else the shortest, and only steps that feed such a path are analyzed. So a race on a longer path is missed if a shorter one exists.
 - **Cost.** 21 operations of the generated company (seed 1) get the hazard, through messages that return by shared topics. Building the context of a service reads the profiles of about 50 services.
-- **Test.** `tests/bugs/races/deferred_write_missed`: nine models of the tester, and 18 further bugs and correct designs.
+- **Test.** `tests/bugs/races/deferred_write_missed`: nine models of the tester, and further bugs and correct designs.

@@ -157,7 +157,8 @@ class Footprint:
     @functools.cached_property
     def tested_tables(self) -> set[str]:
         """The tables whose rows can decide what it does, other than by an insert's conflict."""
-        return {
+        polled = {self._operation.poll.table} if self._operation.poll else set()
+        return polled | {
             step.table
             for step in self.steps
             if isinstance(step, _STATEMENTS)

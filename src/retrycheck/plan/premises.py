@@ -82,7 +82,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `separates_keys` | a subscriber | an external, whose keys no other service sends |
     | `owns_keys` | a caller | an `overwrite` external, whose keys no other service sends |
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
-    | `reads_writes` | a reader | a table or a callee, whose lag makes it skip no work |
+    | `reads_writes` | a reader | a table or a callee, whose lag changes none of its work |
     | `shares_job_key` | a writer of polled rows | a target, to which the poller sends its key |
     | `scopes_sequence` | a receiver | a `sequence`, which no key has without the whole identity |
     | `is_analyzed` | an operation, whose analysis of hazards raises no error | the same |
@@ -186,7 +186,7 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
         case "commits_first":
             return f"{names} needs no row that it commits after the call"
         case "reads_writes":
-            return f"no lag of {names} makes it skip work"
+            return f"no lag of {names} changes its work"
         case "shares_job_key":
             return f"each poller that finishes its job sends {names} the same key"
         case "retries_within":

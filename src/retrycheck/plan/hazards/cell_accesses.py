@@ -280,6 +280,13 @@ class AccessAnalysis:
     def create_cell(self, step: Read | PrefixRead | Write, column: str) -> Cell:
         return Cell(f"{self._service}.{step.table}", self._resolve_key(get_key(step)), column)
 
+    def create_polled_cell(self, column: str) -> Cell:
+        """Return the cell of the row that the operation, a poller, has selected."""
+        assert self.operation.poll is not None
+        table = self.operation.poll.table
+        key = tuple(map(InputField, self._tables[table].key))
+        return Cell(f"{self._service}.{table}", key, column)
+
     def _resolve_key(self, key: Iterable[Expression]) -> Key:
         return tuple(map(self.flow.resolve_value, key))
 

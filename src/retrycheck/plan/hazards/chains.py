@@ -254,13 +254,12 @@ class Chains:
 
     def _list_selected_cells(self, name: str) -> list[Cell]:
         """The search of a poller covers what it does with the row that it has selected."""
-        profile = self.relations.profiles[get_service_name(name)]
-        if (poll := profile.service.operations[name].poll) is None:
+        analysis = self.get_first_stage(name).analysis
+        if analysis.operation.poll is None:
             return []
-        key = tuple(map(InputField, profile.service.tables[poll.table].key))
-        columns = {EXISTENCE, *_collect_polled_columns(profile.service.operations[name])}
-        table = f"{get_service_name(name)}.{poll.table}"
-        return [Cell(table, key, each) for each in columns | profile.footprints[name].read_fields]
+        fields = self.relations.profiles[get_service_name(name)].footprints[name].read_fields
+        columns = {EXISTENCE, *_collect_polled_columns(analysis.operation), *fields}
+        return list(map(analysis.create_polled_cell, columns))
 
     def _map_columns(self, source: Stage, write: Insert | Update) -> dict[str, Term]:
         table = self.relations.profiles[get_service_name(source.name)].service.tables[write.table]

@@ -101,7 +101,11 @@ class _Source:
         if not is_sent:
             return self.first.preconditions.get_tests(handoff) - self._inserted_rows
         own_table = self.first.qualify_table(getattr(handoff, "table", ""))
-        cells = self.first.analysis.collect_cells(get_expressions(handoff))
+        analysis = self.first.analysis
+        cells = analysis.collect_cells(get_expressions(handoff))
+        if analysis.operation.poll:
+            fields = analysis.flow.collect_fields(get_expressions(handoff))
+            cells.update(map(analysis.create_polled_cell, fields))
         return frozenset(cell for cell in cells if cell.column and cell.table != own_table)
 
     def list_stages(self, handoff: Step, has_leaves: bool = False) -> list[Stage]:

@@ -34,31 +34,42 @@ from retrycheck.plan.hazards.cell_accesses import CellWrite, get_assignments
 from retrycheck.plan.profiles import ServiceProfile
 
 
-def iter_miss_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Update | Delete, Write]]:
-    """Yield each write with the work that needs its miss, on its table or on a tested one.
+def iter_miss_work(
+    profile: ServiceProfile, name: str
+) -> Iterator[tuple[Update | Delete, Write | Call]]:
+    """Yield each write with the work that needs its miss: a call, or a write that a step can test.
 
     A serializable transaction names the key of a miss, so it is left out if it has both steps.
     """
     steps, block = profile.footprints[name].steps, profile.service.operations[name].steps
     for miss in (step for step in steps if isinstance(step, Update | Delete) and step.binding):
         indexes = find_conditional_steps(block, miss, is_matched=False)
-        for work in (steps[index] for index in sorted(indexes)):
-            if (
+        for work in filter(is_marked_as_work, (steps[index] for index in sorted(indexes))):
+            if isinstance(work, Call) or (
                 isinstance(work, Write)
-                and not work.bookkeeping
-                and not _is_fallback_insert(miss, work)
+                and not _is_safe_fallback(steps, block, miss, work)
                 and (work.table == miss.table or _is_tested(profile, work.table))
                 and not any(_is_serializable(step, miss, work) for step in steps)
             ):
                 yield miss, work
 
 
-def _is_fallback_insert(miss: Update | Delete, work: Write) -> bool:
-    """Tell whether `work` inserts the missed row, and on a conflict fails or does the same."""
-    return (
-        isinstance(work, Insert)
-        and work.table == miss.table
-        and (work.on_conflict != "update" or get_assignments(work) == get_assignments(miss))
+def _is_safe_fallback(
+    steps: tuple[Step, ...], block: tuple[Step, ...], miss: Update | Delete, work: Write
+) -> bool:
+    """Tell whether `work` inserts the missed row, and loses nothing if another input has done so.
+
+    That holds if it then fails or assigns the same, if a step handles the conflict, or if all that
+    `miss` assigns are literals.
+    """
+    if not isinstance(work, Insert) or work.table != miss.table:
+        return False
+    assignments = get_assignments(miss)
+    if work.on_conflict != "ignore":
+        return work.on_conflict == "fail" or get_assignments(work) == assignments
+    handlers = (steps[index] for index in find_conditional_steps(block, work, is_matched=False))
+    return all(isinstance(value, Constant) for value in assignments.values()) or any(
+        isinstance(step, Fail) or is_marked_as_work(step) for step in handlers
     )
 
 

@@ -129,7 +129,9 @@ class Preconditions:
 
     def get_condition(self, step: Step) -> Condition:
         if not self._reached:
-            self._visit_block(self._analysis.operation.steps, ())
+            poll = self._analysis.operation.poll
+            selection = [self._convert(poll.where, True, None, 0)] if poll and poll.where else []
+            self._visit_block(self._analysis.operation.steps, (_join(True, selection),))
         if step.index not in self._conditions:
             match = self._convert_match(step, True, 0) if isinstance(step, Write) else _ALWAYS
             self._conditions[step.index] = _join(True, (self._reached[step.index], match))
@@ -195,7 +197,10 @@ class Preconditions:
     def _convert(
         self, expression: Expression, value: bool, write: Write | None, depth: int
     ) -> Condition | _Atom:
-        """Return the condition that `expression` has `value`. Its `row` is that of `write`."""
+        """Return the condition that `expression` has `value`. Its `row` is that of `write`.
+
+        Without `write`, that is the polled row.
+        """
         flow = self._analysis.flow
         expression = flow.resolve_binding(expression)
         if depth <= _MAX_BINDING_DEPTH:
@@ -247,6 +252,10 @@ class Preconditions:
             return (expression,)
         cells = self._analysis.collect_cells([expression])
         for node in self._analysis.flow.iter_nodes([expression]):
-            if isinstance(node, RowColumn) and write is not None:
-                cells.add(self._analysis.create_cell(write, node.name))
+            if isinstance(node, RowColumn):
+                cells.add(
+                    self._analysis.create_cell(write, node.name)
+                    if write
+                    else self._analysis.create_polled_cell(node.name)
+                )
         return tuple(sorted(cells, key=lambda cell: (cell.column == EXISTENCE, repr(cell))))

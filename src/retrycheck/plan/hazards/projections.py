@@ -4,9 +4,10 @@ Two such attempts can commit in the opposite order of their reads. That takes a 
 changes the source between the reads, so no search of two inputs sees it.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
+from retrycheck.model.declarations import External
 from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import (
     Call,
@@ -16,6 +17,8 @@ from retrycheck.model.steps import (
     Step,
     Transaction,
     Write,
+    get_expressions,
+    get_step_target,
     iter_steps,
 )
 from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
@@ -30,7 +33,10 @@ from retrycheck.plan.hazards.cell_accesses import (
 
 
 class Projection(NamedTuple):
-    """`work` makes `write`, which overwrites a cell according to `cell` as `reader` returned it."""
+    """`work` makes `write`, which overwrites a cell according to `cell` as `reader` returned it.
+
+    The table of `cell` has no service if it is an external.
+    """
 
     reader: Step
     cell: Cell
@@ -40,14 +46,16 @@ class Projection(NamedTuple):
 
 def can_project(footprint: Footprint) -> bool:
     """Tell whether a read precedes a write that overwrites a cell, or a call of an operation."""
-    reads = (s for s in footprint.steps if isinstance(s, Read | PrefixRead) and s.binding)
+    reads = (s for s in footprint.steps if isinstance(s, Read | PrefixRead | Call) and s.binding)
     start = next((read.index for read in reads), len(footprint.steps))
     return bool(footprint.callees) or any(
         isinstance(step, Write) and get_assignments(step) for step in footprint.steps[start:]
     )
 
 
-def iter_projections(analysis: AccessAnalysis) -> Iterator[Projection]:
+def iter_projections(
+    analysis: AccessAnalysis, externals: Mapping[str, External]
+) -> Iterator[Projection]:
     """A condition counts if its branches store different literals in one cell."""
     flow = analysis.flow
     works = [s for s in flow.steps if isinstance(s, Write | Call) and is_marked_as_work(s)]
@@ -69,7 +77,9 @@ def iter_projections(analysis: AccessAnalysis) -> Iterator[Projection]:
         )
         for use in sorted(uses | deciding):
             reader = flow.steps[use.step_index]
-            cells = [cell for cell in analysis.list_cells(use) if _has_entity_key(cell)]
+            cells = analysis.list_cells(use) or _list_answers(
+                analysis, reader, use.member, externals
+            )
             if not cells or _is_isolated(analysis, reader, work):
                 continue
             for write in sorted(analysis.iter_writes(work, reader.index + 1), key=order_write):
@@ -83,7 +93,10 @@ def iter_projections(analysis: AccessAnalysis) -> Iterator[Projection]:
                 if (is_stored or is_chosen) and _is_unguarded(write):
                     for cell in cells:
                         is_source = cell.column or is_chosen or isinstance(reader, PrefixRead)
-                        if is_source and _is_same_entity(cell, write.cell):
+                        is_same = _is_same_entity(cell, write.cell) and (
+                            None not in cell.key or _has_same_key(analysis, reader, work)
+                        )
+                        if is_source and is_same:
                             yield Projection(reader, cell, work, write)
 
 
@@ -91,8 +104,22 @@ def _is_within(step: Step, branch: If) -> bool:
     return any(each is step for each in iter_steps(branch.then_steps))
 
 
-def _has_entity_key(cell: Cell) -> bool:
-    return None not in cell.key
+def _list_answers(
+    analysis: AccessAnalysis, reader: Step, member: str, externals: Mapping[str, External]
+) -> list[Cell]:
+    """Return a cell that stands for the answer of a `read_only` external, keyed by the question."""
+    is_question = isinstance(reader, Call) and not reader.calls_operation and not reader.bookkeeping
+    if not is_question or externals[get_step_target(reader)].idempotency != "read_only":
+        return []
+    key = tuple(map(analysis.flow.resolve_value, get_expressions(reader)))
+    return [Cell(get_step_target(reader), key, member)] if key else []
+
+
+def _has_same_key(analysis: AccessAnalysis, reader: Step, work: Step) -> bool:
+    """Compare keys that come from rows. No other check can tell whether a lock has such a key."""
+    keys = [set(map(analysis.flow.resolve_binding, get_key(step))) for step in (reader, work)]
+    is_locked = any(None in lock.key for lock in analysis.collect_locks(reader, work))
+    return bool(keys[0]) and keys[0] == keys[1] and not is_locked
 
 
 def _is_same_entity(source: Cell, target: Cell) -> bool:

@@ -6,7 +6,7 @@ search follows only what a `read` has seen.
 
 import functools
 import itertools
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -17,6 +17,7 @@ from retrycheck.model.steps import (
     Delete,
     Fail,
     If,
+    Insert,
     PrefixRead,
     Read,
     Step,
@@ -79,6 +80,12 @@ class _DependentWrite(NamedTuple):
         return self.reader if isinstance(self.reader, Update | Delete) and needs_miss else None
 
     @property
+    def is_fallback(self) -> bool:
+        """Whether `work` inserts the row that `reader` has missed."""
+        is_insert = isinstance(self.work, Insert) and not self.is_hidden
+        return is_insert and self.miss is not None and self.cell.table == self.write.cell.table
+
+    @property
     def match(self) -> Write | None:
         return self.reader if isinstance(self.reader, Write) and self.needs_match else None
 
@@ -111,7 +118,9 @@ class RemoteReads:
         analysis = self._analyze_with_callees(operation)
         if can_store:
             yield from iter_stored_values(self._relations.profiles, analysis)
-        for projection in iter_projections(analysis) if has_projection else ():
+        for projection in (
+            iter_projections(analysis, self._relations.externals) if has_projection else ()
+        ):
             yield from self._check_projection(analysis, projection)
         for dependent in (
             *(_iter_dependent_writes(analysis, self._can_fail) if has_remote_read else ()),
@@ -133,7 +142,7 @@ class RemoteReads:
 
     def _can_lag(self, dependent: _DependentWrite) -> bool:
         steps: list[Step] = [dependent.reader]
-        if isinstance(dependent.reader, Call):
+        if isinstance(dependent.reader, Call) and dependent.reader.calls_operation:
             for name in list_transitive_callees(self._relations, dependent.reader.target):
                 steps += self._relations.profiles[get_service_name(name)].footprints[name].steps
         table = dependent.cell.table.partition(".")[2]
@@ -208,7 +217,9 @@ class RemoteReads:
         source = f" through {dependent.reader.target}" if isinstance(dependent.reader, Call) else ""
         verb = "writes" if isinstance(dependent.reader, Write) and dependent.is_sent else "reads"
         remedy = (
-            "A write that misses locks nothing: read the row with `for_update` first, in one "
+            "A write that misses locks nothing: make both one insert with `on_conflict: update`."
+            if dependent.is_fallback
+            else "A write that misses locks nothing: read the row with `for_update` first, in one "
             "transaction with both writes."
             if dependent.miss and not dependent.is_hidden
             else "Each can miss the other's write, so that neither does the work. Commit that "
@@ -249,21 +260,32 @@ class RemoteReads:
                 and can_share_row(identity, each.cell, written)
             ]
 
-        rivals = (name for name in self._list_rivals(cell) if list_writes(name, cell))
-        changer = next((name for name in rivals if not list_writes(name, write.cell)), None)
+        if cell.table in self._relations.externals:
+            changer: str | None = cell.table
+            remedy = (
+                "Hold a `session` lock on that key from the call to the write, or test a version. "
+                "If the answer never changes, mark the call `bookkeeping`."
+            )
+        else:
+            rivals = (name for name in self._list_rivals(cell) if list_writes(name, cell))
+            changer = next((name for name in rivals if not list_writes(name, write.cell)), None)
+            remedy = (
+                "Store the source's version too, and let the write ignore an older one, or lock "
+                "the written row first."
+            )
         for copier in dict.fromkeys(
             [operation.name, *self._list_rivals(write.cell)] if changer else ()
         ):
             copies = list_writes(copier, write.cell)
             relied = self._get_accesses(copier).relied
-            if copies and any((c.table, c.column) == (cell.table, cell.column) for c in relied):
+            is_reader = any((c.table, c.column) == (cell.table, cell.column) for c in relied)
+            if copies and (is_reader or copier == operation.name):
                 target = dependent._replace(cell=cell._replace(key=write.cell.key))
                 hazard = self._create_hazard(analysis, target, copier, copies)
                 reason = (
                     f"Its write to {write.cell.table} stores what it has read of {cell.table}. "
                     f"If {changer} changes that meanwhile, and another input of {copier} stores "
-                    "the new value first, the older one stays. Store the source's version too, "
-                    "and let the write ignore an older one, or lock the written row first."
+                    f"the new value first, the older one stays. {remedy}"
                 )
                 yield replace(hazard, reason=reason) if hazard.reason else hazard
 
@@ -307,7 +329,9 @@ class RemoteReads:
                 for other in changes
             ):
                 path = ("services", lock.service, "connection_loss")
-                is_local = Call not in map(type, steps)
+                is_local = isinstance(dependent.work, Write) and not (
+                    isinstance(dependent.reader, Call) and dependent.reader.calls_operation
+                )
                 yield {path: "excluded"} if lock.needs_connection and not is_local else {}
         facts = self._relations.facts
         pool, routing = (facts.get(("operations", name, each)) for each in ("pool", "routing"))
@@ -401,7 +425,7 @@ def _can_copy(flow: DataFlow, source: Write, target: Step) -> bool:
 
 
 def _iter_misses(
-    analysis: AccessAnalysis, misses: list[tuple[Update | Delete, Write]]
+    analysis: AccessAnalysis, misses: Sequence[tuple[Update | Delete, Write | Call]]
 ) -> Iterator[_DependentWrite]:
     for miss, work in misses:
         for write in sorted(analysis.iter_writes(work, miss.index + 1), key=order_write):
@@ -429,6 +453,8 @@ def _is_change_noticed(flow: DataFlow, dependent: _DependentWrite, change: CellW
     if dependent.is_hidden:
         tested = {(each.table, each.column) for each in change.tested - {change.cell}}
         return (write.cell.table, write.cell.column) in tested
+    if dependent.is_fallback:
+        return cell.column != EXISTENCE and write.kind == "insert"
     is_compared = any(cell._replace(column=name) in write.compared for name in change.columns)
     if not is_compared and (dependent.is_sent or cell not in write.tested):
         return False

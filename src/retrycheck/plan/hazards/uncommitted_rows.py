@@ -31,7 +31,7 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.plan.continuations import map_effect_times
-from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.data_flows import DataFlow, Use, is_marked_as_work
 from retrycheck.plan.divergence import END_INDEX
 from retrycheck.plan.footprints import get_key, iter_assignments
 from retrycheck.plan.hazards.cell_accesses import get_assignments
@@ -120,7 +120,7 @@ class UncommittedRows:
                         yield from self._iter_lost_jobs(name, indexes, key, write, reaction)
 
     def iter_lagging_reads(self, name: str) -> Iterator[Hazard]:
-        """Yield each replica's answer for which `name` skips work, though the write has preceded.
+        """Yield each replica's answer that `name` acts on, though the write has preceded.
 
         The write is its own or a callee's, or that of a sender on the way to its input.
         """
@@ -139,15 +139,50 @@ class UncommittedRows:
                         if reaction.reader == called.operation
                         and reaction.route[:2] == (name, called.entry.index)
                     )
-                    if any(self._loses_work(each, route.length == 0) for each in reactions):
+                    if self._uses_old_value(name, called, write) or any(
+                        self._loses_work(each, route.length == 0) for each in reactions
+                    ):
                         reason = (
                             f"It acts on a `lagging` read of {read.table} in {called.operation}, "
                             f"which can miss the write that {route.operation} has made before, "
-                            "and then skips its work. Read the primary, or `fail` until the "
-                            "write shows."
+                            "and then skips its work or uses the old value. Read the primary, or "
+                            "`fail` until the write shows."
                         )
                         yield Hazard(name, "reads_writes", get_step_target(called.entry), reason)
                         return
+
+    def _uses_old_value(self, name: str, read: CalledStep, write: CalledStep) -> bool:
+        """Tell whether work of `name` uses a column that `write` sets, and no `fail` awaits it.
+
+        The reactions cover a literal in a condition.
+        """
+        assert isinstance(write.step, Write)
+        flow, inner = (
+            self._finder.get_profile(each).get_data_flow(each) for each in (name, read.operation)
+        )
+        if any(
+            isinstance(step, Fail) and each.depends_on(step, source)
+            for each, source in ((flow, read.entry), (inner, read.step))
+            for step in each.steps
+        ):
+            return False
+        values = get_assignments(write.step)
+        uses = {Use(read.step.index, column) for column in values}
+        tested = {use for use in uses if not isinstance(values[use.member], Constant)}
+        if read.operation != name:
+            returns = (step for step in inner.steps if isinstance(step, Return))
+            uses = {
+                Use(read.entry.index, member)
+                for step in returns
+                for member, value in step.values.items()
+                if not uses.isdisjoint(inner.collect_uses([value]))
+            }
+            tested = set()
+        return any(
+            not uses.isdisjoint(flow.collect_uses(getattr(step, "values", {}).values()))
+            or not tested.isdisjoint(flow.collect_uses(flow.list_conditions(step)))
+            for step in filter(is_marked_as_work, flow.steps)
+        )
 
     def _iter_preceding_writes(self, route: Route, reader: CalledStep) -> Iterator[CalledStep]:
         """Yield the writes of the row that `reader` reads, up to the first step of `route`."""
