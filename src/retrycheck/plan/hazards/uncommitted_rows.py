@@ -25,6 +25,7 @@ from retrycheck.model.steps import (
     PrefixRead,
     Publish,
     Read,
+    Return,
     Step,
     Update,
     Write,
