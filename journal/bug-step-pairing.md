@@ -10,6 +10,9 @@
   - After the first fix, by a third test: behind a known finding, a transaction was split, a guard row was written before the call or gained
     `on_conflict: ignore`, or a call gained `on_timeout: []`. An `abandoned` mark moved from a branch to a timeout. New seeds of the seeded
     test added a call that moved behind a guard, which protects against a duplicate and loses the call.
+  - By the same test: a second charge behind a finding that only blocks others, whose steps were not listed; a charge that moved to the
+    provider of a known duplicate; a `compensates` that named another step; a new `unique` field or a column without an invariant in place of
+    one that stayed declared; another routing key behind a known race.
   - In the other direction, an unchanged model was "weakened" against its report of 34d13c1, which lists no steps.
 - **Causes.** Findings were compared by their number, and the cited step covered any step. Signatures and protections erased all names, so
   two columns were one, and the digest "kept rows" of the written table stood in for that of the guard. An external counted as replaced only

@@ -169,7 +169,9 @@ class ReportBuilder:
         section = self._summary_sections.get(plan)
         if section is None or section.blockers != blockers or not section.is_valid_for(loaded):
             name, summary = plan.profile.service.name, build_service_summary(plan, loaded)
-            summary = replace(summary, blocking_checks=build_blocking_checks(blockers, loaded))
+            summary = replace(
+                summary, blocking_checks=build_blocking_checks(blockers, plan, loaded)
+            )
             chunk = _create_chunk(ITEM_SEPARATOR + _encode_members({name: summary}))
             entries = [
                 e for operation in summary.operations.values() for e in operation.acceptances

@@ -32,8 +32,10 @@ from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
+from retrycheck.report.references import get_input_key
 from retrycheck.report.step_relations import RelationFinder
 from retrycheck.report.step_signatures import list_signatures
+from retrycheck.schema.facts import KeyFields
 from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import get_service_name
@@ -62,8 +64,12 @@ class FindingStepLister:
     ) -> FindingReport:
         """Return `finding`, which is one of `findings`, with its steps and their signatures."""
         operation = self._slice.operation
+        # An edit can move a step from another target to that of the finding.
+        kinds = {type(s) for s in iter_steps(operation.steps) if self._has_target(s, finding)}
         signatures = list_signatures(
-            operation, iter_steps(operation.steps), lambda step: self._has_target(step, finding)
+            operation,
+            iter_steps(operation.steps),
+            lambda step: type(step) in kinds,
         )
         steps = self._list_steps(finding, findings)
         return replace(finding, steps=steps, step_signatures=signatures)
@@ -89,6 +95,7 @@ class FindingStepLister:
                 digests = {protection.digest for protection in protections} | self._fact_digests
                 named = {protection.named for protection in protections if protection.named}
                 named.update(list(self._iter_guard_digests(tables, named)))
+                named.update(self._iter_key_facts())
                 tested_tables = set[str]().union(*(p.tables for p in protections if p.named))
                 named.update(self._iter_relations(step, finding, tested_tables, cited_indexes))
                 steps[location] = FindingStep(
@@ -159,6 +166,20 @@ class FindingStepLister:
                         yield member, step
                 elif finding.kind == "key-collision" and get_step_target(step) == finding.target:
                     yield member, step
+
+    def _iter_key_facts(self) -> Iterator[NamedDigest]:
+        """Yield the fields of each fact with a key, and the operations that share the pool."""
+        operations = {each.name: each for each in (self._slice.operation, *self._slice.peers)}
+        pools = {f.path[1]: f.value for f in self._slice.facts if f.path[2] == "pool"}
+        for (section, name, attribute), value in ((f.path, f.value) for f in self._slice.facts):
+            key = f"topic {name}"
+            if section == "operations" and name in operations:
+                key = get_input_key(get_service_name(name), operations[name])
+            if isinstance(value, KeyFields):
+                references = tuple((key, field) for field in value.key)
+                yield NamedDigest(compute_short_digest(attribute), references)
+            elif attribute == "pool" and value == pools.get(self._slice.operation.name):
+                yield NamedDigest(compute_short_digest(attribute), ((f"operation {name}", ""),))
 
     @functools.cached_property
     def _fact_digests(self) -> set[str]:

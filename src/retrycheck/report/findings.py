@@ -10,11 +10,14 @@ from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import OperationLocations
 from retrycheck.plan.blockers import Blocker
 from retrycheck.plan.checks import Outcome
+from retrycheck.plan.planner import ServicePlan
 from retrycheck.plan.premises import Premise, get_repeat_premise
 from retrycheck.plan.results import Finding, LocalResult
+from retrycheck.plan.slicing import build_slice
 from retrycheck.plan.verdicts import ObligationStatus, is_counterexample
 from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.digests import abbreviate_digest, compute_short_digest
+from retrycheck.report.finding_steps import FindingStepLister
 from retrycheck.report.reading import get_operation_name
 from retrycheck.schema.findings import (
     CHAIN_KIND,
@@ -52,7 +55,7 @@ def build_findings(
 
 
 def build_blocking_checks(
-    blockers: Iterable[Blocker], loaded: LoadedModel
+    blockers: Iterable[Blocker], plan: ServicePlan, loaded: LoadedModel
 ) -> tuple[BlockingCheck, ...]:
     """Checks for different fields have one identifier. The first finding of each key stays."""
     matcher, groups = (
@@ -68,11 +71,19 @@ def build_blocking_checks(
         BlockingCheck(
             goal_id,
             loaded.locations[get_operation_name(goal_id)].operation,
-            tuple(findings.values()),
+            _attach_steps(tuple(findings.values()), plan, loaded),
             locate_steps(findings.values(), loaded.locations),
         )
         for goal_id, findings in groups.items()
     )
+
+
+def _attach_steps(
+    findings: tuple[FindingReport, ...], plan: ServicePlan, loaded: LoadedModel
+) -> tuple[FindingReport, ...]:
+    slice_ = build_slice(plan.profile, plan.context, findings[0].segments[0].goal)
+    lister = FindingStepLister(slice_, loaded.locations)
+    return tuple(lister.attach_steps(finding, findings) for finding in findings)
 
 
 def locate_steps(

@@ -17,6 +17,12 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import Reference
 
 
+def get_input_key(service: str, operation: Operation) -> str:
+    if operation.poll is not None:
+        return f"table {service}.{operation.poll.table}"
+    return f"request {operation.name}" if operation.topic is None else f"topic {operation.topic}"
+
+
 def get_declaration_key(service: str, step: Step) -> str:
     target = get_step_target(step)
     if isinstance(step, Call | Lookup):

@@ -1,6 +1,6 @@
 """Describes steps and the uses of fields without names, so that a comparison can pair them."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
@@ -16,8 +16,9 @@ from retrycheck.model.expressions import (
 from retrycheck.model.steps import If, Read, Return, Step, get_blocks, get_expressions
 from retrycheck.report.digests import compute_short_digest, erase_identifiers, erase_name
 from retrycheck.report.marks import describe_subject, list_step_marks
-from retrycheck.report.references import ReferenceResolver
+from retrycheck.report.references import ReferenceResolver, get_declaration_key
 from retrycheck.report.step_paths import map_step_paths
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import NamedDigest, StepSignature
 
 
@@ -43,9 +44,13 @@ def digest_field_uses(
                 elif isinstance(node, BindingMember) and node.binding in row_keys:
                     uses[row_keys[node.binding]][node.member].append(f"{use} {position}")
     return tuple(
-        (key, tuple((name, compute_short_digest(sorted(fields[name]))) for name in sorted(fields)))
+        (key, tuple((name, _digest_uses(fields[name])) for name in sorted(fields)))
         for key, fields in sorted(uses.items())
     )
+
+
+def _digest_uses(uses: list[str]) -> str:
+    return f"{len(uses)} {compute_short_digest(sorted(uses))}"
 
 
 def list_flagged_signatures(
@@ -62,14 +67,27 @@ def list_flagged_signatures(
     signatures = list_signatures(operation, steps, lambda s: describe_subject(s) in subjects)
     abandoning = {index for index, names in flags.items() if "abandoned" in names}
     paths = map_step_paths(operation) if abandoning else {}
+    conditions = {index: paths[index].conditions for index in abandoning}
+    for step in steps:
+        if indexes := getattr(step, "compensates", ()):
+            conditions[step.index] = (_describe_compensated(operation, steps, indexes),)
     return tuple(
-        replace(
-            each,
-            flags=tuple(flags[each.index]),
-            conditions=paths[each.index].conditions if each.index in abandoning else (),
-        )
+        replace(each, flags=tuple(flags[each.index]), conditions=conditions.get(each.index, ()))
         for each in signatures
     )
+
+
+def _describe_compensated(
+    operation: Operation, steps: tuple[Step, ...], indexes: tuple[int, ...]
+) -> NamedDigest:
+    """Identify the steps at `indexes` by their kinds, their targets, and their order on those."""
+    counts, parts, references = Counter[str](), [], []
+    for step in iter_written_steps(steps):
+        counts[describe_subject(step)] += 1
+        if step.index in indexes:
+            parts.append((type(step).__name__, counts[describe_subject(step)]))
+            references.append((get_declaration_key(get_service_name(operation.name), step), ""))
+    return NamedDigest(compute_short_digest(parts), tuple(references))
 
 
 def list_signatures(

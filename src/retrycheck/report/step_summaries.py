@@ -22,7 +22,7 @@ from retrycheck.model.steps import (
 from retrycheck.plan.footprints import Column, Footprint
 from retrycheck.report.digests import compute_short_digest, erase_name
 from retrycheck.report.marks import describe_subject, list_step_marks
-from retrycheck.report.references import get_declaration_key
+from retrycheck.report.references import get_declaration_key, get_input_key
 from retrycheck.report.step_signatures import (
     digest_field_uses,
     iter_written_steps,
@@ -58,7 +58,7 @@ def get_step_summary(operation: Operation, footprint: Footprint) -> StepSummary:
 def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> OperationSummary:
     service = get_service_name(operation.name)
     named = {step.index: get_declaration_key(service, step) for step in steps}
-    keys = dict.fromkeys((_get_input_key(service, operation), *filter(None, named.values())))
+    keys = dict.fromkeys((get_input_key(service, operation), *filter(None, named.values())))
     indexes = {key: index for index, key in enumerate(keys)}
     returns = [step for step in steps if isinstance(step, Return)]
     calls = Counter(
@@ -83,7 +83,7 @@ def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> Operation
         ),
         statuses=tuple(step.status for step in returns if not step.rejected),
         rejections=tuple(step.status for step in returns if step.rejected),
-        field_uses=digest_field_uses(steps, _get_input_key(service, operation), named),
+        field_uses=digest_field_uses(steps, get_input_key(service, operation), named),
         step_signatures=list_flagged_signatures(operation, steps),
         repeated_externals=tuple(sorted((calls - Counter(set(calls))).elements())),
     )
@@ -101,12 +101,6 @@ def _iter_read_columns(operation: Operation, footprint: Footprint) -> Iterator[C
                 yield from (
                     Column(r.table, node.member) for r in reads if r.binding == node.binding
                 )
-
-
-def _get_input_key(service: str, operation: Operation) -> str:
-    if operation.poll is not None:
-        return f"table {service}.{operation.poll.table}"
-    return f"request {operation.name}" if operation.topic is None else f"topic {operation.topic}"
 
 
 def _erase_names(step: Step) -> object:

@@ -66,7 +66,7 @@ class FindingReport(Record, frozen=True):
 
     `semantics` is `may` if the violation needs one of `missing_facts` to be weak. Each of
     `segments` but the last repeats the input of the next. `step_signatures` covers the steps of the
-    operation on the target, also those that cannot violate.
+    operation that are of the same kinds as those on the target.
     """
 
     kind: str

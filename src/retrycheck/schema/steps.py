@@ -19,7 +19,8 @@ class StepSignature(Record, frozen=True, omit_defaults=True):
 
     `values` covers what it sends, stores or returns, `options` its other expressions, and `context`
     the conditions around it. `flags` holds its marks, and `required`, `lagging` or `rejected`.
-    `conditions` is set with `abandoned`, and holds each condition under which the step runs.
+    With `abandoned`, `conditions` holds each condition under which the step runs. With
+    `compensates`, it identifies the steps that it undoes.
     """
 
     subject: str

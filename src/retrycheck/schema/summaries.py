@@ -52,7 +52,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     The members for columns are alike, and hold pairs of a table and a column. A test in any
     operation of the service counts for them.
 
-    `field_uses` pairs each declaration key with its fields or columns, and a digest of their uses.
+    `field_uses` pairs each declaration key with its fields or columns, and the number and a digest
+    of their uses.
     `step_signatures` covers each `return`, and the steps whose subject has a step with a flag.
     `merging_key` is the key of `idempotency`, if inputs of different identities can share it, and
     so a `required` step or a keyed call. `repeated_externals` has the declaration key of an

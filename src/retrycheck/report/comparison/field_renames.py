@@ -8,7 +8,7 @@ import re
 from collections.abc import Callable, Mapping
 from typing import Any
 
-from retrycheck.report.comparison.fields import Members, list_predecessors
+from retrycheck.report.comparison.fields import Members, is_widening, list_predecessors
 
 # The digests of the uses of each field in the steps of all operations.
 FieldUses = Mapping[str, list[str]]
@@ -48,6 +48,44 @@ def map_fields(
             names[old_name] = name
     names |= _select_best_pairs(list_open_pairs(), lambda _old_name, _name: 1)
     return names | dict(zip(old.get("key", ()), new.get("key", ()), strict=False))
+
+
+def list_replaced_fields(
+    members: Members, kept_names: set[str], old_uses: Mapping[str, str], uses: Mapping[str, str]
+) -> list[tuple[str, str]]:
+    """Pair each kept field that an operation uses less with the new ones that claim more.
+
+    `old_uses` and `uses` are that operation's, under the names in `members`.
+    """
+    types = get_field_types(members)
+    added = {name: types[name] for name in uses if name in types and name not in kept_names}
+    dropped = {
+        name: types[name]
+        for name, use in old_uses.items()
+        if name in types and _count_uses(uses.get(name, "")) < _count_uses(use)
+    }
+    return [
+        (old_name, name)
+        for name in added
+        for old_name in list_predecessors(dropped, added, name)
+        if not is_widening(types[old_name], types[name])
+        or any(
+            old_role and role != old_role
+            for old_role, role in zip(
+                _list_demands(members, old_name), _list_demands(members, name), strict=True
+            )
+        )
+    ]
+
+
+def _count_uses(use: str) -> int:
+    return int(use.rpartition(" ")[0] or 0)
+
+
+def _list_demands(members: Members, name: str) -> list[object]:
+    """Return the number of conditions on the column `name`, and its transitions."""
+    *conditions, _, transitions = _list_roles(members, name)
+    return [conditions.count(True), transitions]
 
 
 def get_field_types(members: Members) -> dict[str, Members]:

@@ -15,13 +15,16 @@ from retrycheck.schema.steps import StepSignature
 
 
 def iter_hidden_steps(
-    base: ObligationReport, current: ObligationReport, renames: Renames
+    old_goal: str,
+    base_findings: Sequence[FindingReport],
+    current_findings: Sequence[FindingReport],
+    renames: Renames,
 ) -> Iterator[str]:
     """Yield a phrase for each step in which a second bug would not be a new finding."""
-    old_name = get_operation_name(base.id)
-    findings = {renames.qualify_finding(current.id, f.key): f for f in current.findings}
-    old_findings = _group_base_findings(base, renames)
-    for key, finding in findings.items() if base.check_digest != current.check_digest else ():
+    old_name, goal = get_operation_name(old_goal), renames.rename_goal(old_goal)
+    findings = {renames.qualify_finding(goal, f.key): f for f in current_findings}
+    old_findings = _group_base_findings(old_goal, base_findings, renames)
+    for key, finding in findings.items():
         if key not in old_findings:
             continue
         old = old_findings[key][0]
@@ -41,7 +44,7 @@ def collect_moved_findings(
 ) -> set[FindingKey]:
     """Return the `duplicate-work` of each call that had none, or only a possible one, in `base`."""
     old_name, keys = get_operation_name(base.id), set()
-    old_findings = _group_base_findings(base, renames)
+    old_findings = _group_base_findings(base.id, base.findings, renames)
     for finding in current.findings if base.check_digest != current.check_digest else ():
         group = old_findings.get(renames.qualify_finding(current.id, finding.key))
         index = _find_cited_index(current, finding)
@@ -61,12 +64,12 @@ def collect_moved_findings(
 
 
 def _group_base_findings(
-    base: ObligationReport, renames: Renames
+    old_goal: str, findings: Sequence[FindingReport], renames: Renames
 ) -> dict[FindingKey, list[FindingReport]]:
     """The findings of one group have the same steps."""
     groups: dict[FindingKey, list[FindingReport]] = {}
-    for finding in base.findings:
-        groups.setdefault(renames.rename_finding(base.id, finding.key), []).append(finding)
+    for finding in findings:
+        groups.setdefault(renames.rename_finding(old_goal, finding.key), []).append(finding)
     return groups
 
 
@@ -89,7 +92,7 @@ def _map_partners(
     old_steps = (renames.rename_signature(old_name, step) for step in old.step_signatures)
     partners = defaultdict[int | None, list[int]](list)
     for old_step, step in iter_possible_pairs(
-        map(erase_kind, old_steps), map(erase_kind, finding.step_signatures)
+        map(erase_kind, old_steps), map(erase_kind, finding.step_signatures), can_change_target=True
     ):
         partners[step.index].append(old_step.index)
     return partners

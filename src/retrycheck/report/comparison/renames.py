@@ -65,7 +65,7 @@ class Renames:
             if old and new and old.members != new.members:
                 old_uses = _collect_field_uses(self._base, self.old, old_key)
                 uses = _collect_field_uses(self._report, self.new, key)
-                with _reject_malformed_declaration(key):
+                with reject_malformed_declaration(key):
                     names = map_fields(old.members, new.members, old_uses, uses)
             self._field_names[old_key, key] = names
         return self._field_names[old_key, key]
@@ -119,7 +119,7 @@ class Renames:
         keys |= {key: key for key in new.targets}
         references = []
         for old_key, name in named.references:
-            key = old_key and keys.get(old_key, old_key)
+            key = old_key and (keys.get(old_key) or self.new_keys.get(old_key, old_key))
             names = self.map_fields(old_key or old.targets[0], key or new.targets[0])
             references.append((key, names.get(name, name)))
         return NamedDigest(named.digest, tuple(references))
@@ -219,7 +219,7 @@ class Renames:
         if old is None or new is None:
             return []
         names = self.map_fields(old_key, key)
-        with _reject_malformed_declaration(key):
+        with reject_malformed_declaration(key):
             texts = list_declaration_weakenings(key, rename_fields(old.members, names), new.members)
         return texts and texts + [f"{name} replaces {n}" for n, name in names.items() if n != name]
 
@@ -246,7 +246,7 @@ def find_namespace(report: LazyReport, operation: str, target: str) -> str:
 
 
 @contextmanager
-def _reject_malformed_declaration(key: str) -> Iterator[None]:
+def reject_malformed_declaration(key: str) -> Iterator[None]:
     try:
         yield
     except (LookupError, TypeError, AttributeError, ValueError) as error:

@@ -21,13 +21,18 @@ def collect_weakened_flags(
     }
 
 
-def collect_wider_abandonments(
+def collect_widened_marks(
     old_steps: Sequence[StepSignature], steps: Sequence[StepSignature]
-) -> set[str]:
-    """Return the subject of each step with `abandoned` that can run where no such step did."""
-    old_conditions = [set(old.conditions) for old in old_steps if "abandoned" in old.flags]
+) -> set[tuple[str, str]]:
+    """Return the flag and subject of each mark that lacks the `conditions` of all former ones."""
     return {
-        step.subject
+        (flag, step.subject)
         for step in steps
-        if "abandoned" in step.flags and not any(c <= set(step.conditions) for c in old_conditions)
+        for flag in {"abandoned", "compensates"}.intersection(step.flags)
+        if not any(
+            flag in old.flags
+            and old.subject == step.subject
+            and {*old.conditions} <= {*step.conditions}
+            for old in old_steps
+        )
     }

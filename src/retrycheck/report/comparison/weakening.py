@@ -4,22 +4,27 @@ A requirement is weakened unless it implies the one of the base, so incomparable
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from functools import partial
 
 from msgspec.structs import asdict, replace
 
-from retrycheck.report.comparison.field_renames import get_field_types
+from retrycheck.report.comparison.field_renames import get_field_types, list_replaced_fields
 from retrycheck.report.comparison.fields import Members, list_predecessors
 from retrycheck.report.comparison.hidden_steps import iter_hidden_steps
-from retrycheck.report.comparison.renames import STEP_NAMESPACES, Renames
+from retrycheck.report.comparison.renames import (
+    STEP_NAMESPACES,
+    Renames,
+    reject_malformed_declaration,
+)
 from retrycheck.report.comparison.step_flags import (
     DEMANDING_FLAGS,
     collect_weakened_flags,
-    collect_wider_abandonments,
+    collect_widened_marks,
 )
 from retrycheck.report.facts import format_names
 from retrycheck.report.reading import LazyReport, get_operation_name
+from retrycheck.schema.findings import FindingReport
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.requirements import Bounds, Requirement, get_service_name
@@ -27,6 +32,10 @@ from retrycheck.schema.summaries import Mark, OperationSummary
 
 _NO_OPERATION = OperationSummary(uses=(), marks=(), identity=(), peers=(), required_steps=())
 _Rename = Callable[..., str]
+_MOVED_MARK_SUFFIXES = {
+    "abandoned": ", or has other conditions",
+    "compensates": ", or names another step",
+}
 
 
 class WeakeningFinder:
@@ -40,11 +49,8 @@ class WeakeningFinder:
         yield from _iter_lowered_bounds(base.bounds, current.bounds)
         old_name, name = get_operation_name(base.id), get_operation_name(current.id)
         rename_subject = partial(self._renames.rename_subject, old_name)
-        # An earlier release lists no steps, and has other digests for the same check.
-        if any(f.steps for f in base.findings) or not self._report.header.has_model_of(
-            self._base.header
-        ):
-            yield from iter_hidden_steps(base, current, self._renames)
+        if base.check_digest != current.check_digest:
+            yield from self._iter_hidden_steps(base.id, base.findings, current.findings)
         if name not in self._renames.new and base.requirement == current.requirement:
             return
         old_operation = self._base.get_operation(old_name) or _NO_OPERATION
@@ -96,6 +102,9 @@ class WeakeningFinder:
         texts = [f"it opts out of {r}" for r in opt_outs if f"{old_name}/{r}" not in obligations]
         texts += _iter_step_weakenings(name, old, new, rename)
         texts += self._iter_moved_flags(old_name or name, old, new, new_marks)
+        texts += self._iter_replaced_fields(old, new)
+        if old_name:
+            texts += dict.fromkeys(self._iter_hidden_blocking_steps(old_name, name))
         if old_name and new.merging_key is not None:
             obligation = self._base.find_obligations(old_name).get(f"{old_name}/idempotency")
             old_key = obligation.requirement.key if obligation else old.merging_key or old.identity
@@ -112,6 +121,44 @@ class WeakeningFinder:
         if 0 < new.item_count < old.item_count:
             texts.append(f"bounds.items was lowered from {old.item_count} to {new.item_count}")
         yield from ((text, new.location) for text in texts)
+
+    def _iter_hidden_steps(
+        self,
+        old_goal: str,
+        old_findings: Sequence[FindingReport],
+        findings: Sequence[FindingReport],
+    ) -> Iterator[str]:
+        # An earlier release lists no steps, and has other digests for the same check.
+        is_same_model = self._report.header.has_model_of(self._base.header)
+        if any(finding.steps for finding in old_findings) or not is_same_model:
+            yield from iter_hidden_steps(old_goal, old_findings, findings, self._renames)
+
+    def _iter_hidden_blocking_steps(self, old_name: str, name: str) -> Iterator[str]:
+        """Yield the hidden steps of the findings that only other operations' obligations have."""
+        checks = _map_blocking_findings(self._report, name)
+        old_checks = _map_blocking_findings(self._base, old_name) if checks else {}
+        obligations = self._report.find_obligations(name).values() if old_checks else ()
+        own_keys = {(f.kind, f.target) for item in obligations for f in item.findings}
+        for old_goal, old_findings in old_checks.items():
+            findings = checks.get(self._renames.rename_goal(old_goal), ())
+            others = [f for f in findings if (f.kind, f.target) not in own_keys]
+            yield from self._iter_hidden_steps(old_goal, old_findings, others)
+
+    def _iter_replaced_fields(self, old: OperationSummary, new: OperationSummary) -> Iterator[str]:
+        """Yield each new field or column that takes over the uses of one that stays declared."""
+        old_uses = dict(old.field_uses)
+        for key, uses in new.field_uses:
+            old_key = self._renames.predecessors.get(key, key)
+            base, current = self._base.get_declaration(old_key), self._report.get_declaration(key)
+            if base and current and base.members != current.members:
+                names = self._renames.map_fields(old_key, key)
+                renamed_uses = {names.get(n, n): use for n, use in old_uses.get(old_key, ())}
+                with reject_malformed_declaration(key):
+                    pairs = list_replaced_fields(
+                        current.members, set(names.values()), renamed_uses, dict(uses)
+                    )
+                for old_field, field in pairs:
+                    yield f"{field} of {key} replaces {old_field}, but is declared differently"
 
     def _iter_untested_values(
         self, old_name: str, name: str, old: OperationSummary, new: OperationSummary
@@ -153,8 +200,7 @@ class WeakeningFinder:
         old_steps = [self._renames.rename_signature(old_name, s) for s in old.step_signatures]
         flags = collect_weakened_flags(old_steps, new.step_signatures)
         if old_steps or old.shape != new.shape:
-            subjects = collect_wider_abandonments(old_steps, new.step_signatures)
-            flags |= {("abandoned", subject) for subject in subjects}
+            flags |= collect_widened_marks(old_steps, new.step_signatures)
         if not old_steps and old.shape != new.shape:
             # The report of an earlier release does not say which step is required.
             subjects = {self._renames.rename_subject(old_name, s) for s in old.required_steps}
@@ -174,7 +220,7 @@ class WeakeningFinder:
                 if not _list_new_rejections(old, new):
                     yield "another `return` is now `rejected`"
             elif (flag, subject) in kept_marks:
-                suffix = ", or has other conditions" if flag == "abandoned" else ""
+                suffix = _MOVED_MARK_SUFFIXES.get(flag, "")
                 yield f"the `{flag}` mark moved to another `{subject}`{suffix}"
 
     def _list_joined(
@@ -196,6 +242,14 @@ class WeakeningFinder:
 def is_mark_applicable(mark: Mark, obligation_id: str) -> bool:
     """`with: []` concerns one requirement, and other marks concern every obligation."""
     return mark.kind != "with: []" or obligation_id.endswith(f"/{mark.subject}")
+
+
+def _map_blocking_findings(report: LazyReport, name: str) -> dict[str, tuple[FindingReport, ...]]:
+    service = report.get_service(get_service_name(name))
+    checks = service.blocking_checks if service else ()
+    return {
+        check.goal: check.findings for check in checks if get_operation_name(check.goal) == name
+    }
 
 
 def _get_types(report: LazyReport, key: str) -> dict[str, Members]:

@@ -1,0 +1,31 @@
+topics:
+  orders: {fields: {order_id: string, account_id: string, amount: int, kind: [normal, sample]}, identity: order_id}
+  shipments: {fields: {order_id: string, kind: string}, identity: [order_id, kind]}
+externals:
+  psp: {idempotency: by_key, outcomes: [ok, declined], failed_outcomes: declined}
+  carrier: {idempotency: by_key, outcomes: [ok, declined], failed_outcomes: declined}
+  mailer: {idempotency: none}
+runtime:
+  operations:
+    shop.handle: {delivery: at_least_once, pool: workers, routing: {key: account_id}}
+  pools:
+    workers: {concurrency: 1, handoff: exclusive}
+services:
+  shop:
+    tables:
+      inbox: {key: order_id, bookkeeping: true, initial: absent}
+      accounts: {key: id, columns: {total: int}, initial: present}
+      stock: {key: id, columns: {free: int}, invariant: row.free >= 0}
+      bookings: {key: order_id, columns: {status: [new, booked]}, initial: absent}
+    operations:
+      handle:
+        subscribe: orders
+        steps:
+          - if: input.kind == sample
+            then:
+              - {read: accounts, key: 'house', as: shared}
+              - {update: accounts, key: 'house', set: {total: shared.total + 1}}
+              - return: ok
+          - {read: accounts, key: input.account_id, as: account}
+          - {update: accounts, key: input.account_id, set: {total: account.total + 1}}
+        requires: {idempotency: false}
