@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from retrycheck.checker.assumptions import list_assumptions
 from retrycheck.checker.guards import check_lagging_expiry, count_items
 from retrycheck.checker.rule_proofs import prove_variants_by_rule
+from retrycheck.checker.serial_losses import cover_serial_losses
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.plan.premises import filter_relevant_repeats
@@ -37,7 +38,8 @@ def check_by_rule(task: CheckTask) -> LocalResult | None:
         consumed_facts=proof.consumed_facts,
         repeats=filter_relevant_repeats(task.slice, proof.repeats),
     )
-    return _add_assumptions(task.slice, result)
+    result = cover_serial_losses(task.slice, result)
+    return _add_assumptions(task.slice, result) if result.verdict == "proven" else None
 
 
 def _may_mix_values(slice_: Slice) -> bool:
@@ -92,6 +94,7 @@ def run_check(
     result = cover_poller_values(task.slice, result)
     if result.verdict == "proven":
         result = check_lagging_expiry(task.slice) or result
+    result = cover_serial_losses(task.slice, result)
     result = record_fault(task.slice, result, runner.fault)
     result = replace(result, covered_lists=tuple(runner.covered_lists.solved))
     return _add_assumptions(task.slice, result)

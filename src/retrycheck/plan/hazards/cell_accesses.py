@@ -317,6 +317,14 @@ class AccessAnalysis:
         )
 
 
+def can_overlap(first: Cell, second: Cell) -> bool:
+    """Tell whether both are of one column, and no literals separate their keys."""
+    pairs = zip(first.key, second.key, strict=False)
+    return (first.table, first.column) == (second.table, second.column) and not any(
+        isinstance(a, Constant) and isinstance(b, Constant) and a != b for a, b in pairs
+    )
+
+
 def get_assignments(write: Write) -> dict[str, Expression]:
     """Return what `write` assigns to a row that exists."""
     if isinstance(write, Insert) and write.on_conflict == "update":

@@ -2,13 +2,24 @@
 
 from collections.abc import Callable, Generator, Hashable, Iterable, Iterator, Mapping
 from itertools import product
-from typing import TypeVar
+from typing import Any, TypeVar
 
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Binary, Constant, Expression, Unary, iter_nodes
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    Constant,
+    Expired,
+    Expression,
+    InputField,
+    RowColumn,
+    Unary,
+    iter_nodes,
+)
 from retrycheck.model.steps import Fail, If, Lock, Return, Step, Transaction, get_blocks, iter_steps
+from retrycheck.schema.values import Value
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
 
 TRUE, FALSE, NULL = Constant(True), Constant(False), Constant(None)
@@ -18,6 +29,19 @@ _MAX_VALUATION_COUNT = 64
 
 _State = TypeVar("_State", bound=Hashable)
 Valuation = Mapping[Expression, Expression]
+
+
+def substitute_variables(node: Any, values: Valuation) -> Any:
+    """Return a copy of `node`, which holds steps or expressions, with `values` substituted."""
+    if isinstance(node, BindingMember | Expired | InputField | RowColumn):
+        return values.get(node, node)
+    if isinstance(node, Value):
+        return replace(node, **substitute_variables(asdict(node), values))
+    if isinstance(node, dict):
+        return {name: substitute_variables(each, values) for name, each in node.items()}
+    if isinstance(node, tuple):
+        return tuple(substitute_variables(each, values) for each in node)
+    return node
 
 
 def simplify_expression(operation: Operation, value: Expression, known: Valuation) -> Expression:
@@ -122,8 +146,3 @@ def iter_visits(
 
 def list_reached_steps(operation: Operation, known: Valuation) -> list[Step]:
     return [step for step, _ in iter_visits(operation, known, None, lambda state, _: state)]
-
-
-def list_later_steps(operation: Operation, known: Valuation, first: Step) -> list[Step]:
-    visits = iter_visits(operation, known, False, lambda is_later, step: is_later or step is first)
-    return [step for step, is_later in visits if is_later]

@@ -20,7 +20,6 @@ from retrycheck.model.steps import (
     Call,
     Delete,
     Insert,
-    Publish,
     Read,
     Return,
     Step,
@@ -36,7 +35,6 @@ from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import list_working_steps
 from retrycheck.semantics.losses.paths import (
-    FALSE,
     NULL,
     TRUE,
     Valuation,
@@ -44,19 +42,17 @@ from retrycheck.semantics.losses.paths import (
     iter_valuations,
     iter_visits,
     list_conditions,
-    list_later_steps,
     list_reached_steps,
     simplify_expression,
 )
 from retrycheck.semantics.properties.findings import get_step_target
-from retrycheck.semantics.properties.labels import create_work_label
 
 
 def describe_loss_pattern(slice_: Slice) -> str | None:
     """Return why the recoverability of `slice_` must not be proven, if a pattern applies."""
     if slice_.goal.property != "recoverability" or slice_.goal.repeat_step is not None:
         return None
-    finders = (_iter_shared_inboxes, _iter_erased_values, _iter_rejected_jobs, _iter_null_operands)
+    finders = (_iter_rejected_jobs, _iter_null_operands)
     return next((reason for find_reasons in finders for reason in find_reasons(slice_)), None)
 
 
@@ -88,100 +84,6 @@ def _assume_existence(
         elif isinstance(step, Insert) and step.binding and step.on_conflict == "ignore":
             known[Binding(step.binding)] = Constant(not exists)
     return known
-
-
-def _iter_shared_inboxes(slice_: Slice) -> Iterator[str]:
-    """A peer that gets or sends the same message inserts the row that marks it as handled."""
-    operation = slice_.operation
-    inserts = [
-        step
-        for step in iter_steps(operation.steps if operation.topic else ())
-        if isinstance(step, Insert) and (step.bookkeeping or not slice_.tables[step.table].columns)
-    ]
-    for insert, peer in ((insert, peer) for insert in inserts for peer in slice_.peers):
-        for fields, peer_steps in _iter_inbox_conflicts(operation, insert, peer):
-            first, second = (
-                list_reached_steps(operation, {**fields, **_assume_existence(operation, insert, e)})
-                for e in (False, True)
-            )
-            peer_work = (each for each in list_working_steps(slice_, peer) if each in peer_steps)
-            peer_labels = set(map(create_work_label, peer_work))
-            for step in list_working_steps(slice_, operation):
-                is_skipped = step in first and step not in second and step is not insert
-                if is_skipped and create_work_label(step) not in peer_labels:
-                    yield (
-                        f"{peer.name} inserts the same row of {insert.table} for the same message, "
-                        "so this operation can take the message for a duplicate and skip its work "
-                        f"on {get_step_target(step)}. Give each operation its own row: add a "
-                        "literal to the key, or use another table."
-                    )
-
-
-def _iter_inbox_conflicts(
-    operation: Operation, insert: Insert, peer: Operation
-) -> Iterator[tuple[Valuation, list[Step]]]:
-    """Yield the fields of a message for which `peer` inserts the row of `insert`, and its steps."""
-    if not any(isinstance(s, Insert) and s.table == insert.table for s in iter_steps(peer.steps)):
-        return
-    is_subscriber = peer.topic == operation.topic
-    conditions = list_conditions(peer) + list_conditions(operation) * is_subscriber
-    for known in iter_valuations(conditions, lambda each: isinstance(each, InputField)):
-        steps = list_reached_steps(peer, known)
-        inserts = (s for s in steps if isinstance(s, Insert) and s.table == insert.table)
-        keys = [_simplify_all(peer, each.key, known) for each in inserts]
-        messages = [known] * is_subscriber
-        messages += (
-            {InputField(n): simplify_expression(peer, v, known) for n, v in step.values.items()}
-            for step in steps
-            if isinstance(step, Publish) and step.topic == operation.topic
-        )
-        for fields in messages:
-            if _simplify_all(operation, insert.key, fields) in keys:
-                yield fields, steps
-
-
-def _iter_erased_values(slice_: Slice) -> Iterator[str]:
-    """A step stores or sends a column that the attempt has read and then durably overwritten."""
-    operation = slice_.operation
-    for read in (s for s in iter_steps(operation.steps) if isinstance(s, Read) and s.binding):
-        for write in _list_row_statements(operation, read):
-            if not isinstance(write, Write) or write.index < read.index:
-                continue
-            for step, member in _iter_erased_uses(slice_, read, write):
-                yield (
-                    f"The write to {write.table} commits before the step on {step} uses "
-                    f"{member.binding}.{member.member}. After a crash between the two, the retry "
-                    "no longer reads that value, and uses another. Commit both steps together, or "
-                    "store the value under the input's identity and read it back."
-                )
-
-
-def _iter_erased_uses(
-    slice_: Slice, read: Read, write: Write
-) -> Iterator[tuple[str, BindingMember]]:
-    """Yield the target of each step that a retry reaches with a member that `write` has erased."""
-    operation, binding = slice_.operation, read.binding or ""
-    values = {n: simplify_expression(operation, v, {}) for n, v in get_updates(write).items()}
-    if isinstance(write, Delete):
-        values = dict.fromkeys(slice_.tables[write.table].columns, NULL)
-    values = {n: v for n, v in values.items() if isinstance(v, Constant | InputField)}
-    if not values:
-        return
-    known: dict[Expression, Expression] = {BindingMember(binding, n): v for n, v in values.items()}
-    known[Exists(binding)] = Constant(not isinstance(write, Delete))
-    row: Valuation = {RowColumn(name): value for name, value in values.items()}
-    can_match = decide_condition(operation, write.where, {**known, **row}) is not False
-    if write.binding and (isinstance(write, Delete) or not can_match):
-        known[Binding(write.binding)] = FALSE
-    times = map_effect_times(operation)
-    later_steps = list_later_steps(operation, {Binding(write.binding or ""): TRUE}, write)
-    retried_steps = list_later_steps(operation, known, read)
-    for step in list_working_steps(slice_, operation):
-        if times[step.index] > times[write.index] and step in later_steps and step in retried_steps:
-            stored = (e for e in get_expressions(step) if e is not getattr(step, "where", None))
-            for node in iter_nodes(_simplify_all(operation, stored, {})):
-                if isinstance(node, BindingMember) and node in known:
-                    yield get_step_target(step), node
 
 
 def _iter_rejected_jobs(slice_: Slice) -> Iterator[str]:

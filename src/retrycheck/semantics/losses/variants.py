@@ -2,9 +2,9 @@
 
 from collections.abc import Iterator
 from itertools import permutations
-from typing import Any, NamedTuple
+from typing import NamedTuple
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import (
@@ -26,13 +26,17 @@ from retrycheck.model.steps import (
     map_steps,
 )
 from retrycheck.plan.slices import Slice
-from retrycheck.schema.values import Value
 from retrycheck.semantics.bounds.call_results import (
     can_repeat_values,
     list_consumers,
     list_result_members,
 )
-from retrycheck.semantics.losses.paths import TRUE, Valuation, decide_condition, iter_valuations
+from retrycheck.semantics.losses.paths import (
+    TRUE,
+    decide_condition,
+    iter_valuations,
+    substitute_variables,
+)
 from retrycheck.semantics.properties.checks import build_checks, list_operations
 
 
@@ -70,19 +74,6 @@ def _replace_operations(slice_: Slice, operations: dict[str, Operation]) -> Slic
     return replace(slice_, operation=operation, peers=tuple(peers))
 
 
-def _substitute_variables(node: Any, values: Valuation) -> Any:
-    """Return a copy of `node`, which holds steps or expressions, with `values` substituted."""
-    if isinstance(node, BindingMember | Expired):
-        return values.get(node, node)
-    if isinstance(node, Value):
-        return replace(node, **_substitute_variables(asdict(node), values))
-    if isinstance(node, dict):
-        return {name: _substitute_variables(each, values) for name, each in node.items()}
-    if isinstance(node, tuple):
-        return tuple(_substitute_variables(each, values) for each in node)
-    return node
-
-
 def _fix_call_results(slice_: Slice) -> Variant | None:
     """Turn the inspected members of results into fields, which the baseline cannot choose."""
     operations, consumers = list_operations(slice_), list_consumers(slice_)
@@ -102,7 +93,7 @@ def _fix_call_results(slice_: Slice) -> Variant | None:
             values = {member: InputField(name) for member, name, _ in results[operation.name]}
             fields = {name: type_ for _, name, type_ in results[operation.name]}
             message = replace(message, fields=message.fields | fields)
-        steps = _substitute_variables(operation.steps, values)
+        steps = substitute_variables(operation.steps, values)
         replaced[operation.name] = replace(operation, input=message, steps=steps)
     return Variant(
         _replace_operations(slice_, replaced),
@@ -152,7 +143,7 @@ def _iter_poller_priorities(slice_: Slice) -> Iterator[Variant]:
         own, other = worker.operation.poll, rival.operation.poll
         if not (own and other and own.table == other.table and worker.is_covered):
             continue
-        is_selected = _substitute_variables(own.where or TRUE, {Expired(): TRUE})
+        is_selected = substitute_variables(own.where or TRUE, {Expired(): TRUE})
         overlap = Binary("and", other.where or TRUE, is_selected)
         valuations = iter_valuations([overlap], lambda _: True)
         if all(decide_condition(rival.operation, overlap, each) is False for each in valuations):

@@ -1,0 +1,23 @@
+"""Extends a proof, by a rule or by search, to the comparisons of docs/serial-runs.md."""
+
+from msgspec.structs import replace
+
+from retrycheck.plan.results import LocalResult, create_unknown
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.execution.runtime import resolve_facts
+from retrycheck.semantics.losses.candidates import Candidates, find_candidates
+
+
+def cover_serial_losses(slice_: Slice, result: LocalResult) -> LocalResult:
+    """Return `result` unless it is a proof that a comparison of serial runs contradicts."""
+    if result.verdict != "proven" or (candidates := find_candidates(slice_)) == Candidates():
+        return result
+    # Few slices have a candidate, so few import the solver.
+    from retrycheck.solver.serial_losses import describe_serial_loss
+
+    if (reason := describe_serial_loss(slice_, candidates)) is None:
+        return result
+    admits = resolve_facts(slice_, "may")[slice_.operation.name].transitions
+    if candidates.twin_steps and not (admits.can_retry or admits.can_redeliver_settled):
+        return replace(result, consumed_facts=slice_.facts)
+    return create_unknown("unconfirmed", reason)

@@ -1,0 +1,191 @@
+"""The writes of another input that the checked operation can take for its own mark of work done."""
+
+import re
+from collections.abc import Iterator
+from itertools import product
+from typing import Literal, NamedTuple
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    Fresh,
+    InputField,
+    RowColumn,
+    iter_nodes,
+)
+from retrycheck.model.steps import (
+    Delete,
+    If,
+    Insert,
+    PrefixRead,
+    TableStatement,
+    Update,
+    Write,
+    iter_steps,
+)
+from retrycheck.plan.data_flows import DataFlow
+from retrycheck.plan.footprints import compute_footprint
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.semantics.losses.paths import simplify_expression
+from retrycheck.semantics.losses.serial_slices import convert_poller
+
+# Such a field names one message or request, so that of another input is assumed to differ.
+_MESSAGE_IDENTIFIER = re.compile(
+    r"(.*(event|message|msg|request|delivery|command|notification|webhook|idempotency|dedup).*)?"
+    r"(id|key|uuid|token)",
+    re.IGNORECASE,
+)
+
+Relation = Literal["same message", "sender", "callee", "same row", "same key"]
+
+
+class Rival(NamedTuple):
+    """An input of `operation` has `relation` to the checked input.
+
+    `marks` pairs the index of an own write with that of a write of `operation` which can equal it.
+    """
+
+    operation: str
+    relation: Relation
+    marks: tuple[tuple[int, int], ...]
+
+
+class _Mark(NamedTuple):
+    """The expressions of `step`, without aliases. `values` is empty for a delete."""
+
+    step: Write
+    key: tuple[Expression, ...]
+    values: dict[str, Expression]
+
+
+def iter_rivals(slice_: Slice) -> Iterator[Rival]:
+    operation = slice_.operation
+    written_tables = compute_footprint(operation).written_tables
+    own_marks: list[_Mark] | None = None
+    for peer in (operation, *slice_.peers):
+        if written_tables.isdisjoint(compute_footprint(peer).written_tables):
+            continue
+        for relation in _iter_relations(operation, peer):
+            own_marks = _list_tested_marks(slice_) if own_marks is None else own_marks
+            marks = tuple(
+                (own.step.index, other.step.index)
+                for own, other in product(own_marks, _list_marks(convert_poller(slice_, peer)))
+                if _can_be_confused(own, other, relation)
+                if relation != "same key" or _is_shared_inbox(operation, own, peer, other)
+            )
+            if marks:
+                yield Rival(peer.name, relation, marks)
+
+
+def _iter_relations(operation: Operation, peer: Operation) -> Iterator[Relation]:
+    own, other = compute_footprint(operation), compute_footprint(peer)
+    if own.input_channel in other.sends:
+        yield "sender"
+    if peer is not operation:
+        if other.is_request and other.input_channel in own.sends:
+            yield "callee"
+        if operation.topic is not None and peer.topic == operation.topic:
+            yield "same message"
+        if operation.poll and peer.poll and peer.poll.table == operation.poll.table:
+            yield "same row"
+    if operation.poll is None and peer.poll is None:
+        yield "same key"
+
+
+def _list_marks(operation: Operation) -> list[_Mark]:
+    return [
+        _Mark(
+            step,
+            tuple(simplify_expression(operation, part, {}) for part in step.key),
+            {
+                name: simplify_expression(operation, value, {})
+                for name, value in (getattr(step, "values", {}) | get_updates(step)).items()
+            },
+        )
+        for step in iter_steps(operation.steps)
+        if isinstance(step, Write)
+    ]
+
+
+def _list_tested_marks(slice_: Slice) -> list[_Mark]:
+    """Return the writes whose effect the operation tests, an update with only those columns."""
+    operation = convert_poller(slice_, slice_.operation)
+    flow = DataFlow(operation)
+    conditions = (
+        s.condition if isinstance(s, If) else getattr(s, "where", None) for s in flow.steps
+    )
+    nodes = list(flow.iter_nodes(filter(None, conditions)))
+    columns = {n.name for n in nodes if isinstance(n, RowColumn)}
+    columns.update(n.member for n in nodes if isinstance(n, BindingMember))
+    bindings = {n.name for n in nodes if isinstance(n, Binding)}
+    bindings.update(n.binding for n in nodes if isinstance(n, BindingMember | Exists))
+    tables = {
+        step.table
+        for step in flow.steps
+        if isinstance(step, TableStatement | PrefixRead)
+        if step.binding in bindings or getattr(step, "on_conflict", "update") != "update"
+    }
+    marks = []
+    for mark in _list_marks(operation):
+        values = {
+            name: value
+            for name, value in mark.values.items()
+            if name in columns and Binary not in map(type, iter_nodes([value]))
+        }
+        if isinstance(mark.step, Update):
+            marks.append(mark._replace(values=values))
+        elif mark.step.table in tables or values:
+            marks.append(mark)
+    return marks
+
+
+def _are_different_literals(first: Expression, second: Expression | None) -> bool:
+    return isinstance(first, Constant) and isinstance(second, Constant) and first != second
+
+
+def _can_be_confused(own: _Mark, other: _Mark, relation: Relation) -> bool:
+    """Different literals tell who wrote a row, as in a claim or a status, but not in an inbox."""
+    if own.step.table != other.step.table or any(map(_are_different_literals, own.key, other.key)):
+        return False
+    if isinstance(own.step, Delete) or isinstance(other.step, Delete):
+        return type(own.step) is type(other.step)
+    names = own.values.keys() & other.values.keys()
+    are_inserts = isinstance(own.step, Insert) and isinstance(other.step, Insert)
+    is_for_one_input = relation in ("same message", "sender", "callee")
+    if is_for_one_input and (own.step.bookkeeping or relation == "same message") and are_inserts:
+        return True
+    is_different = any(_are_different_literals(own.values[n], other.values[n]) for n in names)
+    return (are_inserts or bool(names)) and not is_different
+
+
+def _is_shared_inbox(operation: Operation, own: _Mark, peer: Operation, other: _Mark) -> bool:
+    """Tell whether two inputs are deduplicated by a row that is named after their entity."""
+    names, other_names = (
+        [part.name for part in each.key if isinstance(part, InputField)] for each in (own, other)
+    )
+    has_no_data = all(isinstance(value, Fresh) for value in own.values.values())
+    is_inbox = own.step.bookkeeping and other.step.bookkeeping
+    is_inbox |= isinstance(own.step, Insert) and has_no_data
+    if not (is_inbox and names and names == other_names):
+        return False
+    fields = operation.input.fields
+    if any(fields[n].kind == "unique" or _MESSAGE_IDENTIFIER.fullmatch(n) for n in names):
+        return False
+    has_identity = set(operation.input.identity) <= set(names)
+    requirement = operation.requirements.get("idempotency")
+    if (
+        requirement
+        and set(requirement.key) <= set(names)
+        and peer.name in (operation.name, *(requirement.joined or ()))
+    ):
+        return False
+    are_subscribers = operation.topic is not None and peer.topic is not None
+    if peer is operation:
+        return are_subscribers and own.step.bookkeeping and not has_identity
+    return has_identity or (are_subscribers and own.step.bookkeeping)

@@ -1,0 +1,139 @@
+"""Several runs of one scenario, in each of which attempts follow each other without overlap."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from retrycheck.model.steps import Call, Publish, Write
+from retrycheck.model.targets import get_qualified_target
+from retrycheck.plan.searches import ScenarioSearch
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.bounds.input_lists import InputList
+from retrycheck.semantics.bounds.value_domains import SliceDomains
+from retrycheck.solver.activities import Activity, is_read_only, is_write_committed
+from retrycheck.solver.attempts import Attempt
+from retrycheck.solver.choices import FreeChooser
+from retrycheck.solver.problems import Problem
+from retrycheck.solver.scenarios import FreeScenario
+from retrycheck.solver.worlds import World
+from retrycheck.symbolic.budgets import Budget
+from retrycheck.symbolic.records import EXISTENCE, Site, Statement
+from retrycheck.symbolic.smt.solver import LazySolver
+from retrycheck.symbolic.statements import is_row_changed
+from retrycheck.symbolic.terms import FALSE, TRUE, Term
+from retrycheck.symbolic.values import NULL, Formulas, Key, NamedValues, SymbolicValue, find_part
+
+_CALL_FAULT_KINDS = ("is_transient", "is_lost", "is_reply_lost")
+
+
+class Output(NamedTuple):
+    """What a write, publish or call stores or sends. `key` is empty unless it names a row or call.
+
+    Bookkeeping steps have outputs too. `is_work` does not regard that mark.
+    """
+
+    step: Write | Publish | Call
+    is_executed: Term
+    is_work: Term
+    key: Key
+    values: NamedValues
+
+
+class _SharedChooser(FreeChooser):
+    """Makes the same choices in each attempt of one input, and lets no call meet a fault."""
+
+    def __init__(self, terms: Formulas) -> None:
+        super().__init__(terms)
+        self._choices: dict[Site, Term] = {}
+        self.can_crash = False
+
+    def choose(self, site: Site, outcomes: Sequence[str]) -> Term:
+        if site.kind in _CALL_FAULT_KINDS:
+            return FALSE
+        if site not in self._choices:
+            self._choices[site] = super().choose(site, outcomes)
+        return self._choices[site]
+
+    def survive(self, site: Site, is_up: Term) -> Term:
+        return super().survive(site, is_up) if self.can_crash else is_up
+
+
+class SerialRuns:
+    """All runs agree in their fields, initial rows, outcomes, results and values of `expired()`."""
+
+    def __init__(self, slice_: Slice, inputs: InputList) -> None:
+        search = ScenarioSearch(slice_, "may", use_reductions=False)
+        domain = SliceDomains(slice_, "may").create_scenario_domain(inputs)
+        self.scenario = FreeScenario(Problem(search, domain))
+        self.terms = self.scenario.terms
+        self._choosers = [_SharedChooser(self.terms) for _ in inputs.operations]
+        self._worlds: list[World] = []
+        self._solver = LazySolver(self.terms, Budget(search.limits.solver_resource_count))
+
+    def add_run(self, input_indexes: Sequence[int], can_crash: bool = False) -> list[Activity]:
+        """Return one attempt for each of `input_indexes`. With `can_crash`, the first one can."""
+        world = World(self.scenario)
+        for phase, index in enumerate(input_indexes):
+            self._choosers[index].can_crash = can_crash and phase == 0
+            timeline = world.add_timeline(index, TRUE, phase=phase, is_alone=True)
+            Attempt(world, index, "baseline", timeline, self._choosers[index])
+        self._worlds.append(world)
+        return list(map(Activity, world.attempts))
+
+    def find_case(self, premises: Sequence[Term], cases: dict[str, Term]) -> str | None:
+        """Return the first key of `cases` that holds in some solution. Call it once, at the end."""
+        if (is_violated := self.terms.disjoin(*cases.values())) == FALSE:
+            return None
+        self.scenario.name_rows([each.run for world in self._worlds for each in world.attempts])
+        for world in self._worlds:
+            self._solver.require(*world.constraints, *world.database.list_wait_constraints())
+        self._solver.require(*self.scenario.constraints, *premises, is_violated)
+        if not self._solver.is_satisfiable():
+            return None
+        assignment = self._solver.get_assignment(list(cases.values()))
+        return next(name for name, case in cases.items() if assignment.is_true(case))
+
+    def is_generated(self, value: SymbolicValue) -> Term:
+        part = find_part(value, "Fresh")
+        return FALSE if part is None else part.guard
+
+    def equate_values(self, first: SymbolicValue, second: SymbolicValue) -> Term:
+        """Each run generates values of its own, so any two generated values count as equal."""
+        are_generated = self.terms.conjoin(self.is_generated(first), self.is_generated(second))
+        return self.terms.disjoin(self.terms.equate_values(first, second), are_generated)
+
+    def equate_outputs(self, first: Output, second: Output) -> Term:
+        """Compare the keys, and the values that both outputs have."""
+        if get_qualified_target(first.step) != get_qualified_target(second.step):
+            return FALSE
+        if len(first.key) != len(second.key):
+            return FALSE
+        pairs = [(v, second.values[n]) for n, v in first.values.items() if n in second.values]
+        pairs += zip(first.key, second.key, strict=True)
+        return self.terms.conjoin(*[self.equate_values(*pair) for pair in pairs])
+
+
+def list_outputs(activity: Activity) -> list[Output]:
+    run, world = activity.run, activity.attempt.world
+    outputs = list(map(_create_row_output, activity.writes))
+    for each in run.publishes:
+        is_new = run.terms.conjoin(each.is_sent, -world.is_repeated(each))
+        outputs.append(Output(each.step, each.is_sent, is_new, (), each.values))
+    for send in (each for each in run.sends if not is_read_only(each)):
+        is_failure = world.providers.is_failure(send, world.providers.records[send].outcome)
+        is_work = run.terms.conjoin(send.is_applied, -is_failure)
+        key = () if send.step.calls_operation else send.key
+        is_executed = (
+            send.is_applied if send.provider.idempotency == "by_key" else send.is_delivered
+        )
+        outputs.append(Output(send.step, is_executed, is_work, key, send.values))
+    return outputs
+
+
+def _create_row_output(write: Statement) -> Output:
+    """A column that an upsert leaves as it is counts as `null`."""
+    assert isinstance(write.step, Write)
+    terms, is_executed = write.event.run.terms, is_write_committed(write)
+    values = {n: terms.select_value(c, value, NULL) for n, (c, value) in write.cells.items()}
+    values.setdefault(EXISTENCE, terms.create_literal(True))
+    is_work = terms.conjoin(is_executed, is_row_changed(write))
+    return Output(write.step, is_executed, is_work, write.key, values)

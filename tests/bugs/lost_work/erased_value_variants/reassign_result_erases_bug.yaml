@@ -1,0 +1,29 @@
+# The retry releases the new truck instead of the old one.
+# expect shop.reassign/recoverability: not_proven
+externals:
+  fleet: {idempotency: by_key, on_mismatch: replay}
+  release: {idempotency: by_key, on_mismatch: replay}
+services:
+  shop:
+    tables:
+      loads:
+        key: load_id
+        columns: {truck_id: string}
+        initial: present
+    operations:
+      reassign:
+        request:
+          fields: {load_id: string}
+          identity: load_id
+        steps:
+        - {read: loads, key: input.load_id, as: load}
+        - {call: fleet, key: input.load_id, as: truck}
+        - update: loads
+          key: input.load_id
+          set: {truck_id: truck.id}
+        - call: release
+          key: input.load_id
+          values: {truck_id: load.truck_id}
+runtime:
+  operations:
+    shop.reassign: {routing: round_robin}
