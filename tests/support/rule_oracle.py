@@ -8,10 +8,11 @@ from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.checker.local import run_check
 from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
+from retrycheck.checker.serial_losses import cover_serial_losses
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.plan.engines import SearchBudget
 from retrycheck.plan.premises import filter_relevant_repeats
-from retrycheck.plan.results import CheckTask
+from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.semantics.bounds.relaxation import admit_later_rows
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import explore_scenario
@@ -67,6 +68,11 @@ def find_proof_error(slice_, proof, seconds=120):
     if missing:
         return f"the proof omits the repeats {missing}", True
     is_settled = result.verdict == "proven" or result.findings
+    # No rule compares serial runs: `check_by_rule` discards a proof that those contradict.
+    is_settled = (
+        is_settled
+        or result.reason == cover_serial_losses(slice_, LocalResult("proven", "rule", "")).reason
+    )
     if not is_settled and result.cause not in ("limit", "low_bounds"):
         return f"the search does not prove: {result.reason}", True
     return None, result.cause != "limit"

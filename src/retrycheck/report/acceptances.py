@@ -16,6 +16,8 @@ _ACCEPTING_REQUIREMENTS = {
     "publishes_late": "recoverability",
     "commits_first": "recoverability",
     "reads_writes": "recoverability",
+    "keeps_values": "recoverability",
+    "owns_marks": "recoverability",
     "owns_keys": "idempotency",
     "shares_job_key": "idempotency",
     "orders_locks": "recoverability",

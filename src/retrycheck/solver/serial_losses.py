@@ -1,17 +1,17 @@
 """Finds lost and surplus work that totals hide, by comparing serial runs (docs/serial-runs.md)."""
 
-from collections import defaultdict
 from collections.abc import Iterator
 from itertools import product
 
-from retrycheck.model.steps import Call, Insert, Publish, Write
+from retrycheck.model.steps import Call, Delete, Insert, Publish, Write
 from retrycheck.model.targets import get_qualified_target
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import InputList
-from retrycheck.semantics.losses.candidates import Candidates, has_arithmetic
+from retrycheck.semantics.losses.candidates import Candidates, Sweeper, has_arithmetic
 from retrycheck.semantics.losses.serial_slices import create_serial_slice
 from retrycheck.semantics.losses.shared_marks import Rival
 from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.solver.activities import Activity
 from retrycheck.solver.serial_runs import Output, SerialRuns, list_outputs
 from retrycheck.symbolic.errors import UndecidedError
@@ -39,6 +39,8 @@ def describe_serial_loss(slice_: Slice, candidates: Candidates) -> str | None:
 def _iter_reasons(slice_: Slice, candidates: Candidates) -> Iterator[str | None]:
     if candidates.can_erase_value:
         yield _describe_erased_value(slice_)
+    for sweeper in candidates.sweepers:
+        yield _describe_erased_job(slice_, sweeper)
     for rival in candidates.rivals:
         yield _describe_shared_mark(slice_, rival)
     for peer, pairs in candidates.twin_steps:
@@ -73,25 +75,46 @@ def _describe_erased_value(slice_: Slice) -> str | None:
     """Compare one attempt with one that crashes and its retry."""
     runs = SerialRuns(slice_, InputList((slice_.operation.name,), (0,)))
     (single,), (crashed, retry) = runs.add_run([_OWN]), runs.add_run([_OWN, _OWN], can_crash=True)
-    terms, retried = runs.terms, _list_work(retry)
-    outputs, cases = _list_work(crashed) + retried, defaultdict[str, Term](lambda: FALSE)
+    terms, retried, outputs = runs.terms, _list_work(retry), _list_work(crashed, retry)
     for work in _list_work(single):
-        reason = (
-            "After a crash, a retry reads what the first attempt has overwritten or deleted, and "
-            f"so its step on {get_step_target(work.step)} has another key or other values than "
-            "without the crash. Commit that write together with the step, or store the values "
-            "under the input's identity and read them back."
-        )
-        case = terms.conjoin(_is_missing(runs, work, outputs), _has_work_on(runs, work, retried))
-        cases[reason] = terms.disjoin(cases[reason], case)
+        reason = _describe_other_values("a retry", work)
+        runs.add_case(reason, _is_missing(runs, work, outputs), _has_work_on(runs, work, retried))
     # A sum that is added twice changes the later values too, and is a finding of idempotency.
     repeats = (
         terms.conjoin(first.is_work, second.is_work)
         for first, second in product(_list_work(crashed), retried)
         if first.step is second.step and has_arithmetic(first.step)
     )
-    premises = [_has_finished(single), _has_finished(retry), -terms.disjoin(*repeats)]
-    return runs.find_case(premises, cases)
+    return runs.find_case(_has_finished(single), _has_finished(retry), -terms.disjoin(*repeats))
+
+
+def _describe_erased_job(slice_: Slice, sweeper: Sweeper) -> str | None:
+    """Compare one attempt with one that crashes, and whose row `sweeper` then selects."""
+    runs = SerialRuns(slice_, InputList((slice_.operation.name, sweeper.operation), (0, 1)))
+    (single,), (crashed, poll) = runs.add_run([_OWN]), runs.add_run([_OWN, _OTHER], can_crash=True)
+    terms, selection = runs.terms, poll.run.statements[0]
+    for work in (each for each in _list_work(single) if each.step.index in sweeper.step_indexes):
+        label = create_work_label(work.step)
+        twins = [each for each in _list_work(poll) if create_work_label(each.step) == label]
+        # Another key is a finding of idempotency.
+        outputs = _list_work(crashed) + [each._replace(key=work.key) for each in twins]
+        reason = _describe_other_values(sweeper.operation, work)
+        runs.add_case(reason, _is_missing(runs, work, outputs), _has_work_on(runs, work, twins))
+    is_own_row = (
+        terms.conjoin(each.is_work, terms.equate_keys(each.key, selection.key))
+        for each in list_outputs(crashed)
+        if isinstance(each.step, Write) and each.step.table == selection.step.table
+    )
+    return runs.find_case(_has_finished(single), _has_finished(poll), terms.disjoin(*is_own_row))
+
+
+def _describe_other_values(reader: str, work: Output) -> str:
+    return (
+        f"After a crash, {reader} reads what the first attempt has overwritten or deleted, and so "
+        f"its step on {get_step_target(work.step)} has another key or other values than without "
+        "the crash. Commit that write together with the step, or store the values under the "
+        "input's identity and read them back."
+    )
 
 
 def _describe_shared_mark(slice_: Slice, rival: Rival) -> str | None:
@@ -99,49 +122,66 @@ def _describe_shared_mark(slice_: Slice, rival: Rival) -> str | None:
     names = (slice_.operation.name, rival.operation)
     runs = SerialRuns(slice_, InputList(names, (0, int(rival.relation != "same message"))))
     (single,), (peer, second) = runs.add_run([_OWN]), runs.add_run([_OTHER, _OWN])
-    terms, outputs = runs.terms, _list_work(peer, second)
-    is_idle = -terms.disjoin(*[each.is_work for each in _list_work(second)])
-    cases = defaultdict[str, Term](lambda: FALSE)
-    for mark, is_shared in _iter_shared_marks(runs, rival, single, peer):
-        # A row that is work can also be one that either operation creates if it is absent.
-        is_inbox = mark.bookkeeping or not isinstance(mark, Insert)
-        is_decisive = TRUE if is_inbox and rival.relation != "same key" else is_idle
-        for work in _list_work(single):
-            is_lost = _is_missing(runs, work, outputs)
-            if rival.relation == "same key" and rival.operation == slice_.operation.name:
-                is_lost = terms.conjoin(is_lost, -_has_work_on(runs, work, outputs))
-            reason = (
-                f"{rival.operation} writes the same row of {mark.table} "
-                f"{_RELATION_TEXTS[rival.relation]}, so this operation can take its input for a "
-                f"duplicate and skip its work on {get_step_target(work.step)}. Give each kind of "
-                "work its own mark: add a literal to the key, or use another column or table."
-            ) + (
-                " If only the first input is meant to win, store a literal that names it."
-                * (rival.relation in ("same key", "same row"))
+    terms, second_work, outputs = runs.terms, _list_work(second), _list_work(peer, second)
+    is_idle = -terms.disjoin(*[each.is_work for each in second_work])
+    is_same_kind = rival.relation == "same key" and rival.operation == slice_.operation.name
+    marks = list(_iter_met_marks(runs, rival, single, peer, second))
+    for work in _list_work(single):
+        is_lost = _is_missing(runs, work, outputs)
+        if is_same_kind:
+            is_lost = terms.conjoin(is_lost, -_has_work_on(runs, work, outputs))
+        is_skipped = -terms.disjoin(*[e.is_executed for e in second_work if e.step is work.step])
+        for mark, is_met in marks:
+            # Otherwise the row can be one that either operation creates if it is absent.
+            is_inbox = mark.bookkeeping or not isinstance(mark, Insert)
+            runs.add_case(
+                _describe_mark(rival, mark, work),
+                is_met,
+                is_lost,
+                TRUE if isinstance(mark, Delete) else is_skipped,
+                TRUE if is_inbox and rival.relation != "same key" else is_idle,
             )
-            is_skipped = -terms.disjoin(
-                *[each.is_executed for each in _list_work(second) if each.step is work.step]
-            )
-            case = terms.conjoin(is_shared, is_decisive, is_lost, is_skipped)
-            cases[reason] = terms.disjoin(cases[reason], case)
-    premises = [
-        *map(_has_finished, (single, peer, second)),
-        _relate_inputs(runs, rival, single, peer),
-    ]
-    return runs.find_case(premises, cases)
+    is_related = _relate_inputs(runs, rival, single, peer)
+    return runs.find_case(*map(_has_finished, (single, peer, second)), is_related)
 
 
-def _iter_shared_marks(
-    runs: SerialRuns, rival: Rival, single: Activity, peer: Activity
+def _describe_mark(rival: Rival, mark: Write, work: Output) -> str:
+    relation, target = _RELATION_TEXTS[rival.relation], get_step_target(work.step)
+    if isinstance(mark, Delete):
+        return (
+            f"{rival.operation} deletes a row of {mark.table} {relation}, so it can run first, and "
+            f"this operation then lacks that row for its work on {target}. Delete the row after "
+            "both have finished, or give each operation a row of its own."
+        )
+    return (
+        f"{rival.operation} writes the same row of {mark.table} {relation}, so this operation can "
+        f"take its input for a duplicate and skip its work on {target}. Give each kind of work its "
+        "own mark: add a literal to the key, or use another column or table."
+    ) + " If only the first input is meant to win, store a literal that names it." * (
+        rival.relation in ("same key", "same row")
+    )
+
+
+def _iter_met_marks(
+    runs: SerialRuns, rival: Rival, single: Activity, peer: Activity, second: Activity
 ) -> Iterator[tuple[Write, Term]]:
-    """Yield each mark of `single`, and whether it changes a row that `peer` changes alike."""
-    terms = runs.terms
-    for own, other in product(list_outputs(single), list_outputs(peer)):
-        if isinstance(own.step, Write) and (own.step.index, other.step.index) in rival.marks:
-            is_same_row = terms.equate_keys(own.key, other.key)
-            are_inserts = isinstance(own.step, Insert) and isinstance(other.step, Insert)
-            is_alike = TRUE if are_inserts else runs.equate_outputs(own, other)
-            yield own.step, terms.conjoin(own.is_work, other.is_work, is_same_row, is_alike)
+    """Yield each mark of `peer`, and whether `second` meets it, as `single` would write it."""
+    terms, own_marks = runs.terms, {each.step.index: each for each in list_outputs(single)}
+    statements = [*second.run.statements, *(each.read for each in second.run.prefix_reads)]
+    for index, other in product(dict(rival.marks), list_outputs(peer)):
+        if not isinstance(other.step, Write) or (index, other.step.index) not in rival.marks:
+            continue
+        accesses = [
+            terms.conjoin(e.event.condition, terms.equate_keys(e.key, other.key[: len(e.key)]))
+            for e in statements
+            if e.step.table == other.step.table
+        ]
+        conditions = [other.is_work, terms.disjoin(*accesses)]
+        if own := own_marks.get(index):
+            conditions += own.is_work, terms.equate_keys(own.key, other.key)
+            if not (isinstance(own.step, Insert) and isinstance(other.step, Insert)):
+                conditions.append(runs.equate_outputs(own, other))
+        yield other.step, terms.conjoin(*conditions)
 
 
 def _relate_inputs(runs: SerialRuns, rival: Rival, single: Activity, peer: Activity) -> Term:
@@ -158,7 +198,18 @@ def _relate_inputs(runs: SerialRuns, rival: Rival, single: Activity, peer: Activ
         ]
         is_same_row = terms.equate_named(fields[_OWN], fields[_OTHER])
         return terms.conjoin(is_same_row, -terms.disjoin(*is_late))
-    return TRUE
+    # Two handlers may be meant to do the same work, so their data is equal wherever it can be.
+    own, other = single.run.operation, peer.run.operation
+    if own is other or rival.relation != "same key":
+        return TRUE
+    return terms.conjoin(
+        *[
+            terms.equate_values(fields[_OWN][name], fields[_OTHER][name])
+            for name, type_ in own.input.fields.items()
+            if type_ == other.input.fields.get(name) and type_.kind in ("string", "int")
+            if own.topic is None or own.topic != other.topic or name not in own.input.identity
+        ]
+    )
 
 
 def _is_sent(runs: SerialRuns, sender: Activity, receiver: Activity) -> Term:
@@ -191,7 +242,7 @@ def _describe_twin_work(slice_: Slice, peer: str, pairs: tuple[tuple[int, int], 
     runs = SerialRuns(slice_, InputList((slice_.operation.name, peer), (0, 1)))
     own_first, peer_first = runs.add_run([_OWN, _OTHER]), runs.add_run([_OTHER, _OWN])
     _, between, repeated = runs.add_run([_OWN, _OTHER, _OWN], can_crash=True)
-    terms, cases = runs.terms, defaultdict[str, Term](lambda: FALSE)
+    terms = runs.terms
     orders = ((repeated, between), own_first, peer_first[::-1])
     work = [[{e.step.index: e for e in _list_work(one)} for one in order] for order in orders]
     for own, twin in pairs:
@@ -207,6 +258,5 @@ def _describe_twin_work(slice_: Slice, peer: str, pairs: tuple[tuple[int, int], 
                 f"{get_step_target(work[0][0][own].step)}, although only one does in either order "
                 "without the repeat. Give both steps the same key, or claim that work in one row."
             )
-            case = terms.conjoin(in_repeat, -terms.disjoin(*in_orders))
-            cases[reason] = terms.disjoin(cases[reason], case)
-    return runs.find_case([each.run.is_returned for each in (*own_first, *peer_first)], cases)
+            runs.add_case(reason, in_repeat, -terms.disjoin(*in_orders))
+    return runs.find_case(*[each.run.is_returned for each in (*own_first, *peer_first)])

@@ -67,6 +67,7 @@ class SerialRuns:
         self.terms = self.scenario.terms
         self._choosers = [_SharedChooser(self.terms) for _ in inputs.operations]
         self._worlds: list[World] = []
+        self._cases: dict[str, Term] = {}
         self._solver = LazySolver(self.terms, Budget(search.limits.solver_resource_count))
 
     def add_run(self, input_indexes: Sequence[int], can_crash: bool = False) -> list[Activity]:
@@ -79,8 +80,13 @@ class SerialRuns:
         self._worlds.append(world)
         return list(map(Activity, world.attempts))
 
-    def find_case(self, premises: Sequence[Term], cases: dict[str, Term]) -> str | None:
-        """Return the first key of `cases` that holds in some solution. Call it once, at the end."""
+    def add_case(self, reason: str, *conditions: Term) -> None:
+        earlier = self._cases.get(reason, FALSE)
+        self._cases[reason] = self.terms.disjoin(earlier, self.terms.conjoin(*conditions))
+
+    def find_case(self, *premises: Term) -> str | None:
+        """Return the reason of a case that can hold with `premises`. Call it once, at the end."""
+        cases = self._cases
         if (is_violated := self.terms.disjoin(*cases.values())) == FALSE:
             return None
         self.scenario.name_rows([each.run for world in self._worlds for each in world.attempts])

@@ -9,6 +9,7 @@ from retrycheck.plan.hazards.call_cycles import (
 )
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
+from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
 from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
 from retrycheck.plan.hazards.shared_keys import iter_shared_keys
@@ -35,6 +36,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
     remote_reads = RemoteReads(relations)
     finder = RouteFinder(relations.profiles, relations.sending_services)
     uncommitted_rows = UncommittedRows(finder)
+    remote_marks = RemoteMarks(relations, finder)
 
     def has_lagging_read(operation: str) -> bool:
         steps = finder.get_profile(operation).footprints[operation].steps
@@ -51,6 +53,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from uncommitted_rows.iter_hazards(name)
         if any(map(has_lagging_read, list_transitive_callees(relations, name))):
             yield from uncommitted_rows.iter_lagging_reads(name)
+        yield from remote_marks.iter_hazards(name)
         yield from iter_repeated_jobs(relations, finder, name)
         yield from _iter_partial_identities(relations, profile, name)
         yield from iter_shared_lookups(relations, name)

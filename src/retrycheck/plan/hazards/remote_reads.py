@@ -49,6 +49,7 @@ from retrycheck.plan.hazards.missed_writes import (
     iter_miss_work,
 )
 from retrycheck.plan.hazards.projections import Projection, can_project, iter_projections
+from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
@@ -100,6 +101,9 @@ class RemoteReads:
         callees = list_transitive_callees(self._relations, operation)[:-1]
         service = get_service_name(operation)
         profile = self._relations.profiles[service]
+        profiles, externals = self._relations.profiles, self._relations.externals
+        if profile.footprints[operation].callee_values:
+            yield from iter_erased_results(profiles, externals, self._create_analysis(operation))
         misses = list(iter_miss_work(profile, operation))
         has_remote_read = any(
             get_service_name(name) == service or self._can_report(name) for name in callees
@@ -116,6 +120,8 @@ class RemoteReads:
         ):
             return
         analysis = self._analyze_with_callees(operation)
+        if has_remote_read:
+            yield from iter_erased_cells(externals, analysis)
         if can_store:
             yield from iter_stored_values(self._relations.profiles, analysis)
         for projection in (

@@ -22,6 +22,8 @@ HazardKind = Literal[
     "shares_job_key",
     "scopes_sequence",
     "is_analyzed",
+    "keeps_values",
+    "owns_marks",
 ]
 
 # The properties whose proofs need each premise, or `None` if all do.
@@ -38,6 +40,8 @@ _REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
     "shares_job_key": ("idempotency", "absorbs_duplicates"),
     "scopes_sequence": None,
     "is_analyzed": None,
+    "keeps_values": ("recoverability",),
+    "owns_marks": ("recoverability",),
 }
 
 

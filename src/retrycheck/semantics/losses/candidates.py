@@ -11,6 +11,7 @@ from retrycheck.model.steps import (
     If,
     Insert,
     Let,
+    Lookup,
     PrefixRead,
     Publish,
     Step,
@@ -30,13 +31,22 @@ from retrycheck.semantics.execution.providers import list_working_steps
 from retrycheck.semantics.losses.serial_slices import convert_poller
 from retrycheck.semantics.losses.shared_marks import Rival, iter_rivals
 from retrycheck.semantics.properties.checks import get_monitor_kind
-from retrycheck.semantics.properties.findings import Executable
+from retrycheck.semantics.properties.findings import Executable, get_step_target
+from retrycheck.semantics.properties.labels import create_work_label
+
+
+class Sweeper(NamedTuple):
+    """The poller `operation` has steps with the labels of the own steps at `step_indexes`."""
+
+    operation: str
+    step_indexes: tuple[int, ...]
 
 
 class Candidates(NamedTuple):
     """`twin_steps` has, by peer, pairs of an own step and one of that peer with the same target."""
 
     can_erase_value: bool = False
+    sweepers: tuple[Sweeper, ...] = ()
     rivals: tuple[Rival, ...] = ()
     twin_steps: tuple[tuple[str, tuple[tuple[int, int], ...]], ...] = ()
 
@@ -45,41 +55,53 @@ def find_candidates(slice_: Slice) -> Candidates:
     """Step indexes are those of `convert_poller`."""
     monitor = get_monitor_kind(slice_.goal)
     if monitor == "recoverability":
-        return Candidates(_can_erase_value(slice_), tuple(iter_rivals(slice_)))
+        steps = list(_iter_erasable_steps(slice_))
+        sweepers = tuple(_iter_sweepers(slice_, steps))
+        return Candidates(bool(steps), sweepers, tuple(iter_rivals(slice_)))
     if monitor == "idempotency" and slice_.peers:
         return Candidates(twin_steps=tuple(_iter_twin_steps(slice_)))
     return Candidates()
 
 
-def _can_erase_value(slice_: Slice) -> bool:
-    """Tell whether a step uses what was seen of a table before a commit to it, after that."""
-    if not compute_footprint(slice_.operation).written_tables:
-        return False
+def _iter_erasable_steps(slice_: Slice) -> Iterator[Executable]:
+    """Yield the steps that use what was seen of a target before a change to it, after that."""
     operation = convert_poller(slice_, slice_.operation)
-    steps, times = list(iter_steps(operation.steps)), map_effect_times(operation)
+    steps = list(iter_steps(operation.steps))
+    sources = [
+        s for s in steps if isinstance(s, TableStatement | PrefixRead | Lookup) and s.binding
+    ]
     effects = [step for step in steps if isinstance(step, Executable)]
+    if not sources or len(effects) < 2:
+        return
     target_counts = Counter(map(get_qualified_target, list_working_steps(slice_, operation)))
     definitions = Counter(n for step in steps if isinstance(step, Let) for n, _ in step.bindings)
     conditions = [step.condition for step in steps if isinstance(step, If)]
-    flow = DataFlow(operation)
+    flow, times = DataFlow(operation), map_effect_times(operation)
     for effect in effects:
-        writes = [
-            e for e in effects if isinstance(e, Write) and times[e.index] < times[effect.index]
-        ]
-        nodes = list(flow.iter_nodes(get_expressions(effect) if writes else ()))
+        changes = [each for each in effects if times[each.index] < times[effect.index]]
+        nodes = list(flow.iter_nodes(get_expressions(effect) if changes else ()))
         is_chosen = any(isinstance(n, Binding) and definitions[n.name] > 1 for n in nodes)
-        if writes and (is_chosen or target_counts[get_qualified_target(effect)] > 1):
+        if changes and (is_chosen or target_counts[get_qualified_target(effect)] > 1):
             nodes += flow.iter_nodes(conditions)
         names = {n.binding for n in nodes if isinstance(n, BindingMember | Exists)}
         names.update(n.name for n in nodes if isinstance(n, Binding))
         if any(
-            source.table == write.table and source.index <= times[write.index]
-            for source in steps
-            if isinstance(source, TableStatement | PrefixRead) and source.binding in names
-            for write in writes
+            (source.target if isinstance(source, Lookup) else source.table)
+            == get_step_target(change)
+            and source.index <= times[change.index]
+            for source in sources
+            if source.binding in names
+            for change in changes
         ):
-            return True
-    return False
+            yield effect
+
+
+def _iter_sweepers(slice_: Slice, steps: list[Executable]) -> Iterator[Sweeper]:
+    for peer in slice_.peers if steps else ():
+        if peer.poll is not None and peer.name in slice_.continuations:
+            labels = set(map(create_work_label, list_working_steps(slice_, peer)))
+            if indexes := tuple(s.index for s in steps if create_work_label(s) in labels):
+                yield Sweeper(peer.name, indexes)
 
 
 def _iter_twin_steps(slice_: Slice) -> Iterator[tuple[str, tuple[tuple[int, int], ...]]]:

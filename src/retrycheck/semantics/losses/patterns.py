@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from operator import ne
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -20,6 +21,7 @@ from retrycheck.model.steps import (
     Call,
     Delete,
     Insert,
+    Let,
     Read,
     Return,
     Step,
@@ -29,8 +31,10 @@ from retrycheck.model.steps import (
     Write,
     get_expressions,
     iter_steps,
+    map_iterations,
 )
 from retrycheck.plan.continuations import map_effect_times
+from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import list_working_steps
@@ -45,14 +49,15 @@ from retrycheck.semantics.losses.paths import (
     list_reached_steps,
     simplify_expression,
 )
-from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.semantics.properties.endings import find_steps_before_ending
+from retrycheck.semantics.properties.findings import Executable, get_step_target
 
 
 def describe_loss_pattern(slice_: Slice) -> str | None:
     """Return why the recoverability of `slice_` must not be proven, if a pattern applies."""
     if slice_.goal.property != "recoverability" or slice_.goal.repeat_step is not None:
         return None
-    finders = (_iter_rejected_jobs, _iter_null_operands)
+    finders = (_iter_own_conflicts, _iter_rejected_jobs, _iter_null_operands)
     return next((reason for find_reasons in finders for reason in find_reasons(slice_)), None)
 
 
@@ -86,8 +91,55 @@ def _assume_existence(
     return known
 
 
+def _iter_own_conflicts(slice_: Slice) -> Iterator[str]:
+    """An insert of the attempt always makes a later step, for other data, look like a duplicate."""
+    operation = slice_.operation
+    inserts = [step for step in iter_steps(operation.steps) if isinstance(step, Insert)]
+    counts = Counter(step.table for step in inserts if slice_.tables[step.table].unique)
+    for first in (step for step in inserts if counts[step.table] > 1):
+        statements = _list_row_statements(operation, first)
+        if any(isinstance(step, Delete) for step in statements):
+            continue
+        for second in (s for s in statements if isinstance(s, Insert) and s.index > first.index):
+            for step in _iter_suppressed_work(slice_, first, second):
+                yield (
+                    f"Two inserts of one attempt name the same row of {first.table}, so the work "
+                    f"on {get_step_target(step)} that goes with the second one is skipped. Put "
+                    "what tells them apart, such as the element or a literal, into the key."
+                )
+
+
+def _iter_suppressed_work(slice_: Slice, first: Insert, second: Insert) -> Iterator[Executable]:
+    """`first` and `second` have one key."""
+    operation, work = slice_.operation, list_working_steps(slice_, slice_.operation)
+    iterations = map_iterations(operation.steps)
+    own, other = (iterations.get(step.index, ()) for step in (first, second))
+    if own != other and [e.loop for e in own] == [e.loop for e in other]:
+        unmarked, marked = (
+            list_reached_steps(operation, _assume_existence(operation, second, exists))
+            for exists in (False, True)
+        )
+        elements = {
+            InputField(name)
+            for each in other
+            for name in operation.input.lists[each.field].elements[each.position]
+        }
+        for step in (each for each in work if iterations.get(each.index, ()) == other):
+            nodes = iter_nodes(_simplify_all(operation, get_expressions(step), {}))
+            if step in unmarked and step not in marked and not elements.isdisjoint(nodes):
+                yield step
+    elif second.on_conflict == "ignore" and first in work and second in work:
+        visits = iter_visits(operation, {}, False, lambda is_later, s: is_later or s is first)
+        values = [
+            {name: simplify_expression(operation, v, {}) for name, v in step.values.items()}
+            for step in (first, second)
+        ]
+        if {later for step, later in visits if step is second} == {True} and ne(*values):
+            yield second
+
+
 def _iter_rejected_jobs(slice_: Slice) -> Iterator[str]:
-    """A rejection leaves a row for which a poller makes a call."""
+    """A rejection leaves a row for which a poller does work."""
     operation, steps = slice_.operation, list(iter_steps(slice_.operation.steps))
     if not any(isinstance(step, Return) and step.rejected for step in steps):
         return
@@ -96,18 +148,19 @@ def _iter_rejected_jobs(slice_: Slice) -> Iterator[str]:
             continue
         for write in steps if "recoverability" not in poller.opt_outs else ():
             if isinstance(write, Insert | Update) and write.table == poller.poll.table:
-                for call in _iter_calls_after_rejection(slice_, write, poller):
+                for work in _iter_work_after_rejection(slice_, write, poller):
                     yield (
                         f"{operation.name} can reject an input and leave its row of {write.table}, "
-                        f"for which {poller.name} calls {call.target}. Write that row after the "
-                        "last rejection, or exclude it in the `where` of the poller. If the call "
-                        "only reports the rejection, mark it as `bookkeeping`."
+                        f"for which {poller.name} does work on {get_step_target(work)}. Write that "
+                        "row after the last rejection, or exclude it in the `where` of the poller. "
+                        "If the step only reports the rejection, mark it as `bookkeeping`."
                     )
 
 
-def _iter_calls_after_rejection(
+def _iter_work_after_rejection(
     slice_: Slice, write: Insert | Update, poller: Operation
-) -> Iterator[Call]:
+) -> Iterator[Executable]:
+    """A stored refusal, after which every path rejects, may be published and copied."""
     operation, poll = slice_.operation, poller.poll
     assert poll is not None
     values = write.assignments or {}
@@ -129,7 +182,24 @@ def _iter_calls_after_rejection(
             if isinstance(value, Constant)
         }
         if decide_condition(poller, poll.where, literals) is not False:
-            yield from _iter_uninformed_calls(slice_, poller, literals)
+            is_refusal = write.index in find_steps_before_ending(
+                operation.steps, lambda step: isinstance(step, Return) and step.rejected
+            )
+            # A row that an attempt writes before its decision cannot record the rejection.
+            is_early = not is_refusal and _precedes_decision(operation, write)
+            work = _iter_uninformed_work(slice_, poller, literals)
+            yield from (step for step in work if is_early or isinstance(step, Call))
+
+
+def _precedes_decision(operation: Operation, write: Write) -> bool:
+    """Tell whether the condition of a rejection uses what a step after `write` has bound."""
+    flow = DataFlow(operation)
+    return any(
+        use.step_index > write.index
+        for step in flow.steps
+        if isinstance(step, Return) and step.rejected
+        for use in flow.collect_uses(flow.list_conditions(step))
+    )
 
 
 def _can_reject_after(
@@ -160,8 +230,8 @@ def _can_reject_after(
     )
 
 
-def _iter_uninformed_calls(slice_: Slice, poller: Operation, row: Valuation) -> Iterator[Call]:
-    """Yield the calls that `poller` makes for `row` before it can learn of the rejection.
+def _iter_uninformed_work(slice_: Slice, poller: Operation, row: Valuation) -> Iterator[Executable]:
+    """Yield the work that `poller` does for `row` before it can learn of the rejection.
 
     It can learn by testing an external that the operation calls, or another table that it writes.
     """
@@ -183,9 +253,9 @@ def _iter_uninformed_calls(slice_: Slice, poller: Operation, row: Valuation) -> 
 
     working_steps = list_working_steps(slice_, poller)
     for step, is_informed in iter_visits(poller, known, False, advance_knowledge):
-        is_denied = isinstance(step, Call) and not (step.compensates or step.target in sources)
-        if isinstance(step, Call) and is_denied and step in working_steps and not is_informed:
-            yield step
+        if isinstance(step, Executable) and step in working_steps and not is_informed:
+            is_exempt = step.compensates or get_step_target(step) in (*sources, poller.poll.table)
+            yield from () if is_exempt else (step,)
 
 
 def _iter_null_operands(slice_: Slice) -> Iterator[str]:
@@ -194,13 +264,13 @@ def _iter_null_operands(slice_: Slice) -> Iterator[str]:
     for statement in iter_steps(operation.steps):
         if not isinstance(statement, TableStatement):
             continue
-        for name in _iter_null_columns(slice_, statement.table):
+        for name, cells in _iter_null_rows(slice_, statement.table):
             known = _assume_existence(operation, statement, True)
             for read in _list_row_statements(operation, statement):
                 if isinstance(read, Read) and read.binding:
-                    known[BindingMember(read.binding, name)] = NULL
+                    known.update((BindingMember(read.binding, n), v) for n, v in cells.items())
             for step in list_reached_steps(operation, known):
-                row: Valuation = {RowColumn(name): NULL} if step is statement else {}
+                row: Valuation = {RowColumn(n): v for n, v in cells.items() if step is statement}
                 if _computes_with_null(operation, step, {**known, **row}):
                     yield (
                         f"A step computes with {statement.table}.{name}, which is `optional`. On a "
@@ -209,8 +279,11 @@ def _iter_null_operands(slice_: Slice) -> Iterator[str]:
                     )
 
 
-def _iter_null_columns(slice_: Slice, table_name: str) -> Iterator[str]:
-    """Yield the `optional` columns that no update sets and no `invariant` constrains."""
+def _iter_null_rows(slice_: Slice, table_name: str) -> Iterator[tuple[str, dict[str, Expression]]]:
+    """Yield an `optional` column that no update sets, and the lasting literals of a row without it.
+
+    A column that an `invariant` constrains is left out.
+    """
     table = slice_.tables[table_name]
     for name in (name for name, type_ in table.columns.items() if type_.optional):
         writes = [
@@ -224,24 +297,44 @@ def _iter_null_columns(slice_: Slice, table_name: str) -> Iterator[str]:
             for operation, step in writes
             if (value := get_updates(step).get(name)) is not None
         )
-        can_be_null = table.initial != "absent" and None in table.initial_values.get(name, (None,))
+        if is_set or RowColumn(name) in iter_nodes(table.invariant):
+            continue
+        if table.initial != "absent" and None in table.initial_values.get(name, (None,)):
+            yield name, {name: NULL}
+        updated = {column for _, step in writes for column in get_updates(step)}
         for operation, step in writes:
             if isinstance(step, Insert):
-                value = simplify_expression(operation, step.values.get(name, NULL), {})
-                can_be_null |= value == NULL or (
+                values = {n: simplify_expression(operation, v, {}) for n, v in step.values.items()}
+                value = values.get(name, NULL)
+                if value == NULL or (
                     isinstance(value, InputField) and operation.input.fields[value.name].optional
-                )
-        if can_be_null and not is_set and RowColumn(name) not in iter_nodes(table.invariant):
-            yield name
+                ):
+                    lasting: dict[str, Expression] = {
+                        n: v
+                        for n, v in values.items()
+                        if isinstance(v, Constant) and n not in updated
+                    }
+                    yield name, lasting | {name: NULL}
 
 
 def _computes_with_null(operation: Operation, step: Step, known: Valuation) -> bool:
+    """A binding that several branches define is `null` if one of those that `known` admits is."""
     if decide_condition(operation, getattr(step, "where", None), known) is False:
         return False
-    expressions = _simplify_all(operation, get_expressions(step), known)
+    nodes = iter_nodes(_simplify_all(operation, get_expressions(step), known))
+    operands = {
+        operand
+        for node in nodes
+        if isinstance(node, Binary | Unary) and node.operator in ("+", "-")
+        for operand in ((node.left, node.right) if isinstance(node, Binary) else (node.operand,))
+    }
+    if NULL in operands or Binding not in map(type, operands):
+        return NULL in operands
     return any(
-        node.operator in ("+", "-")
-        and NULL in ((node.left, node.right) if isinstance(node, Binary) else (node.operand,))
-        for node in iter_nodes(expressions)
-        if isinstance(node, Binary | Unary)
+        Binding(name) in operands
+        and simplify_expression(operation, value, known) == NULL
+        and step in list_reached_steps(operation, {**known, Binding(name): NULL})
+        for let in list_reached_steps(operation, known)
+        if isinstance(let, Let)
+        for name, value in let.bindings
     )

@@ -23,13 +23,14 @@ from retrycheck.model.steps import (
     If,
     Insert,
     PrefixRead,
+    Read,
     TableStatement,
     Update,
     Write,
     iter_steps,
 )
 from retrycheck.plan.data_flows import DataFlow
-from retrycheck.plan.footprints import compute_footprint
+from retrycheck.plan.footprints import compute_footprint, get_key
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.losses.paths import simplify_expression
@@ -48,7 +49,8 @@ Relation = Literal["same message", "sender", "callee", "same row", "same key"]
 class Rival(NamedTuple):
     """An input of `operation` has `relation` to the checked input.
 
-    `marks` pairs the index of an own write with that of a write of `operation` which can equal it.
+    `marks` pairs the index of an own statement with that of a write of `operation`. The first is
+    a write that the second can equal, or a read of its row.
     """
 
     operation: str
@@ -66,10 +68,10 @@ class _Mark(NamedTuple):
 
 def iter_rivals(slice_: Slice) -> Iterator[Rival]:
     operation = slice_.operation
-    written_tables = compute_footprint(operation).written_tables
+    tables = compute_footprint(operation).accessed_tables
     own_marks: list[_Mark] | None = None
     for peer in (operation, *slice_.peers):
-        if written_tables.isdisjoint(compute_footprint(peer).written_tables):
+        if tables.isdisjoint(compute_footprint(peer).written_tables):
             continue
         for relation in _iter_relations(operation, peer):
             own_marks = _list_tested_marks(slice_) if own_marks is None else own_marks
@@ -79,8 +81,23 @@ def iter_rivals(slice_: Slice) -> Iterator[Rival]:
                 if _can_be_confused(own, other, relation)
                 if relation != "same key" or _is_shared_inbox(operation, own, peer, other)
             )
+            if relation == "same message":
+                marks += tuple(_iter_foreign_tests(operation, peer))
             if marks:
                 yield Rival(peer.name, relation, marks)
+
+
+def _iter_foreign_tests(operation: Operation, peer: Operation) -> Iterator[tuple[int, int]]:
+    """Pair each read with a delete of its row, and with a mark in an inbox of the operation."""
+    steps = list(iter_steps(operation.steps))
+    inboxes = {step.table for step in steps if isinstance(step, Insert) and step.bookkeeping}
+    for read, other in product(steps, _list_marks(peer)):
+        if isinstance(read, Read | PrefixRead) and read.table == other.step.table:
+            key = [simplify_expression(operation, part, {}) for part in get_key(read)]
+            is_mark = isinstance(other.step, Insert) and other.step.bookkeeping
+            is_relevant = isinstance(other.step, Delete) or (is_mark and read.table in inboxes)
+            if is_relevant and not any(map(_are_different_parts, key, other.key)):
+                yield read.index, other.step.index
 
 
 def _iter_relations(operation: Operation, peer: Operation) -> Iterator[Relation]:
@@ -129,7 +146,12 @@ def _list_tested_marks(slice_: Slice) -> list[_Mark]:
         step.table
         for step in flow.steps
         if isinstance(step, TableStatement | PrefixRead)
-        if step.binding in bindings or getattr(step, "on_conflict", "update") != "update"
+        if step.binding in bindings
+        or (
+            isinstance(step, Insert)
+            and step.on_conflict != "update"
+            and slice_.tables[step.table].unique
+        )
     }
     marks = []
     for mark in _list_marks(operation):
@@ -149,9 +171,15 @@ def _are_different_literals(first: Expression, second: Expression | None) -> boo
     return isinstance(first, Constant) and isinstance(second, Constant) and first != second
 
 
+def _are_different_parts(first: Expression, second: Expression) -> bool:
+    """Two fields of one message, or a field and a literal, are equal only by coincidence."""
+    return all(isinstance(e, Constant | InputField) for e in (first, second)) and first != second
+
+
 def _can_be_confused(own: _Mark, other: _Mark, relation: Relation) -> bool:
     """Different literals tell who wrote a row, as in a claim or a status, but not in an inbox."""
-    if own.step.table != other.step.table or any(map(_are_different_literals, own.key, other.key)):
+    differ = _are_different_parts if relation == "same message" else _are_different_literals
+    if own.step.table != other.step.table or any(map(differ, own.key, other.key)):
         return False
     if isinstance(own.step, Delete) or isinstance(other.step, Delete):
         return type(own.step) is type(other.step)

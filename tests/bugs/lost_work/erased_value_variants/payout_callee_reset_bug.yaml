@@ -38,4 +38,3 @@ runtime:
   operations:
     shop.reset: {routing: round_robin}
     shop.pay: {routing: round_robin}
-# expected failure: a callee overwrites the value

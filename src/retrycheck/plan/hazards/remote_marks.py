@@ -1,0 +1,208 @@
+"""Marks of work done that no slice shows to be shared or early: see docs/serial-runs.md."""
+
+from collections.abc import Iterator
+from itertools import product
+
+from retrycheck.model.expressions import (
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    Fresh,
+    InputField,
+    RowColumn,
+)
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Publish,
+    Read,
+    Return,
+    Step,
+    TableStatement,
+    Update,
+    Write,
+)
+from retrycheck.model.targets import get_qualified_target
+from retrycheck.plan.data_flows import DataFlow
+from retrycheck.plan.divergence import END_INDEX
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.index import Relations
+from retrycheck.plan.reachability import collect_reached_steps, collect_statuses, decide_condition
+from retrycheck.plan.routes import CalledStep, Route, RouteFinder
+from retrycheck.plan.skipped_work import can_do_work
+from retrycheck.plan.terms import Term, can_all_hold
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import Scalar
+
+_Work = Write | Publish | Call
+# The service, the table and the key of a row.
+_Row = tuple[str, str, tuple[Term, ...]]
+
+
+class RemoteMarks:
+    def __init__(self, relations: Relations, finder: RouteFinder) -> None:
+        self._relations = relations
+        self._finder = finder
+
+    def iter_hazards(self, name: str) -> Iterator[Hazard]:
+        profile = self._finder.get_profile(name)
+        footprint = profile.footprints[name]
+        for step in footprint.steps:
+            if isinstance(step, Call) and step.calls_operation and step.binding:
+                yield from self._iter_callee_marks(name, step)
+            elif isinstance(step, Insert) and footprint.input_channel.is_topic:
+                is_inbox = step.bookkeeping or all(type(v) is Fresh for v in step.values.values())
+                if is_inbox and profile.service.tables[step.table].unique:
+                    yield from self._iter_shared_identifiers(name, step)
+
+    def _get_flow(self, name: str) -> DataFlow:
+        return self._finder.get_profile(name).get_data_flow(name)
+
+    def _list_work(self, name: str) -> list[_Work]:
+        steps, externals = self._get_flow(name).steps, self._relations.externals
+        return [s for s in steps if isinstance(s, _Work) and can_do_work(s, externals)]
+
+    def _select_unshared(self, work: list[_Work], peer: str) -> list[_Work]:
+        targets = set(map(get_qualified_target, self._list_work(peer)))
+        return [step for step in work if get_qualified_target(step) not in targets]
+
+    def _get_row(self, called: CalledStep) -> _Row:
+        assert isinstance(called.step, TableStatement)
+        key = self._finder.resolve_terms(called, called.step.key)
+        return get_service_name(called.operation), called.step.table, key
+
+    def _iter_callee_marks(self, name: str, test: Call) -> Iterator[Hazard]:
+        """The status of `test` makes the operation skip work once it has written some row."""
+        flow = self._get_flow(name)
+        if not any(flow.depends_on(step, test) for step in self._list_work(name)):
+            return
+        steps = [e for e in self._finder.iter_called_steps(name) if e.operation != name]
+        statements = [e for e in steps if isinstance(e.step, TableStatement)]
+        for mark in (each for each in statements if isinstance(each.step, Insert | Update)):
+            row = self._get_row(mark)
+            tests = [
+                each.step
+                for each in statements
+                if each.entry is test and each.operation == test.target
+                if self._get_row(each) == row
+            ]
+            skipped = self._list_skipped_work(name, test, tests, mark.step) if tests else []
+            # The totals show the loss after a call that is work, and also its other status.
+            for work in skipped if test.bookkeeping else ():
+                if mark.entry.index < work.index and flow.can_both_run(mark.entry, work):
+                    target = get_qualified_target(work)[1]
+                    reason = (
+                        f"{mark.operation} commits the row of {row[1]} before the step on "
+                        f"{target}. After a crash between the two, {test.target} tells the retry "
+                        "to skip that step. Write the mark after the work."
+                    )
+                    yield Hazard(name, "owns_marks", target, reason)
+            for peer in self._iter_other_writers(name, row) if skipped else ():
+                for work in self._select_unshared(skipped, peer):
+                    yield _create_shared_hazard(name, peer, row[1], work)
+
+    def _list_skipped_work(
+        self, name: str, test: Call, tests: list[Step], mark: Step
+    ) -> list[_Work]:
+        """Return the work that only a first status reaches, if the caller returns without it."""
+        flow, callee = self._get_flow(name), self._get_flow(test.target)
+        later = collect_statuses(
+            callee, collect_reached_steps(callee, _bind_marked_row(callee, tests, mark))
+        )
+        outcome = BindingMember(test.binding or "", "outcome")
+        reached = set[int]().union(
+            *(collect_reached_steps(flow, {outcome: status}, test) for status in later)
+        )
+        endings = (flow.steps[index] for index in reached - {END_INDEX})
+        if END_INDEX not in reached and not any(
+            isinstance(step, Return) and not step.abandoned for step in endings
+        ):
+            return []
+        skipped = collect_reached_steps(flow, {}, test) - reached
+        return [step for step in self._list_work(name) if step.index in skipped]
+
+    def _iter_other_writers(self, name: str, row: _Row) -> Iterator[str]:
+        """Yield the other subscribers of the topic of `name` whose callees write `row`."""
+        channel = self._finder.get_input_channel(name)
+        if not channel.is_topic or not all(isinstance(p, Constant | InputField) for p in row[2]):
+            return
+        for service in sorted(self._relations.subscribing_services[channel.name]):
+            for peer in self._relations.profiles[service].subscribers[channel.name]:
+                if peer != name and any(
+                    isinstance(each.step, Insert | Update) and self._get_row(each) == row
+                    for each in self._finder.iter_called_steps(peer)
+                ):
+                    yield peer
+
+    def _iter_shared_identifiers(self, name: str, mark: Insert) -> Iterator[Hazard]:
+        """One attempt of a publisher gives two subscribers of two topics the same inbox row."""
+        profile = self._finder.get_profile(name)
+        topic = profile.service.operations[name].topic
+        others = [
+            (peer, step)
+            for peer in sorted({writer for writer, _ in profile.table_writers[mark.table]})
+            if profile.service.operations[peer].topic not in (None, topic)
+            for step in profile.footprints[peer].steps
+            if isinstance(step, Insert) and step.table == mark.table
+            if not any(
+                isinstance(a, Constant) and isinstance(b, Constant) and a != b
+                for a, b in zip(mark.key, step.key, strict=True)
+            )
+        ]
+        routes = self._list_sent_keys(name, mark) if others else []
+        for peer, step in others if routes else ():
+            if any(
+                (first.operation, first.key) == (second.operation, second.key)
+                and self._can_send_both(first, second)
+                for first, second in product(routes, self._list_sent_keys(peer, step))
+            ):
+                flow = self._get_flow(name)
+                guarded = [each for each in self._list_work(name) if _is_guarded(flow, each, mark)]
+                for work in self._select_unshared(guarded, peer):
+                    yield _create_shared_hazard(name, peer, mark.table, work)
+
+    def _list_sent_keys(self, name: str, mark: Insert) -> list[Route]:
+        """Return the key of `mark` in terms of each direct sender."""
+        key = self._finder.create_terms(name, mark.key)
+        guards = self._finder.get_profile(name).get_guards(name, mark.index)
+        start, sends = Route(name, mark.index, key, guards=guards), self._finder.list_sends_to(name)
+        return [route for send in sends if (route := self._finder.extend_route(start, send))]
+
+    def _can_send_both(self, first: Route, second: Route) -> bool:
+        flow = self._get_flow(first.operation)
+        sends = (flow.steps[each.step_index] for each in (first, second))
+        return can_all_hold(first.guards | second.guards) and flow.can_both_run(*sends)
+
+
+def _is_guarded(flow: DataFlow, work: Step, mark: Insert) -> bool:
+    is_tested = any(getattr(e, "table", None) == mark.table for e in flow.list_dependencies(work))
+    return is_tested or (mark.on_conflict == "fail" and flow.share_transaction(work, mark))
+
+
+def _bind_marked_row(flow: DataFlow, tests: list[Step], mark: Step) -> dict[Expression, Scalar]:
+    """Return what `tests`, the statements of `flow` on one row, bind once `mark` is in it."""
+    values = getattr(mark, "values", None) or getattr(mark, "assignments", None) or {}
+    literals = {name: each.value for name, each in values.items() if isinstance(each, Constant)}
+    row: dict[Expression, Scalar] = {RowColumn(name): each for name, each in literals.items()}
+    known: dict[Expression, Scalar] = {}
+    for step in tests:
+        if isinstance(step, Read) and step.binding:
+            known[Exists(step.binding)] = True
+            known.update((BindingMember(step.binding, n), each) for n, each in literals.items())
+        elif isinstance(step, Insert | Update) and step.binding:
+            misses = step.where is not None and decide_condition(flow, step.where, row) is False
+            if misses or (isinstance(step, Insert) and step.on_conflict == "ignore"):
+                known[Binding(step.binding)] = False
+    return known
+
+
+def _create_shared_hazard(name: str, peer: str, table: str, work: _Work) -> Hazard:
+    target = get_qualified_target(work)[1]
+    reason = (
+        f"{peer} writes the same row of {table} for the same event, so this operation can take its "
+        f"input for a duplicate and skip its work on {target}. Add a literal that names the "
+        "operation to that key."
+    )
+    return Hazard(name, "owns_marks", target, reason)

@@ -1,0 +1,24 @@
+# The job is enqueued first and deleted after a decline, but its poller can run in between.
+# expect shop.place/recoverability: not_proven
+externals:
+  psp: {idempotency: by_key, outcomes: [ok, declined], failed_outcomes: declined}
+  carrier: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      jobs: {key: order_id, columns: {is_done: bool}, initial: absent, bookkeeping: true}
+    operations:
+      place:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps:
+          - {insert: jobs, key: input.order_id, values: {is_done: false}, on_conflict: ignore}
+          - {call: psp, key: input.order_id, as: payment}
+          - if: payment.outcome == declined
+            then:
+              - {delete: jobs, key: input.order_id}
+              - {return: declined, rejected: true}
+      ship:
+        poll: {table: jobs, where: not row.is_done}
+        steps:
+          - {call: carrier, key: input.order_id}
+          - {update: jobs, key: input.order_id, set: {is_done: true}}

@@ -1,0 +1,15 @@
+# The inbox row commits before a call with `reconciles`.
+# expect shop.ship/recoverability: not_proven
+externals:
+  carrier: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      inbox: {key: order_id, initial: absent, bookkeeping: true}
+    operations:
+      ship:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps:
+          - {insert: inbox, key: input.order_id, on_conflict: ignore, as: is_new}
+          - {if: not is_new, then: {return: ok}}
+          - {call: carrier, key: input.order_id, reconciles: true, on_timeout: {return: pending}}
