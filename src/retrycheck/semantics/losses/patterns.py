@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
-from operator import ne
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -130,12 +129,21 @@ def _iter_suppressed_work(slice_: Slice, first: Insert, second: Insert) -> Itera
                 yield step
     elif second.on_conflict == "ignore" and first in work and second in work:
         visits = iter_visits(operation, {}, False, lambda is_later, s: is_later or s is first)
-        values = [
-            {name: simplify_expression(operation, v, {}) for name, v in step.values.items()}
-            for step in (first, second)
-        ]
-        if {later for step, later in visits if step is second} == {True} and ne(*values):
+        is_certain = {is_later for step, is_later in visits if step is second} == {True}
+        if is_certain and _has_other_data(operation, first, second):
             yield second
+
+
+def _has_other_data(operation: Operation, first: Insert, second: Insert) -> bool:
+    """Literals alone, under a further condition, are taken for the defaults of the row."""
+    stored, ignored = (
+        {name: simplify_expression(operation, value, {}) for name, value in step.values.items()}
+        for step in (first, second)
+    )
+    lost = [value for name, value in ignored.items() if value != stored.get(name)]
+    flow = DataFlow(operation)
+    is_conditional = flow.list_conditions(first) != flow.list_conditions(second)
+    return any(not (is_conditional and isinstance(value, Constant)) for value in lost)
 
 
 def _iter_rejected_jobs(slice_: Slice) -> Iterator[str]:
