@@ -45,10 +45,12 @@ def assess_leader(sync_seconds=(0, 0, 0), round_trips=(0, 0, 0), get_counters=la
         ({"get_counters": lambda second: (second, second)}, False),
         ({"get_counters": lambda second: (second >= 18, second >= 17)}, False),
         ({"get_counters": lambda second: (0, second >= 5)}, False),
+        ({"get_counters": lambda second: (0, second >= 15)}, False),
     ],
     ids=[
         *("slow disk", "slow link", "fast enough", "slow standby", "own slow link"),
         *("cut from the servers", "no server", "one server is cut", "new server", "old attempt"),
+        "first verification",
     ],
 )
 def test_leader_is_unfit_only_if_the_standbys_would_serve_better(observation, is_unfit):

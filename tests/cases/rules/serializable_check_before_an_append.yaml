@@ -1,5 +1,5 @@
-# Serializable isolation may not detect that both attempts append under one key.
-# expect shop.first/idempotency: not_proven
+# Each of two attempts reads the key that the other appends to, so serializable isolation aborts one.
+# expect shop.first/idempotency: proven
 services:
   shop:
     tables:

@@ -19,6 +19,8 @@ _SAMPLE_COUNT = 5
 _MAX_ATTEMPT_INTERVAL_SECONDS = 8.0
 # A server that connects to a standby and can reach the leader does so within this time.
 _CONNECT_SECONDS = 1.0
+# The first verification of a node's data opens one session, while a server tries again.
+_MIN_ATTEMPT_COUNT = 2
 
 
 class LeaderAssessment:
@@ -28,6 +30,8 @@ class LeaderAssessment:
         self._samples = deque[tuple[float, float]](maxlen=_SAMPLE_COUNT)
         self._counters: dict[int, tuple[float, ...]] = {}
         self._activity_times: dict[int, float] = {}
+        # How often this node has had new sessions since the last activity of the leader.
+        self._attempt_count = 0
 
     def find_problem(
         self,
@@ -42,8 +46,10 @@ class LeaderAssessment:
             self._leader_index = leader.index
             self._samples.clear()
             self._activity_times = {leader.index: now}
-        for status in (own, leader):
-            self._record_activity(status, now)
+            self._attempt_count = 0
+        self._attempt_count += self._record_activity(own, now)
+        if self._record_activity(leader, now):
+            self._attempt_count = 0
         self._samples.append(
             (
                 round_trip_seconds[leader.index] + leader.sync_seconds,
@@ -56,16 +62,20 @@ class LeaderAssessment:
         attempt_time = self._activity_times.get(own.index, -math.inf)
         if (
             self._counters.get(leader.index)
+            and self._attempt_count >= _MIN_ATTEMPT_COUNT
             and now - attempt_time < _MAX_ATTEMPT_INTERVAL_SECONDS
             and attempt_time - self._activity_times[leader.index] > _CONNECT_SECONDS
         ):
             return "is not reached by the servers that reach this node"
         return None
 
-    def _record_activity(self, status: NodeStatus, now: float) -> None:
-        if status.database is not None:
-            counters = status.database.client_counters
-            previous = self._counters.get(status.index, counters)
-            if any(new > old for new, old in zip(counters, previous, strict=False)):
-                self._activity_times[status.index] = now
-            self._counters[status.index] = counters
+    def _record_activity(self, status: NodeStatus, now: float) -> bool:
+        """Return whether a counter of the node has grown."""
+        if status.database is None:
+            return False
+        counters = status.database.client_counters
+        previous = self._counters.get(status.index, counters)
+        self._counters[status.index] = counters
+        if is_active := any(new > old for new, old in zip(counters, previous, strict=False)):
+            self._activity_times[status.index] = now
+        return is_active
