@@ -104,3 +104,10 @@ def test_converted_or_damaged_base_report_hides_no_weakening(
     assert (result.returncode, "base.json is invalid" in result.stderr) == (expected_code, False)
     replayed = run_command("replay", path, "base.yaml", cwd=directory)
     assert replayed.returncode == expected_code % 3
+
+
+def test_reviewer_can_allow_a_changed_check_that_stays_unknown():
+    prefix = BUG_DIRECTORY / "gate" / "pure_rename_fails_gate" / "external_behind_unconfirmed"
+    arguments = (f"{prefix}_edit.yaml", "--base", f"{prefix}_base.yaml", "--allow-weakened")
+    result = run_command("check", *arguments, "--jobs=1")
+    assert (result.returncode, "is still unknown" in result.stdout) == (0, True), result.stdout

@@ -69,10 +69,20 @@ def test_newcomer_does_not_freeze_the_declarations_of_an_owner(old_facts, facts,
         ([PUBLISHING_MAIL, ORDERED_TOPIC], [ORDERS, SUBSCRIBING_MAIL, ORDERED_TOPIC]),
         ([MAIL], [MAIL, "services: {billing: {}}", SERVICE_FACT]),
         ([MAIL, OPT_OUT], [MAIL, OPT_OUT]),
+        ([MAIL, OPT_OUT.replace("idempotency: false", "ordering: {key: id}")], [MAIL]),
     ],
 )
 def test_component_changes_nothing_that_the_checks_of_another_read(head_texts, texts):
     assert is_refused(head_texts, texts, [ORDERS, BILLING])
+
+
+@pytest.mark.parametrize("texts", [[SERIAL_POOL], ["services: {billing: {}}", SERVICE_FACT]])
+def test_component_declares_no_facts_for_a_later_one(texts):
+    assert is_refused([], [MAIL, *texts], [])
+
+
+def test_component_may_delete_an_opt_out_that_it_holds_for_another():
+    assert not is_refused([MAIL, OPT_OUT], [MAIL], [ORDERS, BILLING])
 
 
 @pytest.mark.parametrize(

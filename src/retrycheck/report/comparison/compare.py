@@ -84,6 +84,7 @@ class _Comparer:
         self._new = report.decode_obligations(new)
         # By their identifiers in the report.
         self._old: dict[str, ObligationReport] = {}
+        self._edited_unknowns: dict[str, list[Issue]] = {}
         globs = report.header.options.select
         for item in base.decode_obligations(old).values():
             new_id = self._renames.rename_goal(item.id)
@@ -145,6 +146,12 @@ class _Comparer:
             base_issues = list_base_issues(old, self._renames)
             moved_keys = collect_moved_findings(old, new, self._renames)
             issues = compare_issues(base_issues, new, self._renames, moved_keys)
+            old_header, header = self._base.header, self._report.header
+            # Another release has other digests for the same check.
+            if old_header.checker_version == header.checker_version or not header.has_model_of(
+                old_header
+            ):
+                self._edited_unknowns[new.id] = issues.edited
             is_better |= bool(list_resolved_issues(base_issues, new, self._renames))
         else:
             issues = compare_with_verdict(old, new)
@@ -166,7 +173,13 @@ class _Comparer:
                     if key not in self._new:
                         pairs[key] = (new, new)
         for old, new in pairs.values():
-            if texts := list(self._weakenings.iter_requirement_weakenings(old, new)):
+            texts = list(self._weakenings.iter_requirement_weakenings(old, new))
+            texts += dict.fromkeys(
+                f"the check of {issue.goal} changed and is still unknown ({issue.cause}), so it "
+                "cannot show a new bug"
+                for issue in self._edited_unknowns.get(new.id, ())
+            )
+            if texts:
                 change = _create_weakening(new.id, texts, new.location)
                 yield replace(change, base_verdict=old.verdict, verdict=new.verdict)
 

@@ -36,10 +36,14 @@ class Issue(NamedTuple):
 
 @dataclass
 class IssueChanges:
-    """`undecided` holds the issues that a fault of either run keeps from being compared."""
+    """`undecided` holds the issues that a fault of either run keeps from being compared.
+
+    `edited` holds the unknowns without a finding that the base had too, for another check.
+    """
 
     new: list[Issue] = field(default_factory=list)
     undecided: list[Issue] = field(default_factory=list)
+    edited: list[Issue] = field(default_factory=list)
 
 
 def iter_issues(obligation: ObligationReport) -> Iterator[Issue]:
@@ -86,6 +90,13 @@ def compare_issues(
         is_known = not is_moved and any(_includes(old, qualified) for old in base_issues)
         if issue.is_accepted or is_known:
             continue
+        if (
+            issue.key is None
+            and issue.cause not in _INCOMPLETE_CAUSES
+            and any((old.goal, old.cause) == (issue.goal, issue.cause) for old in base_issues)
+        ):
+            changes.edited.append(issue)
+            continue
         # A dependency that ended early hides only what lies behind it.
         is_local = issue.goal == current.id and not _is_chain(issue)
         is_hidden = current.id in faulty_goals if is_local else bool(faulty_goals)
@@ -112,7 +123,9 @@ def list_resolved_issues(
     issues = [_qualify_issue(issue, renames) for issue in iter_issues(current)]
     if any(issue.cause in _INCOMPLETE_CAUSES for issue in issues):
         return []
-    return [old for old in base_issues if not any(_includes(issue, old) for issue in issues)]
+    causes = {(issue.goal, issue.cause) for issue in issues if issue.key is None}
+    candidates = (old for old in base_issues if (old.goal, old.cause) not in causes)
+    return [old for old in candidates if not any(_includes(issue, old) for issue in issues)]
 
 
 def _qualify_issue(issue: Issue, renames: Renames) -> Issue:

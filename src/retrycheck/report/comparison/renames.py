@@ -80,10 +80,15 @@ class Renames:
 
     def rename_target(self, old_operation: str, target: str, namespace: str = "") -> str:
         """Return the new name of a table, topic, external or callee of an operation of the base."""
-        if not self.new_keys:
-            return target
         # The finding of a dependency can have a channel and a field as its target.
         channel, _, field = target.rpartition(" ")
+        for old_key in (f"topic {channel}", f"request {channel}") if channel else ():
+            if self._base.declares(old_key):
+                new_key = self.new_keys.get(old_key, old_key)
+                names = self.map_fields(old_key, new_key)
+                return f"{new_key.partition(' ')[2]} {names.get(field, field)}"
+        if not self.new_keys:
+            return target
         if channel and (renamed := self.rename_target(old_operation, channel)) != channel:
             return f"{renamed} {field}"
         namespace = namespace or find_namespace(self._base, old_operation, target)
@@ -170,8 +175,10 @@ class Renames:
         old, new = self.old[old_name], self.new[name]
         old_service, _, old_short_name = old_name.partition(".")
         service, _, short_name = name.partition(".")
+        old_kinds, kinds = ([key.partition(" ")[0] for key in each.targets] for each in (old, new))
         return (
             old.shape != new.shape,
+            old_kinds != kinds,
             old_short_name != short_name,
             old_service != service,
             [key for key in old.targets if key in new.targets] != list(old.targets),
@@ -226,6 +233,10 @@ class Renames:
     def rename_finding(self, old_goal: str, key: FindingKey) -> FindingKey:
         """Return the result of `qualify_finding` for a finding of the base."""
         operation = get_operation_name(old_goal)
+        if key.kind == "excludes-null":
+            # Its target is a field of the input.
+            named = self.rename_references(operation, NamedDigest("", (("", key.target),)))
+            return FindingKey(key.kind, named.references[0][1])
         namespace = key.namespace or find_namespace(self._base, operation, key.target)
         return FindingKey(key.kind, self.rename_target(operation, key.target, namespace), namespace)
 

@@ -16,7 +16,7 @@ from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime
 from retrycheck.model.errors import Diagnostic
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
-from retrycheck.model.linking.interfaces import ServiceInterface, get_export_key
+from retrycheck.model.linking.interfaces import ServiceInterface, get_export_key, get_text
 from retrycheck.model.syntax.nodes import Node, decode_fragment, get_entries
 from retrycheck.model.syntax.parsing import Part
 from retrycheck.model.syntax.reader import NodeReader
@@ -37,6 +37,10 @@ _IMPOSED_HINT = (
 # The sections of `runtime`. The subjects of the first belong to a service.
 _SERVICE_SECTIONS = ("operations", "outboxes", "services")
 _ALL_SECTIONS = (*_SERVICE_SECTIONS, "pools", "topics", "externals")
+# An unknown operation is an error of the model.
+_SHARED_SECTIONS = _ALL_SECTIONS[1:]
+# An extension with one of these makes the checks of its owner stricter.
+_DEMANDING_MEMBERS = ("bounds", "invariant", "transitions", "final_state")
 
 
 def list_foreign_edits(
@@ -52,7 +56,8 @@ def list_foreign_edits(
     return [
         *_list_extensions(own, set(map(_get_subject, others))),
         *_iter_foreign_services(usage, other_usage, head_usage),
-        *_iter_foreign_facts(usage, other_usage, head_usage, _ALL_SECTIONS),
+        *_iter_foreign_facts(usage, other_usage, head_usage, _ALL_SECTIONS, _SHARED_SECTIONS),
+        *_iter_deleted_demands(own, others, head_parts),
         *_iter_lowered_bounds(usage),
         *_iter_changed_bounds(usage, other_usage, head_usage),
     ]
@@ -168,7 +173,11 @@ def _iter_foreign_services(own: _Usage, others: _Usage, head: _Usage) -> Iterato
 
 
 def _iter_foreign_facts(
-    own: _Usage, others: _Usage, head: _Usage, sections: Collection[str]
+    own: _Usage,
+    others: _Usage,
+    head: _Usage,
+    sections: Collection[str],
+    unused_sections: Collection[str] = (),
 ) -> Iterator[Diagnostic]:
     changed = {path[:2] for path, value in own.facts.items() if head.facts.get(path) != value}
     declared, held = ({path[:2] for path in usage.facts} for usage in (own, head))
@@ -179,17 +188,22 @@ def _iter_foreign_facts(
         for name, subject in runtime.subjects[section].items()
     )
     for section, name, location in subjects:
-        if not others.reads_facts(section, name) or _is_owner(section, name, own, others):
+        is_read = others.reads_facts(section, name)
+        # A component that is published later would read the facts of an unused subject.
+        is_unused = not (own.reads_facts(section, name) or (section, name) in own.exports)
+        if (not is_read and not (is_unused and section in unused_sections)) or _is_owner(
+            section, name, own, others
+        ):
             continue
         # The first component that declared the facts of a shared subject keeps them.
         is_holder = (section, name) in held and _keeps_stake(section, name, own, head)
         is_frozen = (section, name) in changed and _is_owner(section, name, others, own)
         if (section, name) in declared and (is_frozen or not is_holder):
             message = (
-                f"the checks of another component read `runtime.{section}.{name}`, "
-                "and this token may not declare it"
+                f"the checks of another component {'read' if is_read else 'may come to read'} "
+                f"`runtime.{section}.{name}`, and this token may not declare it"
             )
-            hint = f"move it to the component that owns `{name}`, {_SCOPE_HINT}"
+            hint = f"delete it, move it to the component that uses `{name}`, {_SCOPE_HINT}"
             yield Diagnostic("invalid-value", message, hint, location)
 
 
@@ -228,6 +242,27 @@ def _list_extensions(
             else:
                 unowned[path] = _describe_extension(path, node)
     return diagnostics + [item for path, item in unowned.items() if path not in owned_paths]
+
+
+def _iter_deleted_demands(
+    own: Sequence[Part], others: Sequence[Part], head_parts: Sequence[Part]
+) -> Iterator[Diagnostic]:
+    """Yield the requirements on other components that `head_parts` have, and `own` lacks."""
+    subjects = {_get_subject(p) for p in head_parts} & {_get_subject(p) for p in others}
+    own_paths, other_paths = (
+        {path for p in parts if _get_subject(p) in subjects for _, path, _ in _iter_declarations(p)}
+        for parts in (own, others)
+    )
+    held = [d for p in head_parts if _get_subject(p) in subjects for d in _iter_declarations(p)]
+    owned = {path for s, path, node in held if any(_has_leaf(node, x) for x in _OWNING_LEAVES[s])}
+    for _, path, node in held:
+        entries = get_entries(node)
+        values = map(get_text, get_entries(entries.get("requires")).values())
+        is_demand = any(v.lower() != "false" for v in values) or entries.keys() & _DEMANDING_MEMBERS
+        if is_demand and path in other_paths - own_paths - owned:
+            message = f"deleting this from the head weakens `{path}`, and this token may not do so"
+            hint = "publish with a token that has the scope publish:PROJECT/*"
+            yield Diagnostic("invalid-value", message, hint, node.get_key_location())
 
 
 def _iter_declarations(part: Part) -> Iterator[tuple[str, str, Node]]:
