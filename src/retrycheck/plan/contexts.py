@@ -15,6 +15,7 @@ from retrycheck.plan.callee_values import iter_shared_values
 from retrycheck.plan.collisions import IdentityCollision
 from retrycheck.plan.doubt_sources import iter_doubts
 from retrycheck.plan.doubts import Doubt
+from retrycheck.plan.early_requests import can_be_early, list_ignored_rejections
 from retrycheck.plan.facts import create_replay_fact, is_replay_path, iter_declarable_paths
 from retrycheck.plan.footprints import Channel, Footprint, get_output_channel
 from retrycheck.plan.hazards.collection import iter_hazards
@@ -38,8 +39,9 @@ Subject = tuple[str, Hashable]
 class ServiceContext(Value, frozen=True):
     """`identity_collisions` are those of the service's operations, with the other operation.
 
-    `compensations` holds its operations whose requests can be early. `operation_facts`
-    holds those of `facts` that can affect each operation, and the replay facts of its callees.
+    `compensations` holds its operations whose requests can be early, with the rejections that a
+    caller ignores. `operation_facts` holds those of `facts` that can affect each operation, and the
+    replay facts of its callees.
     """
 
     externals: dict[str, External]
@@ -53,7 +55,7 @@ class ServiceContext(Value, frozen=True):
     hazards: tuple[Hazard, ...]
     doubts: tuple[Doubt, ...]
     merged_sends: tuple[Premise, ...]
-    compensations: tuple[str, ...]
+    compensations: dict[str, tuple[str, ...]]
     model_bounds: Bounds
     bounds_override: dict[str, int]
 
@@ -103,27 +105,15 @@ def build_service_context(
         },
         merged_sends=tuple(sorted(set(_iter_merged_sends(relations, profile)))),
         hazards=merge_hazards(iter_hazards(relations, profile)) if finds_hazards else (),
-        compensations=tuple(name for name in profile.callees if _can_be_early(relations, name)),
+        compensations={
+            name: list_ignored_rejections(relations, name, callee)
+            for name, callee in profile.callees.items()
+            if can_be_early(relations, name)
+        },
         doubts=tuple(sorted({d for n in operations for d in iter_doubts(relations, profile, n)})),
         model_bounds=relations.bounds[None],
         bounds_override=dict(bounds_override),
     )
-
-
-def _can_be_early(relations: Relations, callee: str) -> bool:
-    """Tell whether a chain of calls leads to `callee` from a subscriber or a compensation."""
-    names = [callee]
-    for name in names:
-        if relations.compensating_services.get(name):
-            return True
-        channel = Channel(name, is_topic=False)
-        for service in sorted(relations.sending_services.get(channel, ())):
-            profile = relations.profiles[service]
-            callers = profile.senders[channel]
-            if any(profile.service.operations[each].topic for each in callers):
-                return True
-            names += [each for each in callers if each not in names]
-    return False
 
 
 def _iter_shared_values(relations: Relations, profile: ServiceProfile) -> Iterator[tuple[str, str]]:

@@ -46,7 +46,7 @@ CORE_FEATURES = parse_features(
     Goal.property=serialization Goal.property=recoverability Goal.property=absorbs_duplicates
     Goal.property=keeps_identity Goal.level=guaranteed Goal.level=resumable Goal.level=atomic
     Operation Message Callee TopicSources TopicSources.outboxes TopicSources.has_direct_publisher
-    TopicSources.has_other_publisher
+    TopicSources.has_other_publisher Slice.ignored_rejections
     FieldType FieldType.literals FieldType.kind=string FieldType.kind=int FieldType.kind=bool
     FieldType.kind=list FieldType.kind=unique FieldType.kind=sequence
     External External.idempotency=none External.idempotency=by_key External.idempotency=read_only

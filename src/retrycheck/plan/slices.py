@@ -46,7 +46,7 @@ class Slice(Value, frozen=True):
     tables in which an operation outside the slice may write a row that one inside accesses.
     `facts` holds every declared fact that can affect these operations, sorted by path; a fact that
     is not listed is absent. `is_compensation` is set if a compensating step or a subscriber calls
-    `operation`, also through other operations.
+    `operation`, also through other operations. It does not act on `ignored_rejections`.
     `continuations` names the peers that finish the work of `operation`, sorted.
     """
 
@@ -63,3 +63,4 @@ class Slice(Value, frozen=True):
     facts: tuple[Fact, ...]
     is_compensation: bool = False
     continuations: tuple[str, ...] = ()
+    ignored_rejections: tuple[str, ...] = ()

@@ -101,6 +101,7 @@ def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) ->
         topic_sources=topic_sources,
         foreign_written_tables=_list_foreign_written_tables(profile, footprints),
         is_compensation=goal.operation in context.compensations,
+        ignored_rejections=context.compensations.get(goal.operation, ()),
         continuations=continuations,
         bounds=replace(context.model_bounds, **(operation.bounds | context.bounds_override)),
         facts=tuple(map(facts.__getitem__, sorted(facts))),

@@ -72,7 +72,9 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
     read_tables = {step.table for step in statements if step.binding is not None}
     inboxes = {step.table for step in uses.writes if _is_inbox_insert(other, step)}
     written_tables = {step.table for step in own.writes}
-    handling_steps = {s.index for s in own.steps if isinstance(s, Return) and _is_marked(s)} | {
+    handling_steps = {
+        s.index for s in own.steps if isinstance(s, Return) and is_handling_return(slice_, s)
+    } | {
         step.index
         for step in own.writes
         if step.table in read_tables
@@ -134,8 +136,8 @@ def convert_sending_pollers(slice_: Slice) -> Slice | None:
     return None if peers == slice_.peers else replace(slice_, peers=peers, continuations=())
 
 
-def _is_marked(step: Return) -> bool:
-    return step.rejected or step.abandoned
+def is_handling_return(slice_: Slice, step: Return) -> bool:
+    return step.abandoned or (step.rejected and step.status not in slice_.ignored_rejections)
 
 
 def _is_inbox_insert(operation: Operation, step: Write) -> bool:

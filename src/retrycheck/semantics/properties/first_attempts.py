@@ -24,6 +24,7 @@ from retrycheck.semantics.properties.baseline import BaselineMachine
 from retrycheck.semantics.properties.early_inputs import (
     AwaitedTable,
     find_order_condition,
+    is_handling_return,
     map_awaited_tables,
 )
 from retrycheck.semantics.properties.failing_inputs import create_return_probe
@@ -170,7 +171,7 @@ class _HandlingRecorder(WorkCounter):
         self.mark_executed(transition, step)
 
     def record_return(self, transition: Transition, step: Return, values: NamedData) -> None:
-        if step.rejected or step.abandoned:
+        if is_handling_return(transition.context.slice, step):
             self.mark_executed(transition, step)
 
 

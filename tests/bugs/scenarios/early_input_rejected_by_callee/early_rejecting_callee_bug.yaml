@@ -1,6 +1,5 @@
 # The callee rejects the early cancellation, and the subscriber acknowledges it.
 # expect d.on_cancel/recoverability: not_proven
-# expected failure: A subscriber that acknowledges the rejection of its early request is proven recoverable
 topics:
   t1: &o {fields: {order_id: string}, identity: order_id}
   t2: *o
