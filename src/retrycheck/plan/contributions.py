@@ -8,6 +8,7 @@ from retrycheck.model.declarations import Message
 from retrycheck.model.linking.indexes import update_entries
 from retrycheck.model.steps import Call, Publish
 from retrycheck.plan.collisions import ProviderKey, SentMessage
+from retrycheck.plan.feeders import Feeder, iter_feeders
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.profiles import ServiceProfile
 
@@ -29,6 +30,7 @@ class Contributions(NamedTuple):
     sends: Mapping[Channel, dict[str, list[SentMessage]]]
     provider_keys: Mapping[str, dict[str, list[ProviderKey]]]
     external_keys: Mapping[str, dict[str, list[ProviderKey]]]
+    feeders: Mapping[Channel, dict[str, list[Feeder]]]
     forwards: Mapping[str, dict[str, list[str]]]
     null_tests: Mapping[str, dict[str, list[tuple[str, str]]]]
 
@@ -68,6 +70,8 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
     for name, operation in profile.service.operations.items():
         footprint = profile.footprints[name]
         values["callees", name] = tuple(footprint.callees)
+        for channel, feeder in iter_feeders(profile, name):
+            values["feeders", channel].append(feeder)
         for key in profile.provider_keys[name]:
             if not key.is_lookup and "." not in key.external:
                 values["external_keys", key.external].append(key)

@@ -1,5 +1,6 @@
 """What the steps of one operation use of the rows and results that earlier steps bound."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
@@ -84,14 +85,25 @@ class DataFlow:
     def can_both_run(self, step: Step, other: Step) -> bool:
         """Tell whether one path can have both steps, whatever the conditions are."""
         first, second = sorted((step.index, other.index))
-        for branch in (step for step in self.steps[:first] if isinstance(step, If)):
-            for block in (branch.then_steps, branch.else_steps):
-                indexes = {step.index for step in iter_steps(block)}
-                if first in indexes and second not in indexes:
-                    is_alternative = any(s.index == second for s in iter_steps(branch.else_steps))
-                    if is_alternative or not can_reach_end(block):
-                        return False
-        return True
+        return not any(
+            first in indexes and second not in indexes and (is_final or second in else_indexes)
+            for indexes, else_indexes, is_final in self._branches
+        )
+
+    @functools.cached_property
+    def _branches(self) -> list[tuple[set[int], set[int], bool]]:
+        """The steps of each block of an `if`, those of its `else`, and whether it always exits."""
+        return [
+            (
+                {step.index for step in iter_steps(block)},
+                {step.index for step in iter_steps(branch.else_steps)},
+                not can_reach_end(block),
+            )
+            for branch in self.steps
+            if isinstance(branch, If)
+            for block in (branch.then_steps, branch.else_steps)
+            if block
+        ]
 
     def list_conditions(self, step: Step) -> list[Expression]:
         """Return the condition of each `if` on which `step` depends."""

@@ -12,6 +12,7 @@ from retrycheck.plan.collisions import (
     is_key_stored,
 )
 from retrycheck.plan.contributions import NO_CONTRIBUTIONS, Contributions, update_contributions
+from retrycheck.plan.feeders import Feeder
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.profiles import ServiceProfile as ServiceProfile
 from retrycheck.plan.route_collisions import SharedKey, find_forwarded_collisions, find_shared_keys
@@ -46,6 +47,7 @@ class Relations(NamedTuple):
     compensating_services: Mapping[str, Collection[str]]
     sending_services: Mapping[Channel, Collection[str]]
     subscribing_services: Mapping[str, Collection[str]]
+    feeders: Mapping[Channel, list[Feeder]]
     forwarded_topics: Mapping[str, frozenset[str]]
     null_tests: Mapping[str, dict[str, str]]
     callees: Mapping[str, tuple[str, ...]]
@@ -136,6 +138,11 @@ class ModelIndex:
             compensating_services=parts.compensators,
             sending_services=parts.senders,
             subscribing_services=parts.subscribers,
+            feeders=_update_values(
+                old.feeders,
+                changed["feeders"],
+                lambda channel: _join_values(parts.feeders, channel) or None,
+            ),
             forwarded_topics=_update_values(
                 old.forwarded_topics,
                 changed["forwards"],

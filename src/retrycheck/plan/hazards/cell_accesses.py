@@ -1,5 +1,6 @@
 """The cells that an operation reads and writes, itself and through the operations that it calls."""
 
+import functools
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Literal, NamedTuple
 
@@ -98,7 +99,8 @@ class AccessAnalysis:
         self._service = get_service_name(operation.name)
         self._holders = {step.index: held for step, held in iter_held_locks(operation.steps)}
 
-    def summarize_accesses(self) -> Accesses:
+    @functools.cached_property
+    def accesses(self) -> Accesses:
         steps = self.flow.steps
         relied = self.collect_cells(e for step in steps for e in get_expressions(step))
         for step in steps:

@@ -18,7 +18,12 @@ from retrycheck.model.expressions import (
 from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update, Write, get_expressions
 from retrycheck.plan.data_flows import EXISTENCE
 from retrycheck.plan.footprints import get_key, is_send, iter_assignments
-from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, Cell, CellWrite, get_assignments
+from retrycheck.plan.hazards.cell_accesses import (
+    AccessAnalysis,
+    Cell,
+    CellWrite,
+    get_assignments,
+)
 from retrycheck.plan.hazards.preconditions import (
     Condition,
     Preconditions,
@@ -179,19 +184,20 @@ def is_same_cell(first: Cell, second: Cell) -> bool:
 
 class Chains:
     def __init__(
-        self, relations: Relations, create_analysis: Callable[[str], AccessAnalysis]
+        self, relations: Relations, get_preconditions: Callable[[str], Preconditions]
     ) -> None:
         self.relations = relations
-        self._create_analysis = create_analysis
+        self._get_preconditions = get_preconditions
         self.get_first_stage = functools.cache(self._create_first_stage)
         self.list_writes = functools.cache(lambda n: list(self.get_first_stage(n).iter_writes()))
         self._list_handoffs = functools.cache(self._find_handoffs)
         self.return_paths = ReturnPaths(relations)
 
     def _create_first_stage(self, name: str) -> Stage:
-        analysis = self._create_analysis(name)
+        preconditions = self._get_preconditions(name)
+        analysis = preconditions.analysis
         fields = {n: Term(InputField(n), frozenset([n])) for n in analysis.operation.input.fields}
-        return Stage(analysis, Preconditions(analysis), fields, {})
+        return Stage(analysis, preconditions, fields, {})
 
     def list_stages(
         self, first: Stage, steps: Iterable[Step], followed: frozenset[str], has_leaves: bool

@@ -5,6 +5,7 @@ them. See "Deferred writes" in docs/dependencies.md.
 """
 
 import functools
+import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
@@ -384,14 +385,16 @@ class _Race:
         if is_tested and self._is_miss_compensated(later):
             return None
         source, flow = self._source, self._first.analysis.flow
-        stages = [
+        stages = (
             stage
+            for has_leaves in (False, True)
             for step in source.handoffs
             if flow.can_both_run(step, self._handoff)
             and self._cell in source.collect_cells(step, is_sent=False)
-            for stage in source.list_stages(step, has_leaves=True)
-        ]
-        for stage in (self._first, *(each for each in stages if not each.is_optional)):
+            for stage in source.list_stages(step, has_leaves)
+            if not stage.is_optional
+        )
+        for stage in itertools.chain([self._first], stages):
             for step in filter(is_marked_as_work, stage.analysis.flow.steps):
                 if stage is self._first:
                     is_untested = stage.analysis.flow.can_both_run(step, self._handoff) and (

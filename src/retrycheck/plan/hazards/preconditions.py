@@ -121,7 +121,7 @@ class Preconditions:
     """Each result is computed on first use, as most operations need none."""
 
     def __init__(self, analysis: AccessAnalysis) -> None:
-        self._analysis = analysis
+        self.analysis = analysis
         self._reached: dict[int, Condition] = {}
         self._conditions: dict[int, Condition] = {}
         self._tests: dict[int, frozenset[Cell]] = {}
@@ -129,9 +129,9 @@ class Preconditions:
 
     def get_condition(self, step: Step) -> Condition:
         if not self._reached:
-            poll = self._analysis.operation.poll
+            poll = self.analysis.operation.poll
             selection = [self._convert(poll.where, True, None, 0)] if poll and poll.where else []
-            self._visit_block(self._analysis.operation.steps, (_join(True, selection),))
+            self._visit_block(self.analysis.operation.steps, (_join(True, selection),))
         if step.index not in self._conditions:
             match = self._convert_match(step, True, 0) if isinstance(step, Write) else _ALWAYS
             self._conditions[step.index] = _join(True, (self._reached[step.index], match))
@@ -140,7 +140,7 @@ class Preconditions:
     def get_tests(self, step: Step) -> frozenset[Cell]:
         """Return the cells that decide whether `step` takes effect."""
         if step.index not in self._tests:
-            analysis = self._analysis
+            analysis = self.analysis
             cells = analysis.collect_guards(step)[0] | analysis.collect_tests(step)[0]
             for use in analysis.collect_deciding_uses(step):
                 cells.update(analysis.list_cells(use))
@@ -151,7 +151,7 @@ class Preconditions:
 
     def get_writes(self, step: Step) -> list[CellWrite]:
         if step.index not in self._writes:
-            self._writes[step.index] = sorted(self._analysis.iter_writes(step), key=order_write)
+            self._writes[step.index] = sorted(self.analysis.iter_writes(step), key=order_write)
         return self._writes[step.index]
 
     def _visit_block(self, steps: tuple[Step, ...], entry: tuple[Condition, ...]) -> Condition:
@@ -184,9 +184,9 @@ class Preconditions:
 
     def _convert_match(self, write: Write, is_matched: bool, depth: int) -> Condition:
         is_insert = isinstance(write, Insert)
-        if is_insert and not self._analysis.collect_tests(write)[0]:
+        if is_insert and not self.analysis.collect_tests(write)[0]:
             return _ALWAYS
-        existence = self._analysis.create_cell(write, EXISTENCE)
+        existence = self.analysis.create_cell(write, EXISTENCE)
         parts: list[Condition | _Atom] = [_Atom((existence,), _TRUE, is_matched != is_insert)]
         if write.where is not None:
             parts.append(self._convert(write.where, is_matched, write, depth + 1))
@@ -201,7 +201,7 @@ class Preconditions:
 
         Without `write`, that is the polled row.
         """
-        flow = self._analysis.flow
+        flow = self.analysis.flow
         expression = flow.resolve_binding(expression)
         if depth <= _MAX_BINDING_DEPTH:
             match expression:
@@ -226,21 +226,21 @@ class Preconditions:
     ) -> Condition | _Atom:
         operand, literal = expression, _TRUE
         if isinstance(expression, Binary) and expression.operator in ("==", "!="):
-            sides = map(self._analysis.flow.resolve_binding, (expression.left, expression.right))
+            sides = map(self.analysis.flow.resolve_binding, (expression.left, expression.right))
             first, second = sorted(sides, key=lambda side: isinstance(side, Constant))
             if isinstance(second, Constant):
                 operand, literal, value = first, second, value == (expression.operator == "==")
         subjects = self._list_subjects(operand, write)
         is_exact = isinstance(operand, InputField | RowColumn) or (
             isinstance(operand, BindingMember | Exists)
-            and isinstance(self._analysis.flow.find_definition(operand.binding), Read)
+            and isinstance(self.analysis.flow.find_definition(operand.binding), Read)
             and len(subjects) == 1 + isinstance(operand, BindingMember)
         )
         if not is_exact or not subjects:
-            flow = self._analysis.flow
+            flow = self.analysis.flow
             members = (n for n in flow.iter_nodes([operand]) if isinstance(n, BindingMember))
             reads = (flow.find_definition(node.binding) for node in members)
-            rows = {self._analysis.create_cell(s, EXISTENCE) for s in reads if isinstance(s, Read)}
+            rows = {self.analysis.create_cell(s, EXISTENCE) for s in reads if isinstance(s, Read)}
             return _Atom(tuple(each for each in subjects if each not in rows))
         if value and literal != Constant(None) and len(subjects) > 1:
             return _join(True, (_Atom(subjects[:1], literal), _Atom(subjects[1:], _TRUE)))
@@ -250,12 +250,12 @@ class Preconditions:
         """The existence of a row follows its columns."""
         if isinstance(expression, InputField):
             return (expression,)
-        cells = self._analysis.collect_cells([expression])
-        for node in self._analysis.flow.iter_nodes([expression]):
+        cells = self.analysis.collect_cells([expression])
+        for node in self.analysis.flow.iter_nodes([expression]):
             if isinstance(node, RowColumn):
                 cells.add(
-                    self._analysis.create_cell(write, node.name)
+                    self.analysis.create_cell(write, node.name)
                     if write
-                    else self._analysis.create_polled_cell(node.name)
+                    else self.analysis.create_polled_cell(node.name)
                 )
         return tuple(sorted(cells, key=lambda cell: (cell.column == EXISTENCE, repr(cell))))

@@ -62,12 +62,16 @@ def iter_projections(
     for work in works:
         values = get_assignments(work) if isinstance(work, Write) else work.values
         uses = flow.collect_uses(values.values())
+        has_literal = any(isinstance(value, Constant) for value in values.values())
         alternatives = [
             other
             for other in works
-            if other is not work and isinstance(other, Write) and isinstance(work, Write)
+            if has_literal
+            and other is not work
+            and isinstance(other, Write)
+            and isinstance(work, Write)
             if (other.table, other.key) == (work.table, work.key)
-            if not flow.can_both_run(other, work)
+            if not flow.can_both_run(other, work) and get_assignments(other) != values
         ]
         deciding = flow.collect_uses(
             branch.condition
@@ -80,6 +84,9 @@ def iter_projections(
             cells = analysis.list_cells(use) or _list_answers(
                 analysis, reader, use.member, externals
             )
+            if isinstance(work, Write):
+                row = analysis.create_cell(work, EXISTENCE)
+                cells = [cell for cell in cells if _is_same_entity(cell, row)]
             if not cells or _is_isolated(analysis, reader, work):
                 continue
             for write in sorted(analysis.iter_writes(work, reader.index + 1), key=order_write):
@@ -96,7 +103,7 @@ def iter_projections(
                         is_same = _is_same_entity(cell, write.cell) and (
                             None not in cell.key or _has_same_key(analysis, reader, work)
                         )
-                        if is_source and is_same:
+                        if is_source and is_same and cell != write.cell:
                             yield Projection(reader, cell, work, write)
 
 
@@ -124,7 +131,7 @@ def _has_same_key(analysis: AccessAnalysis, reader: Step, work: Step) -> bool:
 
 def _is_same_entity(source: Cell, target: Cell) -> bool:
     parts = ({p for p in cell.key if not isinstance(p, Constant)} for cell in (source, target))
-    return source != target and next(parts) == next(parts)
+    return next(parts) == next(parts)
 
 
 def _is_unguarded(write: CellWrite) -> bool:

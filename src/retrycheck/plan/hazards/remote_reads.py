@@ -28,6 +28,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.plan.data_flows import EXISTENCE, DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import Channel, Footprint
+from retrycheck.plan.hazards.analyses import get_preconditions
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
 from retrycheck.plan.hazards.cell_accesses import (
     AccessAnalysis,
@@ -48,6 +49,7 @@ from retrycheck.plan.hazards.missed_writes import (
     iter_match_work,
     iter_miss_work,
 )
+from retrycheck.plan.hazards.preconditions import Preconditions
 from retrycheck.plan.hazards.projections import Projection, can_project, iter_projections
 from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
@@ -95,7 +97,7 @@ class RemoteReads:
     def __init__(self, relations: Relations) -> None:
         self._relations = relations
         self._accesses: dict[str, Accesses] = {}
-        self._chains = Chains(relations, self._analyze_with_callees)
+        self._chains = Chains(relations, self._get_preconditions)
 
     def iter_hazards(self, operation: str) -> Iterator[Hazard]:
         callees = list_transitive_callees(self._relations, operation)[:-1]
@@ -103,7 +105,8 @@ class RemoteReads:
         profile = self._relations.profiles[service]
         profiles, externals = self._relations.profiles, self._relations.externals
         if profile.footprints[operation].callee_values:
-            yield from iter_erased_results(profiles, externals, self._create_analysis(operation))
+            analysis = self._get_preconditions(operation).analysis
+            yield from iter_erased_results(profiles, externals, analysis)
         misses = list(iter_miss_work(profile, operation))
         has_remote_read = any(
             get_service_name(name) == service or self._can_report(name) for name in callees
@@ -119,7 +122,7 @@ class RemoteReads:
             (misses, matches, hidden_writes, has_remote_read, can_copy, can_store, has_projection)
         ):
             return
-        analysis = self._analyze_with_callees(operation)
+        analysis = self._get_preconditions(operation).analysis
         if has_remote_read:
             yield from iter_erased_cells(externals, analysis)
         if can_store:
@@ -156,21 +159,19 @@ class RemoteReads:
             isinstance(s, Read | PrefixRead) and s.lagging and s.table == table for s in steps
         )
 
-    def _create_analysis(self, name: str) -> AccessAnalysis:
-        profile = self._relations.profiles[get_service_name(name)]
-        operation, flow = profile.service.operations[name], profile.get_data_flow(name)
-        return AccessAnalysis(operation, flow, profile.service.tables, self._accesses)
-
-    def _analyze_with_callees(self, operation: str) -> AccessAnalysis:
+    def _get_preconditions(self, operation: str) -> Preconditions:
         for name in list_transitive_callees(self._relations, operation)[:-1]:
             self._get_accesses(name)
-        return self._create_analysis(operation)
+        profile = self._relations.profiles[get_service_name(operation)]
+        return get_preconditions(profile, operation, self._accesses)
 
     def _get_accesses(self, operation: str) -> Accesses:
         if operation not in self._accesses:
             for name in list_transitive_callees(self._relations, operation):
                 if name not in self._accesses:
-                    self._accesses[name] = self._create_analysis(name).summarize_accesses()
+                    profile = self._relations.profiles[get_service_name(name)]
+                    analysis = get_preconditions(profile, name, self._accesses).analysis
+                    self._accesses[name] = analysis.accesses
         return self._accesses[operation]
 
     def _list_rivals(self, cell: Cell) -> list[str]:
@@ -273,7 +274,8 @@ class RemoteReads:
                 "If the answer never changes, mark the call `bookkeeping`."
             )
         else:
-            rivals = (name for name in self._list_rivals(cell) if list_writes(name, cell))
+            others = (name for name in self._list_rivals(cell) if name != operation.name)
+            rivals = (name for name in others if list_writes(name, cell))
             changer = next((name for name in rivals if not list_writes(name, write.cell)), None)
             remedy = (
                 "Store the source's version too, and let the write ignore an older one, or lock "
