@@ -165,6 +165,17 @@ def test_one_submitter_gets_half_of_the_queue_and_a_newcomer_still_enters(store)
     assert store.count_rows("runs") == 8
 
 
+def test_newcomer_enters_after_the_capacity_has_fallen_below_what_another_holds(store):
+    runs_and_capacities = [("alice", 40)] * 20 + [("alice", 8)] + [("bob", 8)] * 4
+    new_runs = [
+        create_run(submitter=name, queue_limit=QueueLimit(capacity, maximum_capacity=40))
+        for name, capacity in runs_and_capacities
+    ]
+    results = store.write_in_batch(*((ADMIT_RUN, run) for run in new_runs))
+    statuses = [result.status if isinstance(result, RequestError) else 202 for result in results]
+    assert statuses == [202] * 20 + [429] + [202] * 3 + [429]
+
+
 @pytest.mark.parametrize(("runs_per_second", "expected_seconds"), [(5, 5), (25, 1)])
 def test_hint_is_the_time_in_which_a_quarter_of_the_queue_ends(
     store, runs_per_second, expected_seconds

@@ -150,7 +150,7 @@ def test_queue_holds_what_all_servers_end_in_half_a_minute(rate, expected_capaci
     for second in range(30):
         activity = ServerActivity(1, ended_run_count=1000 + rate * second)
         monitor.observe_servers([ServerRecord(i, second, activity) for i in identities], second)
-    assert monitor.get_queue_limit(2000) == (expected_capacity, 2 * rate)
+    assert monitor.get_queue_limit(2000) == (expected_capacity, 2 * rate, 2000)
 
 
 def test_log_drops_the_repeats_of_a_warning_and_counts_them(monkeypatch):

@@ -71,4 +71,4 @@ class PeerMonitor:
             (first_time, first_count), (last_time, last_count) = self._samples[0], self._samples[-1]
             rate = max(last_count - first_count, 0) / (last_time - first_time)
         capacity = max(int(rate * QUEUE_SECONDS), MIN_QUEUE_CAPACITY)
-        return QueueLimit(min(capacity, maximum_capacity), rate)
+        return QueueLimit(min(capacity, maximum_capacity), rate, maximum_capacity)

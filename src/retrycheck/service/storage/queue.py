@@ -15,10 +15,14 @@ _MIN_ASSUMED_RUNS_PER_SECOND = 5.0
 
 
 class QueueLimit(NamedTuple):
-    """`runs_per_second` is the rate at which the cluster has recently ended runs."""
+    """`runs_per_second` is the rate at which the cluster has recently ended runs.
+
+    `capacity` follows that rate, up to `maximum_capacity`.
+    """
 
     capacity: int
     runs_per_second: float = 0.0
+    maximum_capacity: int = 0
 
 
 class RunQueue:
@@ -48,9 +52,11 @@ class RunQueue:
         total_count = self._counts.total()
         rate = max(limit.runs_per_second, _MIN_ASSUMED_RUNS_PER_SECOND)
         seconds = min(math.ceil(total_count * _DRAINED_FRACTION / rate), _MAX_RETRY_AFTER_SECONDS)
-        check_share(
-            "unfinished runs", self._counts[submitter], total_count, limit.capacity, seconds
-        )
+        # When the capacity falls, what some submitters hold beyond a share must not exclude all.
+        share = math.ceil(limit.capacity / (len(self._counts) + 1))
+        excess_count = sum(max(count - share, 0) for count in self._counts.values())
+        capacity = max(min(limit.capacity + excess_count, limit.maximum_capacity), limit.capacity)
+        check_share("unfinished runs", self._counts[submitter], total_count, capacity, seconds)
 
     def add_run(self, submitter: str) -> int:
         """Return a rank after the submitter's queued runs, but level with the front of the queue.
