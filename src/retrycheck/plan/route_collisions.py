@@ -131,7 +131,7 @@ def _iter_derived_pairs(
         for first, second in itertools.combinations(group, 2):
             if (
                 first.position != second.position
-                and first.route[:2] != second.route[:2]
+                and first.route.first_hop != second.route.first_hop
                 and _can_keys_be_equal(first.route, second.route)
                 and not _are_alternatives(finder, first.route, second.route)
             ):

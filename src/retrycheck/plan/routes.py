@@ -1,13 +1,13 @@
 """Follows values between operations, through calls, publishes and polled rows."""
 
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from retrycheck.model.expressions import Constant, Expression, Fresh, InputField
-from retrycheck.model.steps import Call, Insert, Publish, Step
-from retrycheck.plan.footprints import Channel, iter_assignments
+from retrycheck.model.expressions import BindingMember, Constant, Expression, Fresh, InputField
+from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update
+from retrycheck.plan.footprints import Channel, is_send, iter_assignments
 from retrycheck.plan.profiles import ServiceProfile
-from retrycheck.plan.terms import Guard, Term, can_all_hold, substitute_term
+from retrycheck.plan.terms import Guard, LocalValue, Term, can_all_hold, substitute_term
 from retrycheck.schema.requirements import get_service_name
 
 
@@ -23,6 +23,7 @@ class Route(NamedTuple):
     """The step with `step_index` of `operation` leads to a step that uses `key` and `values`.
 
     These and `guards` are in terms of the input of `operation`. `length` counts the sends between.
+    If the first step is a write, `reader` is the operation that reads a part of the key from it.
     """
 
     operation: str
@@ -31,6 +32,11 @@ class Route(NamedTuple):
     values: tuple[Term, ...] = ()
     guards: frozenset[Guard] = frozenset()
     length: int = 0
+    reader: str = ""
+
+    @property
+    def first_hop(self) -> tuple[str, int, str]:
+        return self.operation, self.step_index, self.reader
 
 
 class CalledStep(NamedTuple):
@@ -112,6 +118,7 @@ class RouteFinder:
                     continue
                 route = known._replace(guards=known.guards & route.guards)
             routes[name] = route
+            pending += self._iter_stored_routes(route)
             if any(isinstance(part, InputField) for part in route.key):
                 names = [part.name for part in route.key if isinstance(part, InputField)]
                 sends = (
@@ -122,6 +129,58 @@ class RouteFinder:
                 )
                 pending += filter(None, (self.extend_route(route, send) for send in sends))
         return list(routes.values())
+
+    def _iter_stored_routes(self, route: Route) -> Iterator[Route]:
+        """Yield `route` from each write of a column from which it reads a part of its key."""
+        name, profile = route.operation, self.get_profile(route.operation)
+        flow = profile.get_data_flow(name)
+        members = [
+            part.expression
+            for part in route.key
+            if isinstance(part, LocalValue) and part.operation == name
+            if isinstance(part.expression, BindingMember)
+        ]
+        for use in sorted(flow.collect_uses(members)):
+            if isinstance(read := flow.steps[use.step_index], Read):
+                table = profile.service.tables[read.table]
+                for writer in sorted(
+                    {each for each, _ in profile.table_writers.get(read.table, ())}
+                ):
+                    for step in profile.footprints[writer].steps:
+                        if isinstance(step, Insert | Update) and step.table == read.table:
+                            values = dict(iter_assignments(step, table))
+                            if use.member in values:
+                                yield self._extend_to_write(route, read, writer, step, values)
+
+    def _extend_to_write(
+        self,
+        route: Route,
+        read: Read,
+        writer: str,
+        write: Insert | Update,
+        values: dict[str, Expression],
+    ) -> Route:
+        """A field of the reader that names no part of the row's key is unknown to the writer."""
+        name = route.operation
+        members = (BindingMember(read.binding or "", column) for column in values)
+        stored = dict(
+            zip(
+                self.create_terms(name, (*members, *read.key)),
+                self.create_terms(writer, (*values.values(), *write.key)),
+                strict=True,
+            )
+        )
+
+        def convert_term(term: Term) -> Term:
+            if isinstance(term, Constant):
+                return term
+            return stored.get(
+                term, LocalValue(name, term) if isinstance(term, InputField) else term
+            )
+
+        key, sent = (tuple(map(convert_term, terms)) for terms in (route.key, route.values))
+        guards = self.get_profile(writer).get_guards(writer, write.index)
+        return Route(writer, write.index, key, sent, guards, route.length + 1, name)
 
     def extend_route(self, route: Route, send: Send) -> Route | None:
         """Return `route` from `send` on, unless its guards exclude what that sends."""
@@ -136,8 +195,10 @@ class RouteFinder:
         open_guards = frozenset(guard for guard in guards if not isinstance(guard.term, Constant))
         return Route(send.operation, send.step.index, key, values, open_guards, route.length + 1)
 
-    def iter_called_steps(self, operation: str) -> Iterator[CalledStep]:
-        """Yield the steps of `operation` and of its transitive callees that it can reach."""
+    def iter_called_steps(
+        self, operation: str, list_subscribers: Callable[[str], list[str]] = lambda topic: []
+    ) -> Iterator[CalledStep]:
+        """Yield the steps that `operation` can reach: its own, its callees', and subscribers'."""
         profile = self.get_profile(operation)
         fields = {
             name: InputField(name) for name in profile.service.operations[operation].input.fields
@@ -146,12 +207,15 @@ class RouteFinder:
             pending, visited = [CalledStep(entry, operation, entry, fields)], set()
             for called in pending:
                 yield called
-                if isinstance(call := called.step, Call) and call.calls_operation:
-                    terms = self.resolve_terms(called, call.values.values())
-                    if (call.target, terms) not in visited:
-                        visited.add((call.target, terms))
-                        sent = dict(zip(call.values, terms, strict=True))
-                        pending += self._iter_callee_steps(entry, call.target, sent)
+                if not is_send(send := called.step):
+                    continue
+                names = [send.target] if isinstance(send, Call) else list_subscribers(send.topic)
+                for name in names:
+                    terms = self.resolve_terms(called, send.values.values())
+                    if (name, terms) not in visited:
+                        visited.add((name, terms))
+                        sent = dict(zip(send.values, terms, strict=True))
+                        pending += self._iter_callee_steps(entry, name, sent)
 
     def _iter_callee_steps(
         self, entry: Step, callee: str, fields: dict[str, Term]

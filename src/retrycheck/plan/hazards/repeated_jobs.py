@@ -1,5 +1,6 @@
-"""Pollers that finish the job of an operation, where a callee hides that from its slice."""
+"""Pollers that finish the job of an operation, where a callee or a topic hides that."""
 
+import itertools
 from collections.abc import Iterator
 
 from retrycheck.model.declarations import Operation
@@ -21,50 +22,48 @@ def iter_repeated_jobs(relations: Relations, finder: RouteFinder, name: str) -> 
 
     After a crash there, the poller does its own work with that label, which must be a repeat.
     """
-    own_profile = finder.get_profile(name)
-    if not own_profile.footprints[name].callees and not any(
-        each.poll and own_profile.footprints[each.name].callees
-        for each in own_profile.service.operations.values()
-    ):
+    profile = finder.get_profile(name)
+    operations = profile.service.operations
+    if not profile.footprints[name].callees and not any(each.poll for each in operations.values()):
         return
-    flow = own_profile.get_data_flow(name)
-    times = map_effect_times(own_profile.service.operations[name])
+
+    def list_subscribers(topic: str) -> list[str]:
+        services = sorted(relations.subscribing_services.get(topic, ()))
+        return [each for s in services for each in relations.profiles[s].subscribers[topic]]
+
+    flow, times = profile.get_data_flow(name), map_effect_times(operations[name])
     called_steps = list(finder.iter_called_steps(name))
     for start, poller in _iter_feeding_writes(finder, called_steps):
-        ends = [each for each in called_steps if _can_end_match(finder, each, start, poller)]
-        for work in (each for each in called_steps if _get_label(finder, each)):
-            if (
-                poller.name != name
-                and times[start.entry.index] < times[work.entry.index]
-                and flow.can_both_run(start.entry, work.entry)
-                and any(times[work.entry.index] <= times[end.entry.index] for end in ends)
-            ):
-                yield from _compare_work(relations, finder, name, start, work, poller)
-
-
-def _compare_work(
-    relations: Relations,
-    finder: RouteFinder,
-    name: str,
-    start: CalledStep,
-    work: CalledStep,
-    poller: Operation,
-) -> Iterator[Hazard]:
-    label = _get_label(finder, work)
-    for other in finder.iter_called_steps(poller.name):
-        is_searched = start.operation == work.operation == name and other.operation == poller.name
-        # Two routes to one operation are compared at the calls of it.
-        if is_searched or other.operation == work.operation or _get_label(finder, other) != label:
+        ends = (each for each in called_steps if _can_end_match(finder, each, start, poller))
+        end_time = max((times[each.entry.index] for each in ends), default=-1)
+        if poller.name == name or end_time <= times[start.entry.index]:
             continue
-        if not _is_repeat(relations, finder, start, work, other):
-            assert isinstance(work.step, Publish | Call)
-            target = work.step.topic if isinstance(work.step, Publish) else work.step.target
-            reason = (
-                f"If it crashes after {work.operation} has sent to {target}, {poller.name} sends "
-                "the same work again, and not under the same key. Let both send one key or "
-                "identity, which the polled row holds."
+        own, polled = (
+            [c for c in finder.iter_called_steps(each, list_subscribers) if _get_label(finder, c)]
+            for each in (name, poller.name)
+        )
+        # Two routes to one operation are compared at the sends to it.
+        shared = {each.operation for each in own} & {each.operation for each in polled}
+        for work, other in itertools.product(own, polled):
+            is_searched = (
+                start.operation == work.operation == name and other.operation == poller.name
             )
-            yield Hazard(name, "shares_job_key", target, reason)
+            if (
+                not is_searched
+                and shared.isdisjoint((work.operation, other.operation))
+                and times[start.entry.index] < times[work.entry.index] <= end_time
+                and _get_label(finder, work) == _get_label(finder, other)
+                and flow.can_both_run(start.entry, work.entry)
+                and not _is_repeat(relations, finder, start, work, other)
+            ):
+                assert isinstance(work.step, Publish | Call)
+                target = work.step.topic if isinstance(work.step, Publish) else work.step.target
+                reason = (
+                    f"If it crashes after {work.operation} has sent to {target}, {poller.name} "
+                    "sends the same work again, and not under the same key. Let both send one key "
+                    "or identity, which the polled row holds."
+                )
+                yield Hazard(name, "shares_job_key", target, reason)
 
 
 def _iter_feeding_writes(

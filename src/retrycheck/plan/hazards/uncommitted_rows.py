@@ -53,12 +53,16 @@ _Access = Read | PrefixRead | Update | Delete
 
 
 class _Change(NamedTuple):
-    """A write adds a row of `table`, or sets its `column` from one of `old_values` to `value`."""
+    """A write sets `column` of a row from one of `old_values` to `value`.
+
+    Without `column`, it adds the row, or with `is_deletion` removes it.
+    """
 
     table: str
     column: str | None = None
     value: Scalar = None
     old_values: frozenset[Scalar] = frozenset()
+    is_deletion: bool = False
 
 
 class _Reaction(NamedTuple):
@@ -93,7 +97,7 @@ class UncommittedRows:
         # The steps that can give another operation an input, and those of them that do not wait.
         sends = {c.entry.index for c in called_steps if self._gives_input(c)}
         queued = {c.entry.index for c in called_steps if self._gives_input(c, is_queued=True)}
-        writes = [c for c in called_steps if isinstance(c.step, Insert | Update)]
+        writes = [c for c in called_steps if isinstance(c.step, Write)]
         for write in writes:
             earlier = {
                 index
@@ -221,17 +225,18 @@ class UncommittedRows:
 
     def _iter_changes(self, called: CalledStep) -> Iterator[_Change]:
         write, profile = called.step, self._finder.get_profile(called.operation)
-        assert isinstance(write, Insert | Update)
+        assert isinstance(write, Write)
+        if isinstance(write, Delete):
+            yield _Change(write.table, is_deletion=True)
+            return
         if isinstance(write, Insert) and profile.service.tables[write.table].initial != "present":
             yield _Change(write.table)
         assignments = get_assignments(write)
         terms = self._finder.resolve_terms(called, assignments.values())
         for column, term in zip(assignments, terms, strict=True):
-            if isinstance(term, Constant):
-                old_values = _collect_old_values(profile, write, column) - {term.value}
-                yield _Change(
-                    write.table, column, term.value, frozenset(old_values or [UNLISTED_VALUE])
-                )
+            value = term.value if isinstance(term, Constant) else UNLISTED_VALUE
+            old_values = _collect_old_values(profile, write, column) - {value}
+            yield _Change(write.table, column, value, frozenset(old_values or [UNLISTED_VALUE]))
 
     def _list_reactions(self, writer: str, change: _Change) -> list[_Reaction]:
         """Return those of each operation that accesses the table of `change`, and its callers."""
@@ -269,12 +274,12 @@ class UncommittedRows:
             reader, route, frozenset(), frozenset(), is_marked_as_work(step), False
         )
         reaction = _follow_step(flow, reaction, early, late)
-        # Work that takes its values from a missing row does not do its job either.
-        sends_null = change.column is None and any(
-            is_marked_as_work(each) and each.index in reaction.early and _uses_row(flow, each, step)
-            for each in flow.steps
+        # Work that takes a value from a missing row or an outdated cell does not do its job either.
+        is_outdated = not change.is_deletion and any(
+            each.index in reaction.early and _sends_cell(flow, each, step, change)
+            for each in filter(is_marked_as_work, flow.steps)
         )
-        reaction = reaction._replace(skips_work=reaction.skips_work or sends_null)
+        reaction = reaction._replace(skips_work=reaction.skips_work or is_outdated)
         return reaction if reaction.skips_work or reaction.early != reaction.late else None
 
     def _iter_caller_reactions(self, reaction: _Reaction) -> Iterator[_Reaction]:
@@ -430,7 +435,15 @@ def _list_bound_values(
         table = profile.service.tables[step.table]
         members = (BindingMember(binding, name) for name in (*table.key, *table.columns))
         absent: dict[Expression, Scalar] = dict.fromkeys(members)
-        return [absent | {exists: False}], [{exists: True}]
+        before: list[KnownValues] = [absent | {exists: False}]
+        after: list[KnownValues] = [{exists: True}]
+        return (after, before) if change.is_deletion else (before, after)
+    if change.is_deletion:
+        return (
+            ([{exists: True}], [{exists: False, count: 0}])
+            if isinstance(step, PrefixRead)
+            else ([], [])
+        )
     if change.column is not None:
 
         def can_match(value: Scalar) -> bool:
@@ -451,16 +464,16 @@ def _is_reached_early(
     return any(step.index in collect_reached_steps(flow, known, read) for known in early)
 
 
-def _uses_row(flow: DataFlow, work: Step, read: Step) -> bool:
+def _sends_cell(flow: DataFlow, work: Step, read: Step, change: _Change) -> bool:
     uses = flow.collect_uses((*get_key(work), *getattr(work, "values", {}).values()))
-    return any(use.step_index == read.index for use in uses)
+    return any(use.step_index == read.index and change.column in (None, use.member) for use in uses)
 
 
 def _can_make_change(profile: ServiceProfile, step: Step, change: _Change) -> bool:
-    if not isinstance(step, Insert | Update) or step.table != change.table:
+    if not isinstance(step, Write) or step.table != change.table:
         return False
     if change.column is None:
-        return isinstance(step, Insert)
+        return isinstance(step, Delete if change.is_deletion else Insert)
     return any(
         column == change.column and (not isinstance(value, Constant) or value.value == change.value)
         for column, value in iter_assignments(step, profile.service.tables[step.table])

@@ -1,0 +1,22 @@
+# The job is published before the address is stored. A fast worker finds none, and acknowledges.
+# expect s.a/recoverability: not_proven
+topics:
+  t: {fields: {id: string}, identity: id}
+  u: {fields: {id: string}, identity: id}
+externals:
+  p: {idempotency: by_key, on_mismatch: replay}
+services:
+  f: {operations: {x: {subscribe: t, steps: {publish: u, values: {id: input.id}}}}}
+  s:
+    tables: {o: {key: id, columns: {addr: {optional: string}}, initial: {addr: null}}}
+    operations:
+      a:
+        request: {fields: {id: string, addr: string}, identity: id}
+        steps:
+          - {publish: t, values: {id: input.id}}
+          - {update: o, key: input.id, set: {addr: input.addr}}
+      w: {subscribe: u, steps: [{read: o, key: input.id, as: m}, {if: m.addr != null, then: {call: p, key: [w, input.id]}}]}
+runtime:
+  operations:
+    f.x: {delivery: at_least_once, early_inputs: excluded}
+    s.w: {delivery: at_least_once, early_inputs: excluded}
