@@ -14,6 +14,7 @@ from retrycheck.plan.searches import (
 )
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Semantics
+from retrycheck.search.decoding import UNREALIZED_ROWS_LIMIT
 from retrycheck.search.features import KERNEL_FEATURES
 from retrycheck.semantics.features import INTERPRETER_FEATURES
 from retrycheck.solver.features import SOLVER_FEATURES
@@ -58,7 +59,10 @@ class LayeredSearch:
             result = self._runner.run_search(slice_, semantics, engine, limits)
             if result.find_violation() is not None or result.find_limit() is None:
                 break
-            self.is_wide |= not has_setup_inputs
+            # That limit concerns one violation, and says nothing about the size of later searches.
+            self.is_wide |= not has_setup_inputs and UNREALIZED_ROWS_LIMIT not in (
+                result.find_limit() or ""
+            )
         if limits == _DEFAULT_LIMITS and result.find_limit() and not result.find_violation():
             return self._search_without_retries(slice_, semantics) or result
         return result
