@@ -4,27 +4,69 @@ from collections.abc import Iterator
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import BindingMember
-from retrycheck.model.steps import Call, Fail, Return, Step
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Fail,
+    Lookup,
+    PrefixRead,
+    Read,
+    Return,
+    Step,
+    Update,
+)
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.divergence import END_INDEX
+from retrycheck.plan.facts import sort_facts
 from retrycheck.plan.footprints import Channel
+from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.plan.slices import Callee
+from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
+
+_AwaitingStep = Read | PrefixRead | Update | Delete | Lookup
 
 
 def can_be_early(relations: Relations, callee: str) -> bool:
-    """Tell whether a chain of calls leads to `callee` from a subscriber or a compensation."""
-    names = [callee]
+    """Tell whether requests of `callee` are tested. Its own fact overrides those of its callers."""
+    facts = _find_excluding_facts(relations, callee)
+    return facts is None or (bool(facts) and _get_fact_path(callee) in relations.facts)
+
+
+def iter_early_exclusions(relations: Relations, name: str) -> Iterator[Hazard]:
+    """Yield the premise by which a request that can await a row consumes its callers' facts."""
+    footprint = relations.profiles[get_service_name(name)].footprints[name]
+    if not footprint.is_request or _get_fact_path(name) in relations.facts:
+        return
+    if any(isinstance(step, _AwaitingStep) for step in footprint.steps) and (
+        facts := _find_excluding_facts(relations, name)
+    ):
+        yield Hazard(name, "arrives_in_order", name, "", consumed_facts=sort_facts(facts))
+
+
+def _find_excluding_facts(relations: Relations, callee: str) -> set[Fact] | None:
+    """Return the facts that end the chains of calls from subscribers and compensations to `callee`.
+
+    Return `None` if a chain has no such fact.
+    """
+    names, facts = [callee], set[Fact]()
     for name in names:
         if relations.compensating_services.get(name):
-            return True
+            return None
         for caller in _iter_callers(relations, name):
-            if caller.topic:
-                return True
-            names += [caller.name] * (caller.name not in names)
-    return False
+            if relations.facts.get(path := _get_fact_path(caller.name)) == "excluded":
+                facts.add(Fact(path, "excluded"))
+            elif caller.topic:
+                return None
+            elif caller.name not in names:
+                names.append(caller.name)
+    return facts
+
+
+def _get_fact_path(operation: str) -> FactPath:
+    return ("operations", operation, "early_inputs")
 
 
 def list_ignored_rejections(relations: Relations, name: str, callee: Callee) -> tuple[str, ...]:

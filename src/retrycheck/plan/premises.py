@@ -83,6 +83,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `owns_keys` | a caller | an `overwrite` external, whose keys no other service sends |
     | `keeps_values` | a caller | a target, for which a retry reads the same values |
     | `owns_marks` | a receiver | a target, whose work no other mark or early mark skips |
+    | `arrives_in_order` | a request, whose callers exclude early inputs | the same |
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
     | `reads_writes` | a reader | a table or a callee, whose lag changes none of its work |
     | `shares_job_key` | a writer of polled rows | a target, to which the poller sends its key |
@@ -137,7 +138,7 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "avoids_lock" | "separates_keys" | "ends_calls" | "orders_locks" | "repeats_test":
             return None
-        case "keeps_values" | "owns_marks":
+        case "keeps_values" | "owns_marks" | "arrives_in_order":
             return None
         case "counts_by" | "owns_keys" | "commits_first" | "shares_job_key" | "scopes_sequence":
             return None
@@ -191,6 +192,8 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"a retry has the same values for {names}"
         case "owns_marks":
             return f"it skips its work on {names} only if that is done"
+        case "arrives_in_order":
+            return f"no caller of {names} has an early input"
         case "commits_first":
             return f"{names} needs no row that it commits after the call"
         case "reads_writes":

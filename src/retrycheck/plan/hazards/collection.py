@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from retrycheck.plan.early_requests import iter_early_exclusions
 from retrycheck.plan.hazards.call_cycles import (
     iter_call_cycles,
     iter_lock_cycles,
@@ -50,6 +51,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from remote_reads.iter_hazards(name)
         yield from iter_message_cycles(relations, name)
         yield from iter_early_callbacks(relations, name)
+        yield from iter_early_exclusions(relations, name)
         yield from uncommitted_rows.iter_hazards(name)
         if any(map(has_lagging_read, list_transitive_callees(relations, name))):
             yield from uncommitted_rows.iter_lagging_reads(name)

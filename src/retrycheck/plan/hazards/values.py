@@ -24,6 +24,7 @@ HazardKind = Literal[
     "is_analyzed",
     "keeps_values",
     "owns_marks",
+    "arrives_in_order",
 ]
 
 # The properties whose proofs need each premise, or `None` if all do.
@@ -42,6 +43,7 @@ _REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
     "is_analyzed": None,
     "keeps_values": ("recoverability",),
     "owns_marks": ("recoverability",),
+    "arrives_in_order": ("recoverability",),
 }
 
 

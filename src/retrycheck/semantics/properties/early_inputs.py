@@ -20,6 +20,7 @@ from retrycheck.model.steps import (
     Insert,
     PrefixRead,
     Publish,
+    Read,
     Return,
     Step,
     TableStatement,
@@ -72,6 +73,9 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
     read_tables = {step.table for step in statements if step.binding is not None}
     inboxes = {step.table for step in uses.writes if _is_inbox_insert(other, step)}
     written_tables = {step.table for step in own.writes}
+    awaited_tables = {
+        s.table for s in own.steps if isinstance(s, Read | PrefixRead | Update | Delete)
+    }
     handling_steps = {
         s.index for s in own.steps if isinstance(s, Return) and is_handling_return(slice_, s)
     } | {
@@ -92,7 +96,7 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
         updated = {Cell(name, column) for step in late for column in get_updates(step)}
         table = AwaitedTable(
             frozenset(handling_steps.union(s.index for s in own.writes if s.table == name)),
-            any(isinstance(step, Insert) for step in late),
+            name in awaited_tables and any(isinstance(step, Insert) for step in late),
             name not in written_tables and any(isinstance(step, Delete) for step in late),
             {
                 cell.column: {
