@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.search_runner import SearchRunner
-from retrycheck.checker.widths import has_wide_operation
 from retrycheck.plan.features import collect_features
 from retrycheck.plan.searches import (
     FULL_LIMITS,
@@ -13,6 +12,7 @@ from retrycheck.plan.searches import (
     SearchResult,
 )
 from retrycheck.plan.slices import Slice
+from retrycheck.plan.widths import has_wide_operation
 from retrycheck.schema.traces import Semantics
 from retrycheck.search.decoding import UNREALIZED_ROWS_LIMIT
 from retrycheck.search.features import KERNEL_FEATURES

@@ -8,12 +8,12 @@ from collections.abc import Iterable, Mapping
 import msgspec
 from msgspec.structs import replace
 
-from retrycheck.checker.widths import has_wide_operation
 from retrycheck.pipeline.entries import create_entry, verify_entry
 from retrycheck.pipeline.interfaces import ResultCache
 from retrycheck.plan.checks import Check
 from retrycheck.plan.results import CheckTask
 from retrycheck.plan.searches import CoveredList
+from retrycheck.plan.widths import has_wide_operation
 from retrycheck.schema.values import compute_digest
 
 _DECODER = msgspec.msgpack.Decoder(tuple[CoveredList, ...])

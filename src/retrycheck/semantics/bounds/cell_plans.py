@@ -259,8 +259,18 @@ class CellPlanner:
         return False
 
     def is_inbox(self, name: str, cell: Cell) -> bool:
-        writers = [each for each, uses in self.uses.items() if uses.list_writes(cell)]
-        return writers == [name] and self.uses[name].has_private_rows(cell.table)
+        """Tell whether only one input of `name` writes each row. A literal can tell rows apart."""
+        own = self.uses[name]
+        if not (writes := own.list_writes(cell)) or not own.has_private_rows(cell.table):
+            return False
+        others = (
+            s for uses in self.uses.values() if uses is not own for s in uses.list_writes(cell)
+        )
+        return all(
+            any(type(a) is type(b) is Constant and a != b for a, b in zip(*keys, strict=True))
+            for other in others
+            for keys in ((other.key, write.key) for write in writes)
+        )
 
     def list_plans(self, path: tuple[Edge, ...], visited: frozenset[Cell]) -> list[Plan]:
         """Return the plan with the fewest enabling inputs, and that with the most."""

@@ -5,7 +5,7 @@ the operation can then perform a step that the guard had stopped. docs/bounds.md
 """
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import combinations
 from typing import NamedTuple
 
@@ -19,6 +19,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.plan.continuations import list_feeding_steps, map_effect_times
 from retrycheck.plan.slices import Slice
+from retrycheck.plan.widths import has_wide_operation
 from retrycheck.semantics.bounds.cell_plans import CellPlanner, Edge, Plan
 from retrycheck.semantics.bounds.cell_runs import Cell, CellValue, Marker
 from retrycheck.semantics.bounds.domain_types import create_type_domain
@@ -27,6 +28,7 @@ from retrycheck.semantics.continuations.relations import count_capacity
 
 MAX_RESET_INPUT_COUNT = 5
 _MAX_JOINT_INPUT_COUNT = 4
+_MAX_ESTIMATE_COUNT = 12
 # The properties that a repeat of a finished input can violate.
 REPEAT_PROPERTIES = (
     "idempotency",
@@ -49,12 +51,16 @@ class GuardReset(NamedTuple):
 
 
 class _ResetPlan(NamedTuple):
-    """After the inputs of `plan`, `cell` no longer stops the steps with `step_indexes`."""
+    """After the inputs of `plan`, `cell` no longer stops the steps with `step_indexes`.
+
+    With `is_estimate`, no run shows that: it rests on an unknown value, or on several cells.
+    """
 
     cell: Cell
     plan: Plan
     step_indexes: frozenset[int]
-    is_sequential: bool
+    is_sequential: bool = True
+    is_estimate: bool = True
 
 
 @memoize_analysis
@@ -69,14 +75,23 @@ def list_guard_resets(slice_: Slice) -> list[GuardReset]:
     has_inboxes = bool(plans) and checked_inputs.total() == 1
     inbox_steps = _collect_inbox_steps(slice_, planner) if has_inboxes else set()
     stage_counts = _count_unsearched_stages(slice_)
-    for cell, plan, steps, is_sequential in (*plans, *_iter_joint_resets(slice_, plans)):
-        if is_sequential and steps and steps <= inbox_steps:
+    estimates: dict[tuple[str, ...], GuardReset] = {}
+    joint_plans = () if has_wide_operation(slice_) else _iter_joint_resets(slice_, plans)
+    for cell, plan, steps, is_sequential, is_estimate in (*plans, *joint_plans):
+        if is_sequential and steps <= inbox_steps:
             continue
         stages = Plan({name: stage_counts[name] for name in plan if not steps <= inbox_steps})
         names = tuple(sorted(((plan | stages) + checked_inputs).elements()))
         if len(names) > slice_.bounds.inputs and not (is_sequential and names in resets):
-            resets[names] = GuardReset(cell, names, is_sequential)
-    return [resets[names] for names in sorted(resets, key=lambda names: (len(names), names))]
+            (estimates if is_estimate else resets)[names] = GuardReset(cell, names, is_sequential)
+    if not has_wide_operation(slice_):
+        chosen = _sort_by_length(estimates.keys() - resets.keys())[:_MAX_ESTIMATE_COUNT]
+        resets.update((names, estimates[names]) for names in chosen)
+    return [resets[names] for names in _sort_by_length(resets)]
+
+
+def _sort_by_length(lists: Iterable[tuple[str, ...]]) -> list[tuple[str, ...]]:
+    return sorted(lists, key=lambda names: (len(names), names))
 
 
 def find_unsearched_reset(slice_: Slice) -> GuardReset | None:
@@ -106,20 +121,23 @@ def _iter_resets(slice_: Slice, planner: CellPlanner) -> Iterator[_ResetPlan]:
         if not any(_can_reset(slice_, planner, cell, name) for name in writers):
             continue
         for start in planner.list_stored_values(cell):
-            visited = frozenset((cell,))
+            visited, is_opaque = frozenset((cell,)), start == Marker.UNKNOWN and bool(cell.column)
             for path in planner.iter_paths(cell, start, visited):
                 if steps := _collect_reset_steps(slice_, planner, cell, start, path[-1]):
                     is_own = path[-1].operation == slice_.operation.name
                     plans = planner.list_plans(path, visited)
                     if cell not in own.tested_cells:
                         plans = [plan for plan in plans if plan.total() <= max_length]
-                        yield from (_ResetPlan(cell, plan, frozenset(), True) for plan in plans)
+                        yield from (_ResetPlan(cell, plan, steps) for plan in plans)
                         continue
-                    yield from (_ResetPlan(cell, plan, steps, is_own) for plan in plans)
+                    yield from (
+                        _ResetPlan(cell, plan, steps, is_own, is_own and is_opaque)
+                        for plan in plans
+                    )
                     if plans[0].total() < min(max_length, 2) and _is_vague(slice_, cell, path[-1]):
                         for name, uses in planner.uses.items():
                             if any(step.table == cell.table for step in uses.writes):
-                                yield _ResetPlan(cell, plans[0] + Plan([name]), steps, True)
+                                yield _ResetPlan(cell, plans[0] + Plan([name]), steps)
             if cell not in own.tested_cells:
                 continue
             for path in planner.iter_alternative_paths(cell, start, max_length):
@@ -127,7 +145,9 @@ def _iter_resets(slice_: Slice, planner: CellPlanner) -> Iterator[_ResetPlan]:
                     plans = [
                         p for p in planner.list_plans(path, visited) if p.total() <= max_length
                     ]
-                    yield from (_ResetPlan(cell, plan, steps, True) for plan in plans)
+                    yield from (
+                        _ResetPlan(cell, plan, steps, is_estimate=is_opaque) for plan in plans
+                    )
 
 
 def _is_vague(slice_: Slice, cell: Cell, edge: Edge) -> bool:
@@ -180,7 +200,7 @@ def _iter_joint_resets(slice_: Slice, resets: list[_ResetPlan]) -> Iterator[_Res
             if steps and _are_separate_guards([each.cell for each in chosen]):
                 plan = sum((each.plan for each in chosen), Plan())
                 if plan.total() <= max_length:
-                    yield _ResetPlan(chosen[0].cell, plan, steps, True)
+                    yield _ResetPlan(chosen[0].cell, plan, steps)
 
 
 def _are_separate_guards(cells: list[Cell]) -> bool:
@@ -219,10 +239,13 @@ def _collect_reset_steps(
     is_opaque = start == Marker.UNKNOWN and cell.column is not None
     is_opaque |= cell not in planner.uses[slice_.operation.name].tested_cells
     is_opaque |= planner.can_change_prefix_read(cell, start, edge.target)
+    steps = planner.uses[slice_.operation.name].steps
+    access_index = min(s.index for s in steps if getattr(s, "table", None) == cell.table)
     return frozenset(
         step.index
-        for step in planner.uses[slice_.operation.name].steps
-        if step.index in after and (is_opaque or step.index not in before)
+        for step in steps
+        if step.index in after and step.index >= access_index
+        if is_opaque or step.index not in before
         if _is_observed(slice_, step)
     )
 
