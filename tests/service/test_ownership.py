@@ -132,3 +132,13 @@ def test_component_cannot_lower_the_bounds_of_others_by_its_removal(cluster):
     error = Project(Api(cluster.url, token), project.name).publish("mail", None)["error"]
     assert "deleting this from the head lowers `bounds.retries`" in error
     assert sorted(project.get_head()) == ["dispatch", "mail"]
+
+
+def test_pending_publication_of_a_restricted_token_blocks_no_submission(cluster):
+    project = Project(Api(cluster.url, cluster.token))
+    project.publish("dispatch", TOPIC + SUBSCRIBER)
+    project.publish("mail", "services: {dispatch: {operations: {book: {bounds: {retries: 2}}}}}")
+    token = cluster.create_token("mail", f"--scope=publish:{project.name}/mail")
+    assert "error" in Project(Api(cluster.url, token), project.name).publish("mail", MAIL)
+    run = project.submit("dispatch", f"{TOPIC}{SUBSCRIBER}#")
+    assert project.wait_for_error(run["id"]) is None

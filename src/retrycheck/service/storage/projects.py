@@ -81,11 +81,13 @@ def get_project_scopes(
 ) -> dict[str, dict[str, bool]]:
     """Return whether each component was published with the scope of its whole project.
 
+    A pending publication without that scope does not take it from the files in the head.
     Earlier releases did not record that, so any such token of the publisher counts too.
     """
     rows = transaction.query_keys(
-        "SELECT project, name, publisher, project_scope_at = published_at FROM components "
-        "WHERE project IN {keys}",
+        "SELECT project, name, publisher, project_scope_at = published_at "
+        "OR (error IS NOT NULL AND project_scope_at IS NOT NULL) "
+        "FROM components WHERE project IN {keys}",
         projects,
     )
     tokens = list_tokens(transaction).values()
@@ -190,7 +192,7 @@ def _update_components(
         "project_scope_at) VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT (project, name) DO UPDATE SET "
         "publisher = excluded.publisher, published_at = excluded.published_at, "
         "pending_manifest = excluded.pending_manifest, "
-        "project_scope_at = excluded.project_scope_at",
+        "project_scope_at = coalesce(excluded.project_scope_at, components.project_scope_at)",
         *(project, request.component, request.submitter, now, request.files.manifest),
         now if request.has_project_scope else None,
     )
@@ -200,7 +202,8 @@ def _update_components(
         entered,
     )
     transaction.execute_many(
-        "UPDATE components SET pending_manifest = NULL, error = NULL "
+        "UPDATE components SET pending_manifest = NULL, error = NULL, "
+        "project_scope_at = CASE WHEN project_scope_at = published_at THEN published_at END "
         "WHERE project = ? AND name = ?",
         entered,
     )
