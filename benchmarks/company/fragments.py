@@ -92,6 +92,9 @@ class FragmentGenerator:
             for other in service.handlers
             if other.aggregate is handler.aggregate and not service.is_legacy
         }
+        self._shares_message = not service.is_legacy and any(
+            other.topic and other.topic == handler.topic for other in service.handlers
+        )
         self._channel = get_channel(service, handler)
         self._forwards = [*catalog.forwards, *iter_forwards(service, [*service.handlers, handler])]
         self.used_targets.add(handler.topic)
@@ -178,6 +181,9 @@ class FragmentGenerator:
         if self.flip_coin(0.5):
             return [{"delete": table, "key": key}]
         values, action = {"reason": self.handler.name}, self.rng.choice(["ignore", "update"])
+        # The hold that another subscriber has stored for the message would make it skip its own.
+        if self._shares_message:
+            action = "update"
         return [{"insert": table, "key": key, "values": values, "on_conflict": action}]
 
     def generate_branch(self) -> list[Step]:

@@ -86,6 +86,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `arrives_in_order` | a request, whose callers exclude early inputs | the same |
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
     | `reads_writes` | a reader | a table or a callee, whose lag changes none of its work |
+    | `asks_in_order` | a subscriber | a callee, whose answer no awaited write changes |
     | `shares_job_key` | a writer of polled rows | a target, to which the poller sends its key |
     | `scopes_sequence` | a receiver | a `sequence`, which no key has without the whole identity |
     | `is_analyzed` | an operation, whose analysis of hazards raises no error | the same |
@@ -142,7 +143,7 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "counts_by" | "owns_keys" | "commits_first" | "shares_job_key" | "scopes_sequence":
             return None
-        case "reads_writes" | "is_analyzed":
+        case "reads_writes" | "is_analyzed" | "asks_in_order":
             return None
         case _:
             assert_never(premise.kind)
@@ -186,6 +187,8 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"each key with {names} tells its inputs apart"
         case "is_analyzed":
             return "its steps have no hazard"
+        case "asks_in_order":
+            return f"its query of {names} follows the write that it asks for"
         case "owns_keys":
             return f"no other service overwrites its keys of {names}"
         case "keeps_values":

@@ -14,6 +14,7 @@ _ACCEPTING_REQUIREMENTS = {
     "repeats_test": "race_freedom",
     "ends_calls": "recoverability",
     "publishes_late": "recoverability",
+    "asks_in_order": "recoverability",
     "commits_first": "recoverability",
     "reads_writes": "recoverability",
     "keeps_values": "recoverability",

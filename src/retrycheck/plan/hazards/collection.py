@@ -55,6 +55,9 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from uncommitted_rows.iter_hazards(name)
         if any(map(has_lagging_read, list_transitive_callees(relations, name))):
             yield from uncommitted_rows.iter_lagging_reads(name)
+        if footprint.callees and footprint.input_channel.is_topic:
+            early_inputs = relations.facts.get(("operations", name, "early_inputs"))
+            yield from uncommitted_rows.iter_early_queries(name, early_inputs)
         yield from remote_marks.iter_hazards(name)
         yield from iter_repeated_jobs(relations, finder, name)
         yield from _iter_partial_identities(relations, profile, name)

@@ -4,6 +4,7 @@ A worker that returns without the row loses its job. A callee that fails without
 from ever committing it.
 """
 
+import functools
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -47,6 +48,7 @@ from retrycheck.plan.reachability import (
 )
 from retrycheck.plan.routes import CalledStep, Route, RouteFinder
 from retrycheck.plan.terms import Term
+from retrycheck.schema.facts import Fact, FactValue
 from retrycheck.schema.values import Scalar
 
 _Access = Read | PrefixRead | Update | Delete
@@ -123,6 +125,71 @@ class UncommittedRows:
                         yield from self._iter_blocked_commits(write, change, reaction)
                     if indexes & queued and self._loses_work(reaction):
                         yield from self._iter_lost_jobs(name, indexes, key, write, reaction)
+
+    def iter_early_queries(self, name: str, early_inputs: FactValue | None) -> Iterator[Hazard]:
+        """Yield each query of the subscriber `name` that can precede the write which it asks for.
+
+        A callee that does work has its own test for early inputs.
+        """
+        finder, path = self._finder, ("operations", name, "early_inputs")
+        called_steps = list(finder.iter_called_steps(name))
+        own_operations = {called.operation for called in called_steps}
+        flow = finder.get_profile(name).get_data_flow(name)
+        for read in (c for c in called_steps if c.operation != name):
+            for writer, change in self._list_awaited_changes(read, own_operations):
+                for reaction in self._list_reactions(writer, change):
+                    if (
+                        reaction.reader == read.operation
+                        and reaction.route[:2] == (name, read.entry.index)
+                        and self._loses_work(reaction)
+                        and not any(
+                            is_marked_as_work(step) or getattr(step, "abandoned", False)
+                            for step in flow.steps
+                            if step.index in reaction.early - reaction.late
+                        )
+                        and not self._follows_write(reaction.route, read, set())
+                    ):
+                        hazard = functools.partial(
+                            Hazard, name, "asks_in_order", get_step_target(read.entry)
+                        )
+                        reason = (
+                            f"It can ask {read.operation} before {writer} has written "
+                            f"{change.table}, and then acknowledges without its work. Let it "
+                            "`fail` until the write shows, or declare `early_inputs: excluded`."
+                        )
+                        yield (
+                            hazard("", consumed_facts=(Fact(path, "excluded"),))
+                            if early_inputs == "excluded"
+                            else hazard(reason, () if early_inputs else (path,))
+                        )
+
+    def _list_awaited_changes(
+        self, read: CalledStep, own_operations: set[str]
+    ) -> list[tuple[str, _Change]]:
+        """If `read` is that of a query, return the changes of its table by other operations."""
+        profile = self._finder.get_profile(read.operation)
+        is_query = not any(map(is_marked_as_work, profile.footprints[read.operation].steps))
+        if not (is_query and isinstance(read.step, Read | PrefixRead)):
+            return []
+        writers = {name for name, _ in profile.table_writers.get(read.step.table, ())}
+        return [
+            (writer, change)
+            for writer in sorted(writers - own_operations)
+            for step in profile.footprints[writer].steps
+            if isinstance(step, Insert | Update) and step.table == read.step.table
+            for change in self._iter_changes(CalledStep(step, writer, step, {}))
+            if change.column is None or change.value not in (None, UNLISTED_VALUE)
+        ]
+
+    def _follows_write(self, route: Route, read: CalledStep, visited: set[str]) -> bool:
+        """Tell whether each send that leads to `route` follows a write of the row of `read`."""
+        sends = [] if route.operation in visited else self._finder.list_sends_to(route.operation)
+        visited.add(route.operation)
+        return bool(sends) and all(
+            any(self._iter_preceding_writes(earlier, read))
+            or self._follows_write(earlier, read, visited)
+            for earlier in filter(None, (self._finder.extend_route(route, s) for s in sends))
+        )
 
     def iter_lagging_reads(self, name: str) -> Iterator[Hazard]:
         """Yield each replica's answer that `name` acts on, though the write has preceded.

@@ -1,0 +1,61 @@
+# The shipment is required.
+# expect w.s/recoverability: not_proven
+topics:
+  placed:
+    fields: {order_id: string}
+    identity: [order_id]
+externals:
+  carrier: {idempotency: by_key, on_mismatch: replay}
+services:
+  shop:
+    operations:
+      buy:
+        request:
+          fields: {order_id: string}
+          identity: [order_id]
+        steps:
+        - publish: placed
+          values: {order_id: input.order_id}
+          outbox: out
+  db:
+    tables:
+      orders: {key: order_id, initial: absent}
+    operations:
+      save:
+        subscribe: placed
+        steps:
+        - {insert: orders, key: input.order_id, on_conflict: ignore}
+      get:
+        request:
+          fields: {order_id: string}
+          identity: [order_id]
+        steps:
+        - {read: orders, key: input.order_id, as: r}
+        - if: not exists(r)
+          then:
+          - {return: missing}
+  w:
+    operations:
+      s:
+        subscribe: placed
+        steps:
+        - call: db.get
+          values: {order_id: input.order_id}
+          as: q
+          bookkeeping: true
+        - if: q.outcome == missing
+          then:
+          - {return: ok}
+        - {call: carrier, key: input.order_id, required: true}
+runtime:
+  operations:
+    shop.buy: {routing: round_robin}
+    db.save: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
+    db.get: {routing: round_robin, early_inputs: possible}
+    w.s: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
+  services:
+    shop: {connection_loss: excluded, lock_wait: bounded}
+    db: {connection_loss: excluded, lock_wait: bounded}
+    w: {connection_loss: excluded, lock_wait: bounded}
+  externals:
+    carrier: {late_calls: excluded}
