@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
+    Binary,
     BindingMember,
     Constant,
     Expression,
@@ -170,6 +171,22 @@ class StageWrite(NamedTuple):
     def is_increment(self) -> bool:
         """Whether each run of the write changes the cell again, as an append does too."""
         return self.write.kind != "insert" and not self.is_overwrite
+
+    @property
+    def sign(self) -> str | None:
+        """The operator of an increment, which a negative literal inverts."""
+        value = get_assignments(self.step).get(self.cell.column)
+        if not (isinstance(value, Binary) and self.is_increment):
+            return None
+        is_negative = isinstance(value.right, Constant) and str(value.right.value).startswith("-")
+        return "-" if (value.operator == "-") != is_negative else "+"
+
+    @property
+    def amount_origins(self) -> frozenset[str]:
+        """The fields of the first input from which the write computes the cell."""
+        value = get_assignments(self.step).get(self.cell.column)
+        fields = self.stage.analysis.flow.collect_fields([value] if value else [])
+        return self.stage.collect_origins(map(InputField, fields))
 
     def has_test(self, cell: Cell) -> bool:
         return self.stage.has_test(self.step, cell)

@@ -7,7 +7,7 @@ them. See "Deferred writes" in docs/dependencies.md.
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import (
@@ -23,9 +23,11 @@ from retrycheck.model.steps import (
 from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
 from retrycheck.plan.hazards.cell_accesses import Cell, CellWrite, can_share_row
 from retrycheck.plan.hazards.chains import (
+    GENERATED,
     Chains,
     Stage,
     StageWrite,
+    Term,
     is_handoff,
     is_same_cell,
     list_keying_reads,
@@ -36,16 +38,28 @@ from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
 
+# Among the targets whose work is undone, it stands for a step with `compensates`.
+_ANY_TARGET = "(any)"
+
 
 def iter_deferred_writes(chains: Chains, name: str, reporters: list[str]) -> Iterator[Hazard]:
     """`reporters` are those of the callees of the operation `name` that can report a cell."""
+    if (source := _create_source(chains, name, reporters)) is None:
+        return
+    for handoff in source.handoffs:
+        if reason := next(filter(None, map(_Race.find_reason, source.iter_races(handoff))), None):
+            yield Hazard(name, "repeats_test", get_step_target(handoff), reason)
+
+
+def _create_source(chains: Chains, name: str, reporters: list[str]) -> "_Source | None":
+    """Return `None` if no chain of the operation can write a table that it depends on."""
     profiles = chains.relations.profiles
     tables: dict[str, set[str]] = defaultdict(set)
     for reader in (name, *reporters):
         service = get_service_name(reader)
         tables[service] |= profiles[service].footprints[reader].tested_tables
     if not any(tables.values()):
-        return
+        return None
     own = profiles[get_service_name(name)]
     footprint, followed = own.footprints[name], set[str]()
     polled_tables = {each.poll.table for each in own.service.operations.values() if each.poll}
@@ -57,20 +71,8 @@ def iter_deferred_writes(chains: Chains, name: str, reporters: list[str]) -> Ite
         readers = (n for n, each in own.footprints.items() if table in each.tested_tables)
         followed.update(each for each in readers if list_keying_reads(own, each, table))
     if not followed:
-        return
-    source = _Source(chains, chains.get_first_stage(name), frozenset(followed), set(tables))
-    for handoff in source.handoffs:
-        if not chains.feeds_any(source.first, handoff, source.followed):
-            continue
-        cells = [
-            (cell, is_sent)
-            for is_sent in (False, True)
-            for cell in sorted(source.collect_cells(handoff, is_sent), key=repr)
-        ]
-        later_writes = source.list_later_writes(handoff) if cells else []
-        races = (_Race(source, handoff, later_writes, *each) for each in cells if later_writes)
-        if reason := next(filter(None, map(_Race.find_reason, races)), None):
-            yield Hazard(name, "repeats_test", get_step_target(handoff), reason)
+        return None
+    return _Source(chains, chains.get_first_stage(name), frozenset(followed), set(tables))
 
 
 class _Source:
@@ -85,6 +87,33 @@ class _Source:
         )
         self._stages: dict[tuple[int, bool], list[Stage]] = {}
         self._writes: dict[int, list[CellWrite]] = {}
+        self._later_writes: dict[int, list[StageWrite]] = {}
+        self._rival_races: dict[str, list[_Race]] = {}
+
+    def iter_races(self, handoff: Step) -> Iterator["_Race"]:
+        if not self.chains.feeds_any(self.first, handoff, self.followed):
+            return
+        for is_sent in (False, True):
+            for cell in sorted(self.collect_cells(handoff, is_sent), key=repr):
+                if later_writes := self._get_later_writes(handoff):
+                    yield _Race(self, handoff, later_writes, cell, is_sent)
+
+    def list_rival_races(self, table: str) -> list["_Race"]:
+        """Return the races of the other operations that test the qualified `table`."""
+        if table not in self._rival_races:
+            owner = self.chains.relations.profiles[get_service_name(table)]
+            sources = (
+                _create_source(self.chains, name, [])
+                for name, footprint in owner.footprints.items()
+                if name != self.first.name and table.partition(".")[2] in footprint.tested_tables
+            )
+            self._rival_races[table] = [
+                race
+                for source in filter(None, sources)
+                for handoff in source.handoffs
+                for race in source.iter_races(handoff)
+            ]
+        return self._rival_races[table]
 
     @functools.cached_property
     def _inserted_rows(self) -> set[Cell]:
@@ -116,7 +145,12 @@ class _Source:
             self._stages[key] = stages
         return self._stages[key]
 
-    def list_later_writes(self, handoff: Step) -> list[StageWrite]:
+    def _get_later_writes(self, handoff: Step) -> list[StageWrite]:
+        if handoff.index not in self._later_writes:
+            self._later_writes[handoff.index] = self._list_later_writes(handoff)
+        return self._later_writes[handoff.index]
+
+    def _list_later_writes(self, handoff: Step) -> list[StageWrite]:
         """An operation that only reads a row of the first can have any purpose, unless it adds."""
         return [
             each
@@ -127,10 +161,17 @@ class _Source:
         ]
 
     def list_own_writes(self, handoff: Step) -> list[CellWrite]:
-        """Return the writes that the first stage can make on a path with `handoff`."""
+        """Return the writes that the first stage makes whenever it makes `handoff`."""
         if handoff.index not in self._writes:
             flow, get_writes = self.first.analysis.flow, self.first.preconditions.get_writes
-            steps = (s for s in flow.steps if get_writes(s) and flow.can_both_run(s, handoff))
+            conditions = set(flow.list_conditions(handoff))
+            steps = (
+                step
+                for step in flow.steps
+                if get_writes(step)
+                and flow.can_both_run(step, handoff)
+                and conditions.issuperset(flow.list_conditions(step))
+            )
             self._writes[handoff.index] = [write for step in steps for write in get_writes(step)]
         return self._writes[handoff.index]
 
@@ -181,7 +222,11 @@ class _Race:
             elif self._is_sent:
                 race = self._describe_lost_update(later)
             else:
-                race = self._describe_second_input(later) or self._describe_overwrite(later)
+                race = (
+                    self._describe_second_input(later)
+                    or self._describe_overwrite(later)
+                    or self._describe_second_operation(later)
+                )
             if race:
                 return f"It {verb} {subject}, {race}"
         return None
@@ -261,13 +306,63 @@ class _Race:
                 ):
                     yield change
 
+    def _ends_test(self, later: StageWrite) -> bool:
+        """Tell whether `later` can make the test fail, in a way that the first stage has not.
+
+        After a reservation, only an increment by another field in the same direction does.
+        """
+        reservations = [
+            each
+            for each in self._source.chains.list_writes(self._first.name)
+            if each.sign == later.sign and is_same_cell(each.cell, self._cell)
+        ]
+        is_continued = (
+            later.sign is not None
+            and bool(reservations)
+            and not later.has_test(self._cell)
+            and not any(later.amount_origins <= each.amount_origins for each in reservations)
+        )
+        return (
+            is_same_cell(later.cell, self._cell)
+            and (is_continued or not self._is_reserved)
+            and (later.value is None or later.value != self._stored_values.get(self._column))
+            and self._condition.can_fail_after(self._cell, later.value)
+        )
+
+    def _describe_second_operation(self, later: StageWrite) -> str | None:
+        """Two operations are harmless if their chains do the same work for one row."""
+        if not self._ends_test(later) or self._is_excluded(self._first, self._handoff):
+            return None
+        for rival in self._source.list_rival_races(self._cell.table):
+            if rival._is_sent or not _can_overlap(rival._cell, self._cell):
+                continue
+            end = next(filter(rival._ends_test, rival._later_writes), None)
+            if end and not self._is_excluded(rival._first, rival._handoff):
+                own, other = self._collect_work(later), rival._collect_work(end)
+                if other and (differing := own - other):
+                    return (
+                        f"which {later.stage.name} changes only later, so an input of "
+                        f"{rival._first.name} can pass its test too, and the work on "
+                        f"{min(target for target, _ in differing)} is done as well as its own. "
+                        "Change it in the statement that tests it."
+                    )
+        return None
+
+    def _collect_work(self, later: StageWrite) -> set[tuple[str, tuple[object, ...]]]:
+        """Return the targets of the untested work, with its values in terms of the tested row."""
+
+        def describe_term(term: Term) -> object:
+            if term.value in self._cell.key and isinstance(term.value, InputField):
+                return self._cell.key.index(term.value)
+            return term.value if term.origins <= self._key_fields else self._first.name
+
+        return {
+            (get_step_target(step), tuple(map(describe_term, terms)))
+            for step, terms in self._iter_untested_work(later, is_second_input=True)
+        }
+
     def _describe_second_input(self, later: StageWrite) -> str | None:
-        if (
-            not self._has_second_input
-            or self._is_reserved
-            or (later.value is not None and later.value == self._stored_values.get(self._column))
-            or not self._condition.can_fail_after(self._cell, later.value)
-        ):
+        if not (self._has_second_input and self._ends_test(later)):
             return None
         is_tested = later.has_test(self._cell)
         is_repeated = later.is_increment and not is_tested
@@ -343,15 +438,17 @@ class _Race:
         cell = self._cell
         if self._is_sent or later.step.bookkeeping or later.stage.is_optional:
             return None
-        if self._is_reserved or self._column in self._stored_values:
+        flow, get_writes = self._first.analysis.flow, self._first.preconditions.get_writes
+        steps = (s for s in flow.steps if get_writes(s) and flow.can_both_run(s, self._handoff))
+        written = {(w.cell.table, w.cell.column) for step in steps for w in get_writes(step)}
+        if self._is_reserved or self._column in written:
             return None
         rivals = [
             change.stage.name
             for change in self._changes
             if self._condition.can_fail_after(cell, change.value)
             and not any(
-                write.cell.table == tested.table and write.cell.column == tested.column
-                for write in self._source.list_own_writes(self._handoff)
+                (tested.table, tested.column) in written
                 for tested in change.write.tested - change.stage.collect_claims(change.step)
             )
             and any(
@@ -375,15 +472,22 @@ class _Race:
         )
 
     def _find_untested_work(self, later: StageWrite, is_second_input: bool) -> str | None:
-        """Return the target of work that is done whatever the cell holds by then.
+        """With `is_second_input`, the work must differ between two inputs that name the cell."""
+        for step, terms in self._iter_untested_work(later, is_second_input):
+            if not is_second_input or any(not each.origins <= self._key_fields for each in terms):
+                return get_step_target(step)
+        return None
 
-        With `is_second_input`, the work must differ between two inputs that name the cell. If
-        `later` tests the cell, only increments and the calls of externals count, unless its miss
-        leads to a call that may undo them.
+    def _iter_untested_work(
+        self, later: StageWrite, is_second_input: bool
+    ) -> Iterator[tuple[Step, list[Term]]]:
+        """Yield the work that is done whatever the cell holds by then, and what tells it apart.
+
+        If `later` tests the cell, only increments and the calls of externals count, unless its
+        miss leads to a step that undoes them.
         """
         is_tested = later.has_test(self._cell)
-        if is_tested and self._is_miss_compensated(later):
-            return None
+        undone = self._collect_undone_targets(later) if is_tested else set()
         source, flow = self._source, self._first.analysis.flow
         stages = (
             stage
@@ -409,17 +513,17 @@ class _Race:
                             and any(map(self._has_shared_key, stage.collect_claims(step)))
                         )
                     )
-                if is_untested and self._is_repeated_work(stage, step, is_tested, is_second_input):
-                    return get_step_target(step)
-        return None
+                if is_untested and undone.isdisjoint((get_step_target(step), _ANY_TARGET)):
+                    terms = self._list_work_terms(stage, step, is_tested)
+                    yield from [] if terms is None else [(step, terms)]
 
-    def _is_repeated_work(
-        self, stage: Stage, step: Step, is_tested: bool, is_second_input: bool
-    ) -> bool:
+    def _list_work_terms(self, stage: Stage, step: Step, is_tested: bool) -> list[Term] | None:
+        """Return the values that tell the work of `step` apart, or `None` if it does not count."""
         relations, expressions = self._source.chains.relations, get_expressions(step)
         if isinstance(step, Write):
             if any(write.kind == "increment" for write in stage.preconditions.get_writes(step)):
-                return stage is not self._first or not is_tested
+                is_work = stage is not self._first or not is_tested
+                return [Term(None, frozenset([GENERATED]))] if is_work else None
             is_work = not is_tested
         elif isinstance(step, Publish):
             is_work = not is_tested and not relations.subscribing_services.get(step.topic)
@@ -432,18 +536,17 @@ class _Race:
                 expressions = step.key
         else:
             is_work = stage.name not in self._source.followed and stage is not self._first
-        differs = not self._key_fields.issuperset(stage.collect_origins(expressions))
-        return is_work and (differs or not is_second_input)
+        return list(map(stage.resolve_term, expressions)) if is_work else None
 
-    def _is_miss_compensated(self, later: StageWrite) -> bool:
+    def _collect_undone_targets(self, later: StageWrite) -> set[str]:
+        """Return the targets of the work to which a miss of `later` leads."""
         stage, steps = later.stage, later.stage.analysis.flow.steps
         block = stage.analysis.operation.steps
         missed = [steps[i] for i in sorted(find_conditional_steps(block, later.step, False))]
         missed += iter_steps(later.step.on_error or ())
         successors = self._source.chains.list_stages(stage, missed, self._source.followed, True)
         later_steps = (s for e in successors for s in e.analysis.flow.steps if e.can_run(s))
-        return _has_call([*missed, *later_steps])
-
-
-def _has_call(steps: Iterable[Step]) -> bool:
-    return any(isinstance(step, Call) and not step.bookkeeping for step in steps)
+        return {
+            _ANY_TARGET if getattr(step, "compensates", ()) else get_step_target(step)
+            for step in filter(is_marked_as_work, (*missed, *later_steps))
+        }

@@ -8,11 +8,14 @@ from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.model.declarations import External
-from retrycheck.model.expressions import Constant
+from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import (
     Call,
+    Delete,
     If,
+    Insert,
     PrefixRead,
+    Publish,
     Read,
     Step,
     Transaction,
@@ -21,7 +24,7 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
-from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
+from retrycheck.plan.data_flows import EXISTENCE, Use, is_marked_as_work
 from retrycheck.plan.footprints import Footprint, get_key
 from retrycheck.plan.hazards.cell_accesses import (
     AccessAnalysis,
@@ -30,6 +33,7 @@ from retrycheck.plan.hazards.cell_accesses import (
     get_assignments,
     order_write,
 )
+from retrycheck.plan.hazards.chains import Chains
 
 
 class Projection(NamedTuple):
@@ -40,16 +44,17 @@ class Projection(NamedTuple):
 
     reader: Step
     cell: Cell
-    work: Write | Call
+    work: Write | Call | Publish
     write: CellWrite
 
 
 def can_project(footprint: Footprint) -> bool:
-    """Tell whether a read precedes a write that overwrites a cell, or a call of an operation."""
+    """Tell whether a read precedes a write or a publish, or an operation is called."""
     reads = (s for s in footprint.steps if isinstance(s, Read | PrefixRead | Call) and s.binding)
     start = next((read.index for read in reads), len(footprint.steps))
     return bool(footprint.callees) or any(
-        isinstance(step, Write) and get_assignments(step) for step in footprint.steps[start:]
+        isinstance(step, Write | Publish) and not step.bookkeeping
+        for step in footprint.steps[start:]
     )
 
 
@@ -60,9 +65,9 @@ def iter_projections(
     flow = analysis.flow
     works = [s for s in flow.steps if isinstance(s, Write | Call) and is_marked_as_work(s)]
     for work in works:
-        values = get_assignments(work) if isinstance(work, Write) else work.values
+        values = _get_stored_values(flow.steps, work)
         uses = flow.collect_uses(values.values())
-        has_literal = any(isinstance(value, Constant) for value in values.values())
+        has_literal = isinstance(work, Insert) or any(type(v) is Constant for v in values.values())
         alternatives = [
             other
             for other in works
@@ -71,7 +76,8 @@ def iter_projections(
             and isinstance(other, Write)
             and isinstance(work, Write)
             if (other.table, other.key) == (work.table, work.key)
-            if not flow.can_both_run(other, work) and get_assignments(other) != values
+            if not flow.can_both_run(other, work)
+            if isinstance(other, Delete) or get_assignments(other) != values
         ]
         deciding = flow.collect_uses(
             branch.condition
@@ -94,10 +100,12 @@ def iter_projections(
                 is_stored = (
                     write.value is None and use in uses
                     if isinstance(work, Call)
+                    else use in uses
+                    if write.kind == "insert" and not get_assignments(work)
                     else value is not None and use in flow.collect_uses([value])
                 )
                 is_chosen = use in deciding and _has_other_literal(analysis, write, alternatives)
-                if (is_stored or is_chosen) and _is_unguarded(write):
+                if (is_stored or is_chosen) and not _has_version_guard(analysis, work, write, use):
                     for cell in cells:
                         is_source = cell.column or is_chosen or isinstance(reader, PrefixRead)
                         is_same = _is_same_entity(cell, write.cell) and (
@@ -105,6 +113,50 @@ def iter_projections(
                         )
                         if is_source and is_same and cell != write.cell:
                             yield Projection(reader, cell, work, write)
+
+
+def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
+    """Yield each publish of a column that a subscriber stores, with that subscriber's write.
+
+    The write has the locks of the publish, which alone can keep the messages in the order of their
+    reads. The order of delivery is the subject of `ordering`.
+    """
+    first = chains.get_first_stage(name)
+    analysis, flow = first.analysis, first.analysis.flow
+    written_tables = {step.table for step in flow.steps if isinstance(step, Write)}
+    for publish in (s for s in flow.steps if isinstance(s, Publish) and not s.bookkeeping):
+        sources = [
+            (InputField(field), flow.steps[use.step_index], cell)
+            for field, value in publish.values.items()
+            for use in sorted(flow.collect_uses([value]))
+            for cell in analysis.list_cells(use)
+            if cell.column and None not in cell.key
+            if cell.table.partition(".")[2] not in written_tables
+        ]
+        for stage in chains.list_stages(first, [publish], frozenset(), True) if sources else ():
+            for _, step, write, target in stage.iter_writes():
+                for field, reader, cell in sources:
+                    if (
+                        write.value == field
+                        and not step.bookkeeping
+                        and _is_same_entity(cell, target)
+                        and not _has_version_guard(stage.analysis, step, write, None)
+                    ):
+                        locks = frozenset(analysis.collect_locks(publish))
+                        yield Projection(
+                            reader, cell, publish, write._replace(cell=target, locks=locks)
+                        )
+
+
+def _get_stored_values(steps: tuple[Step, ...], work: Write | Call) -> dict[str, Expression]:
+    """An insert overwrites a row that an earlier step deletes."""
+    is_replacement = isinstance(work, Insert) and any(
+        isinstance(step, Delete) and (step.table, step.key) == (work.table, work.key)
+        for step in steps[: work.index]
+    )
+    if isinstance(work, Call) or (isinstance(work, Insert) and is_replacement):
+        return work.values
+    return get_assignments(work)
 
 
 def _is_within(step: Step, branch: If) -> bool:
@@ -134,14 +186,33 @@ def _is_same_entity(source: Cell, target: Cell) -> bool:
     return next(parts) == next(parts)
 
 
-def _is_unguarded(write: CellWrite) -> bool:
-    """A test of a column of the written row is taken for a guard against an older version."""
-    is_tested = any(cell.column and cell.table == write.cell.table for cell in write.tested)
-    return write.kind == "set" and not is_tested
+def _has_version_guard(
+    analysis: AccessAnalysis, work: Write | Call, write: CellWrite, use: Use | None
+) -> bool:
+    """Tell whether `write` tests a column that it assigns, and so can ignore an older value.
+
+    A test that only skips an unchanged value of the read `use` cannot. An increment needs none.
+    """
+    values = get_assignments(work) if isinstance(work, Write) else {}
+
+    def is_version(cell: Cell) -> bool:
+        if cell.column == write.cell.column:
+            return cell not in write.compared and not isinstance(write.value, Constant)
+        sources = analysis.flow.collect_uses([values[cell.column]] if values else [])
+        is_copied = use is not None and any(s.step_index == use.step_index for s in sources)
+        return not (is_copied and cell in write.compared)
+
+    return write.kind in ("increment", "append") or any(
+        cell.column
+        and cell.table == write.cell.table
+        and cell.column in write.columns
+        and is_version(cell)
+        for cell in write.tested
+    )
 
 
 def _has_other_literal(analysis: AccessAnalysis, write: CellWrite, others: list[Write]) -> bool:
-    return isinstance(write.value, Constant) and any(
+    return (isinstance(write.value, Constant) or write.kind == "insert") and any(
         (other.cell.column == EXISTENCE and other.kind == "set")
         or (other.cell == write.cell and other.value != write.value)
         for step in others

@@ -19,6 +19,7 @@ from retrycheck.model.steps import (
     If,
     Insert,
     PrefixRead,
+    Publish,
     Read,
     Step,
     Update,
@@ -50,7 +51,13 @@ from retrycheck.plan.hazards.missed_writes import (
     iter_miss_work,
 )
 from retrycheck.plan.hazards.preconditions import Preconditions
-from retrycheck.plan.hazards.projections import Projection, can_project, iter_projections
+from retrycheck.plan.hazards.projections import (
+    Projection,
+    can_project,
+    iter_projections,
+    iter_sent_projections,
+)
+from retrycheck.plan.hazards.provider_replies import iter_provider_replies
 from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.values import Hazard
@@ -71,7 +78,7 @@ class _DependentWrite(NamedTuple):
     reader: Step
     cell: Cell
     is_sent: bool
-    work: Write | Call
+    work: Write | Call | Publish
     write: CellWrite
     fails_on_miss: bool
     needs_match: bool = False
@@ -113,6 +120,7 @@ class RemoteReads:
         )
         reporters = list(filter(self._can_report, callees))
         yield from iter_deferred_writes(self._chains, operation, reporters)
+        yield from iter_provider_replies(self._chains, operation)
         can_copy = _can_store_copy(profile.footprints[operation])
         matches = list(iter_match_work(profile, operation))
         can_store = can_store_read(profile.footprints[operation])
@@ -128,7 +136,8 @@ class RemoteReads:
         if can_store:
             yield from iter_stored_values(self._relations.profiles, analysis)
         for projection in (
-            iter_projections(analysis, self._relations.externals) if has_projection else ()
+            *(iter_projections(analysis, externals) if has_projection else ()),
+            *(iter_sent_projections(self._chains, operation) if has_projection else ()),
         ):
             yield from self._check_projection(analysis, projection)
         for dependent in (
@@ -281,17 +290,18 @@ class RemoteReads:
                 "Store the source's version too, and let the write ignore an older one, or lock "
                 "the written row first."
             )
-        for copier in dict.fromkeys(
-            [operation.name, *self._list_rivals(write.cell)] if changer else ()
-        ):
-            copies = list_writes(copier, write.cell)
+        is_sent = isinstance(work, Publish)
+        copiers = [operation.name, *(() if is_sent else self._list_rivals(write.cell))]
+        for copier in dict.fromkeys(copiers if changer else ()):
+            has_second_input = can_share_row(operation.input.identity, write.cell, write.cell)
+            copies = [write] * has_second_input if is_sent else list_writes(copier, write.cell)
             relied = self._get_accesses(copier).relied
             is_reader = any((c.table, c.column) == (cell.table, cell.column) for c in relied)
             if copies and (is_reader or copier == operation.name):
                 target = dependent._replace(cell=cell._replace(key=write.cell.key))
                 hazard = self._create_hazard(analysis, target, copier, copies)
                 reason = (
-                    f"Its write to {write.cell.table} stores what it has read of {cell.table}. "
+                    f"The write to {write.cell.table} stores what it has read of {cell.table}. "
                     f"If {changer} changes that meanwhile, and another input of {copier} stores "
                     f"the new value first, the older one stays. {remedy}"
                 )
@@ -337,7 +347,10 @@ class RemoteReads:
                 for other in changes
             ):
                 path = ("services", lock.service, "connection_loss")
-                is_local = isinstance(dependent.work, Write) and not (
+                is_committed = isinstance(dependent.work, Write) or getattr(
+                    dependent.work, "outbox", None
+                )
+                is_local = is_committed and not (
                     isinstance(dependent.reader, Call) and dependent.reader.calls_operation
                 )
                 yield {path: "excluded"} if lock.needs_connection and not is_local else {}

@@ -15,6 +15,7 @@ from retrycheck.plan.index import Relations
 from retrycheck.schema.requirements import get_service_name
 
 _SHORT_PATH_LENGTH = 3
+_MAX_FULL_ANCESTOR_COUNT = 32
 
 
 class _Node(NamedTuple):
@@ -34,13 +35,16 @@ class ReturnPaths:
     def collect_operations(self, source: str, writer: str) -> set[str]:
         """Return the operations after `source` on its paths to `writer`, which is among them.
 
-        A path counts if it is a shortest one, or has at most `_SHORT_PATH_LENGTH` sends.
+        If more than `_MAX_FULL_ANCESTOR_COUNT` operations lead to `writer`, a path counts only if
+        it is a shortest one, or has at most `_SHORT_PATH_LENGTH` sends.
         """
         distances = self._get_distances(writer)
         if source not in distances:
             return set()
         found, level = set[str](), {source}
-        for remaining in reversed(range(max(distances[source], _SHORT_PATH_LENGTH))):
+        is_small = len(distances) <= _MAX_FULL_ANCESTOR_COUNT
+        length = max(distances[source], _SHORT_PATH_LENGTH, len(distances) * is_small)
+        for remaining in reversed(range(length)):
             successors = set[str]().union(*(self._successors[name] for name in level))
             level = {n for n in successors if n == writer or distances.get(n, inf) <= remaining}
             found |= level

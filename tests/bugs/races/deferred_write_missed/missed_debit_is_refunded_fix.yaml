@@ -12,7 +12,6 @@ topics:
     identity: id
 externals:
   psp: {idempotency: by_key}
-  refunds: {idempotency: by_key}
 services:
   shop:
     tables:
@@ -78,7 +77,8 @@ services:
       refund:
         subscribe: refusals
         steps:
-        - {call: refunds, key: input.id}
+        - call: psp
+          key: [refund, input.id]
 runtime:
   operations:
     shop.start: {routing: round_robin}

@@ -1,0 +1,80 @@
+# Both entry points claim the order.
+# expect shop.web/race_freedom: proven
+topics:
+  charge:
+    fields: {order_id: string, origin: string}
+    identity: [order_id, origin]
+  paid:
+    fields: {order_id: string}
+    identity: [order_id]
+externals:
+  psp: {idempotency: by_key, on_mismatch: replay}
+services:
+  shop:
+    tables:
+      orders:
+        key: order_id
+        initial: present
+        columns:
+          status: [new, busy, paid]
+    operations:
+      web:
+        request:
+          fields: {order_id: string}
+          identity: [order_id]
+        steps:
+        - transaction:
+          - update: orders
+            key: input.order_id
+            set: {status: busy}
+            where: row.status == new
+            as: k
+          - if: k
+            then:
+            - publish: charge
+              values: {order_id: input.order_id, origin: '''web'''}
+              outbox: out
+      phone:
+        request:
+          fields: {order_id: string}
+          identity: [order_id]
+        steps:
+        - transaction:
+          - update: orders
+            key: input.order_id
+            set: {status: busy}
+            where: row.status == new
+            as: k
+          - if: k
+            then:
+            - publish: charge
+              values: {order_id: input.order_id, origin: '''phone'''}
+              outbox: out
+      done:
+        subscribe: paid
+        steps:
+        - update: orders
+          key: input.order_id
+          set: {status: paid}
+          where: row.status == busy
+  p:
+    operations:
+      c:
+        subscribe: charge
+        steps:
+        - call: psp
+          key: [input.order_id, input.origin]
+        - publish: paid
+          values: {order_id: input.order_id}
+          outbox: out
+runtime:
+  operations:
+    shop.web: {routing: round_robin}
+    shop.phone: {routing: round_robin}
+    p.c: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
+    shop.done: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
+  services:
+    shop: {connection_loss: excluded, lock_wait: bounded}
+    p: {connection_loss: excluded, lock_wait: bounded}
+  externals:
+    psp: {late_calls: excluded}
