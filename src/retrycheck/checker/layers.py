@@ -1,5 +1,8 @@
 """Chooses the engine of each search of one check: see docs/architecture.md."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 from msgspec.structs import replace
 
 from retrycheck.checker.search_runner import SearchRunner
@@ -28,6 +31,8 @@ _DEFAULT_LIMITS = replace(FULL_LIMITS, state_count=30_000_000, ends_search=True)
 _INTERLEAVING_PROPERTIES = ("race_freedom", "serialization")
 # The search for further findings must not keep a known counterexample from its report.
 _DISPROVEN_LIMITS = SearchLimits(100_000, 20_000_000, 30_000_000, ends_search=True)
+# For the lists beyond `bounds.inputs` that follow a proof. The first that reaches these ends them.
+_LONGER_LIST_LIMITS = SearchLimits(100_000, 20_000_000, 60_000_000, ends_search=True)
 # A violation from later rows stands if the search with setup inputs reaches these.
 _SETUP_LIMITS = SearchLimits(2_000, 1_500_000, 25_000_000, ends_search=True)
 
@@ -49,6 +54,15 @@ class LayeredSearch:
         self.is_wide = False
         self.is_disproven = False
         self.last_engine: EngineName = "kernel"
+        self._full_limits = FULL_LIMITS
+
+    @contextmanager
+    def limit_longer_lists(self) -> Iterator[None]:
+        self._full_limits = _LONGER_LIST_LIMITS
+        try:
+            yield
+        finally:
+            self._full_limits = FULL_LIMITS
 
     def run_search(
         self, slice_: Slice, semantics: Semantics, has_setup_inputs: bool = False
@@ -79,7 +93,7 @@ class LayeredSearch:
         self, slice_: Slice, has_setup_inputs: bool
     ) -> list[tuple[EngineName, SearchLimits]]:
         trial = _SMALL_TRIAL_LIMITS if _has_small_bounds(slice_) else TRIAL_LIMITS
-        full = _DISPROVEN_LIMITS if self.is_disproven else FULL_LIMITS
+        full = _DISPROVEN_LIMITS if self.is_disproven else self._full_limits
         if has_setup_inputs and self._runner.use_reductions:
             trial = full = _SETUP_LIMITS
         is_capped = full == FULL_LIMITS and self._runner.use_reductions
@@ -91,7 +105,7 @@ class LayeredSearch:
             if unknown_to_kernel:
                 raise UnsupportedFeaturesError(unknown_to_kernel)
             is_limited = has_setup_inputs or _has_small_bounds(slice_)
-            return [("kernel", last if is_limited else FULL_LIMITS)]
+            return [("kernel", last if is_limited else self._full_limits)]
         layers: list[tuple[EngineName, SearchLimits]] = [("solver", full)]
         if not unknown_to_kernel and not self.is_wide:
             layers.insert(0, ("kernel", trial))

@@ -13,7 +13,7 @@ from retrycheck.checker.may_loop import MayLoop
 from retrycheck.checker.verdicts import add_findings, join_proofs
 from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
-from retrycheck.semantics.bounds.input_lists import create_narrow_slice
+from retrycheck.semantics.bounds.input_lists import list_narrow_bounds
 
 
 def check_by_search(slice_: Slice, search: LayeredSearch) -> LocalResult:
@@ -60,9 +60,11 @@ def _find_all_findings(collector: FindingCollector, search: LayeredSearch) -> Lo
     if facts is None:
         return describe_early_reply(collector.slice)
     result = join_proofs(collector.slice, result, replace(result, consumed_facts=facts))
-    if (narrow := create_narrow_slice(collector.slice)) is None:
-        return result
-    collector.replace_slice(narrow)
-    other = MayLoop(collector, search).find_all_findings()
-    first, second = (result, other) if other.verdict == "proven" else (other, result)
-    return join_proofs(narrow, first, second)
+    for bounds in list_narrow_bounds(collector.slice):
+        collector.replace_slice(replace(collector.slice, bounds=bounds))
+        with search.limit_longer_lists():
+            other = MayLoop(collector, search).find_all_findings()
+        if other.verdict != "proven":
+            return join_proofs(collector.slice, other, result)
+        result = join_proofs(collector.slice, result, other)
+    return result

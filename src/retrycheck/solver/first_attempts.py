@@ -284,8 +284,13 @@ def _iter_losses(activity: Activity, tables: Mapping[str, AwaitedTable]) -> Iter
         for write in (each for each in activity.writes if each.step.table == name):
             is_lost = terms.conjoin(has_work, write.has_key, _continues_row(activity, write, table))
             yield _Loss(is_lost, table.handling_steps)
-        is_enabled = terms.disjoin(*_iter_enabling_changes(activity, name, table))
+        consumed = table.tested_columns | {each: set[int]() for each in table.consumable_columns}
+        enables_write, enables_send = (
+            terms.disjoin(*_iter_enabling_changes(activity, name, each))
+            for each in (table, table._replace(tested_columns=consumed))
+        )
         for effect in activity.effects:
+            is_enabled = enables_write if isinstance(effect.step, Write) else enables_send
             is_lost = terms.conjoin(is_enabled, effect.is_work)
             yield _Loss(is_lost, table.handling_steps | {effect.step.index})
 
@@ -296,19 +301,16 @@ def _iter_enabling_changes(activity: Activity, name: str, table: AwaitedTable) -
     for statement in activity.attempt.world.attempts[0].run.statements:
         if not isinstance(statement.step, Write) or statement.step.table != name:
             continue
-        existed, exists, remains = map(
-            terms.is_true, _read_versions(activity, statement, EXISTENCE)
-        )
+        existed, exists, _ = map(terms.is_true, _read_versions(activity, statement, EXISTENCE))
         if table.enables_work:
             yield terms.conjoin(statement.has_key, -existed, exists)
         if table.has_delete:
             yield terms.conjoin(statement.has_key, existed, -exists)
         for column, steps in table.tested_columns.items():
-            initial, before, after = _read_versions(activity, statement, column)
-            is_kept = terms.disjoin(-remains, terms.equate_values(before, after))
+            initial, before, _ = _read_versions(activity, statement, column)
             writes = (each.is_executed for each in activity.effects if each.step.index in steps)
             is_changed = -terms.disjoin(terms.equate_values(initial, before), *writes)
-            yield terms.conjoin(statement.has_key, existed, exists, is_changed, is_kept)
+            yield terms.conjoin(statement.has_key, existed, exists, is_changed)
 
 
 def _read_versions(

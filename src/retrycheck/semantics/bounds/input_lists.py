@@ -8,6 +8,9 @@ from msgspec.structs import replace
 from retrycheck.model.declarations import Operation
 from retrycheck.plan.slices import Slice
 from retrycheck.plan.weak_writes import collect_skew_tables, list_weak_writes
+from retrycheck.plan.widths import has_wide_operation
+from retrycheck.schema.facts import Fact
+from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.values import Value
 from retrycheck.semantics.bounds.guard_resets import (
     MAX_RESET_INPUT_COUNT,
@@ -48,13 +51,22 @@ def count_max_inputs(slice_: Slice) -> int:
     return max([slice_.bounds.inputs, *map(len, (*longer, *list_aba_operations(slice_)))])
 
 
-def create_narrow_slice(slice_: Slice) -> Slice | None:
-    """Return `slice_` without repeats or with a concurrency of 1, if that has further lists."""
+def list_narrow_bounds(slice_: Slice) -> list[Bounds]:
+    """Return the smaller bounds under which `slice_` has further lists.
+
+    A reset needs one repeat. A retry costs a wide handler ten times as much as a redelivery, so
+    there it is searched only if no redelivery can take its place.
+    """
+    bounds = slice_.bounds
     if _has_repeats(slice_) and list_aba_operations(slice_):
-        return replace(slice_, bounds=replace(slice_.bounds, retries=0, redeliveries=0))
-    if slice_.bounds.concurrency == 1 or not any(r.is_sequential for r in _list_resets(slice_)):
-        return None
-    return replace(slice_, bounds=replace(slice_.bounds, concurrency=1))
+        return [replace(bounds, retries=0, redeliveries=0)]
+    if bounds.concurrency == 1 or not any(each.is_sequential for each in _list_resets(slice_)):
+        return []
+    redelivered = replace(bounds, concurrency=1, retries=0)
+    fact = Fact(("operations", slice_.operation.name, "delivery"), "until_acknowledged")
+    if has_wide_operation(slice_) and fact not in slice_.facts:
+        return [redelivered]
+    return [redelivered, replace(bounds, concurrency=1, redeliveries=0)]
 
 
 def _has_repeats(slice_: Slice) -> bool:

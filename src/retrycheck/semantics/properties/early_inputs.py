@@ -43,9 +43,10 @@ class AwaitedTable(NamedTuple):
     """`handling_steps` handle an input that comes first, as a tombstone does.
 
     With `enables_work`, any work counts that a new row enables, and not only a write of that row.
-    The same holds for a change of one of `tested_columns` if the input keeps it and executes none
-    of the steps that assign it, and with `has_delete` for a deletion. The input can move each of
-    `status_columns` to a third value.
+    The same holds for a change of one of `tested_columns` if the input executes none of the steps
+    that it maps to, and with `has_delete` for a deletion. The input can move each of
+    `status_columns` to a third value. A change of one of `consumable_columns` enables a call or a
+    publish even if the input takes it back.
     """
 
     handling_steps: frozenset[int]
@@ -53,6 +54,7 @@ class AwaitedTable(NamedTuple):
     has_delete: bool
     tested_columns: dict[str, set[int]]
     status_columns: tuple[str, ...]
+    consumable_columns: tuple[str, ...]
 
 
 def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTable]:
@@ -84,6 +86,7 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
         if step.table in read_tables
         if step.table not in inboxes or not _is_inbox_insert(operation, step)
     }
+    unseen = _collect_unseen_updates(slice_, other)
     tables: dict[str, AwaitedTable] = {}
     for name in sorted({cell.table for cell in own.tested_cells}):
         writes = [
@@ -95,21 +98,46 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
         late = [step for step in writes if not _precedes_message(slice_, other, step)]
         updated = {Cell(name, column) for step in late for column in get_updates(step)}
         table = AwaitedTable(
-            frozenset(handling_steps.union(s.index for s in own.writes if s.table == name)),
+            frozenset(
+                handling_steps.union(s.index for s in own.writes if s.table == name) - unseen
+            ),
             name in awaited_tables and any(isinstance(step, Insert) for step in late),
             name not in written_tables and any(isinstance(step, Delete) for step in late),
             {
                 cell.column: {
-                    s.index for s in own.list_writes(cell) if cell.column in get_updates(s)
+                    step.index for step in own.list_writes(cell) if cell.column in get_updates(step)
                 }
                 for cell in own.tested_cells
                 if cell in updated and cell.column
             },
             _list_status_columns(slice_, name, writes) if name in written_tables else (),
+            tuple(
+                cell.column
+                for cell in own.tested_cells
+                if cell in updated and cell.column
+                if slice_.tables[name].columns[cell.column].kind in ("bool", "int")
+            ),
         )
         if any(table[1:]) or (name in written_tables and Insert in map(type, writes)):
             tables[name] = table
     return tables
+
+
+def _collect_unseen_updates(slice_: Slice, other: Operation) -> set[int]:
+    """Return the operation's updates of columns that neither `other` nor any peer names."""
+    names = set[str]()
+    for each in (other, *slice_.peers):
+        steps = list(iter_steps(each.steps))
+        expressions = [expression for step in steps for expression in get_expressions(step)]
+        expressions += [each.poll.where] if each.poll and each.poll.where else []
+        for node in iter_nodes(expressions):
+            if isinstance(node, RowColumn) or (isinstance(node, InputField) and each.poll):
+                names.add(node.name)
+            elif isinstance(node, BindingMember):
+                names.add(node.member)
+        names.update(column for step in steps if each is other for column in get_updates(step))
+    updates = (step for step in iter_steps(slice_.operation.steps) if isinstance(step, Update))
+    return {step.index for step in updates if names.isdisjoint(step.assignments)}
 
 
 def convert_sending_pollers(slice_: Slice) -> Slice | None:

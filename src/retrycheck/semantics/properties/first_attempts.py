@@ -9,7 +9,7 @@ from functools import cached_property
 
 from msgspec.structs import replace
 
-from retrycheck.model.steps import Return
+from retrycheck.model.steps import Call, Publish, Return, iter_steps
 from retrycheck.schema.traces import Action, Scenario
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.environment import Environment
@@ -88,6 +88,8 @@ class FirstAttemptJudge:
             return set()
         alone = self._list_returns(own)
         early_steps = {step.index for state in alone for _, step in state.history.executed}
+        steps = iter_steps(context.slice.operation.steps)
+        sends = {step.index for step in steps if isinstance(step, Call | Publish)}
         tables: set[str] = set()
         for before in self._list_returns(1 - own) if alone else ():
             history = replace(before.history, executed=frozenset(), total=frozenset())
@@ -99,13 +101,17 @@ class FirstAttemptJudge:
                 tables.update(self._iter_continued_tables(start, end, awaited))
                 work = {e.step.index for e in end.history.total if e.step and e.label.is_work}
                 if work - early_steps:
-                    tables.update(self._iter_enabling_tables(start, end, awaited))
+                    tables.update(
+                        self._iter_enabling_tables(
+                            start, end, awaited, bool((work - early_steps) & sends)
+                        )
+                    )
         return {t for t in tables & awaited.keys() if not early_steps & awaited[t].handling_steps}
 
     def _iter_enabling_tables(
-        self, before: State, after: State, awaited: Mapping[str, AwaitedTable]
+        self, before: State, after: State, awaited: Mapping[str, AwaitedTable], has_send: bool
     ) -> Iterator[str]:
-        """Yield the tables with a new or deleted row in `before`, or a change that remains."""
+        """Yield the tables with a new or deleted row in `before`, or a changed tested column."""
         context, executed = self._context, {step.index for _, step in after.history.executed}
         for row_id, row in before.rows:
             initial = context.get_initial_row(row_id)
@@ -116,10 +122,10 @@ class FirstAttemptJudge:
                     table.has_delete if row is None else table.enables_work
                 )
                 continue
-            final = context.get_committed_row(after, row_id) or row
-            names = (name for name, steps in table.tested_columns.items() if not steps & executed)
+            names = [name for name, steps in table.tested_columns.items() if not steps & executed]
+            names += table.consumable_columns if has_send else ()
             indexes = map(list(context.slice.tables[row_id.table].columns).index, names)
-            if any(initial[index] != row[index] == final[index] for index in indexes):
+            if any(initial[index] != row[index] for index in indexes):
                 yield row_id.table
 
     def _list_returns(self, input_index: int, start: State | None = None) -> list[State]:
