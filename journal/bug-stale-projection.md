@@ -6,5 +6,5 @@
 - **Fix.** `plan/hazards/projections.py` finds an overwrite of a cell of the same entity from a read, also through a call, from a `read_only` external, or under a key from a row. The locks and members that exclude other hazards exclude it too.
 - **Options.** Extending `outdated-copy` to tables would give a counterexample, but only with `inputs: 3`, and needs the interpreter, the kernel and the solver.
 - **Wrong guess.** Every condition of a write with two literals counted at first, which flagged a handler that chooses the literal by a field. Only the `if` between the two writes counts.
-- **Cost.** Two operations of the generated company (seed 1) get the hazard. A copy under another key than its source's, such as a price in a cart, is not covered.
+- **Cost.** Two operations of the generated company (seed 1) get the hazard. A copy whose key lacks a part of its source's is not covered.
 - **Test.** `tests/bugs/races/stale_projection`.

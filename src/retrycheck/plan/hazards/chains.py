@@ -188,6 +188,16 @@ class StageWrite(NamedTuple):
         fields = self.stage.analysis.flow.collect_fields([value] if value else [])
         return self.stage.collect_origins(map(InputField, fields))
 
+    def ignores_value(self, value: Constant | None) -> bool:
+        """Tell whether the test of the written column passes if that column holds `value`."""
+        cell, stage = self.write.cell, self.stage
+        return (
+            bool(cell.column)
+            and value is not None
+            and not any(is_same_cell(self.cell, each) for each in stage.tested)
+            and not stage.get_condition(self.step).can_fail_after(cell, value)
+        )
+
     def has_test(self, cell: Cell) -> bool:
         return self.stage.has_test(self.step, cell)
 

@@ -6,13 +6,11 @@ them. See "Deferred writes" in docs/dependencies.md.
 
 import functools
 import itertools
-from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import (
     Call,
-    Insert,
     Publish,
     Step,
     Write,
@@ -21,21 +19,19 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
-from retrycheck.plan.hazards.cell_accesses import Cell, CellWrite, can_share_row
+from retrycheck.plan.hazards.cell_accesses import Cell, can_share_row
 from retrycheck.plan.hazards.chains import (
     GENERATED,
     Chains,
     Stage,
     StageWrite,
     Term,
-    is_handoff,
     is_same_cell,
-    list_keying_reads,
 )
+from retrycheck.plan.hazards.handoffs import Source, create_source, list_writers
 from retrycheck.plan.hazards.missed_writes import find_conditional_steps
-from retrycheck.plan.hazards.preconditions import OTHER_VALUE, Subject, get_written_value
+from retrycheck.plan.hazards.preconditions import OTHER_VALUE, Condition, Subject, get_written_value
 from retrycheck.plan.hazards.values import Hazard
-from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
 
 # Among the targets whose work is undone, it stands for a step with `compensates`.
@@ -44,151 +40,33 @@ _ANY_TARGET = "(any)"
 
 def iter_deferred_writes(chains: Chains, name: str, reporters: list[str]) -> Iterator[Hazard]:
     """`reporters` are those of the callees of the operation `name` that can report a cell."""
-    if (source := _create_source(chains, name, reporters)) is None:
+    if (source := create_source(chains, name, reporters)) is None:
         return
     for handoff in source.handoffs:
-        if reason := next(filter(None, map(_Race.find_reason, source.iter_races(handoff))), None):
+        if reason := next(filter(None, map(_Race.find_reason, _iter_races(source, handoff))), None):
             yield Hazard(name, "repeats_test", get_step_target(handoff), reason)
 
 
-def _create_source(chains: Chains, name: str, reporters: list[str]) -> "_Source | None":
-    """Return `None` if no chain of the operation can write a table that it depends on."""
-    profiles = chains.relations.profiles
-    tables: dict[str, set[str]] = defaultdict(set)
-    for reader in (name, *reporters):
-        service = get_service_name(reader)
-        tables[service] |= profiles[service].footprints[reader].tested_tables
-    if not any(tables.values()):
-        return None
-    own = profiles[get_service_name(name)]
-    footprint, followed = own.footprints[name], set[str]()
-    polled_tables = {each.poll.table for each in own.service.operations.values() if each.poll}
-    can_send = footprint.sends or not polled_tables.isdisjoint(footprint.written_tables)
-    for service, tested_tables in tables.items() if can_send else ():
-        for writer in _list_related_writers(profiles[service], tested_tables):
-            followed |= chains.return_paths.collect_operations(name, writer)
-    for table in footprint.written_tables:
-        readers = (n for n, each in own.footprints.items() if table in each.tested_tables)
-        followed.update(each for each in readers if list_keying_reads(own, each, table))
-    if not followed:
-        return None
-    return _Source(chains, chains.get_first_stage(name), frozenset(followed), set(tables))
-
-
-class _Source:
-    """The operation of `first`. Its `handoffs` can lead, through `followed`, back to `services`."""
-
-    def __init__(
-        self, chains: Chains, first: Stage, followed: frozenset[str], services: set[str]
-    ) -> None:
-        self.chains, self.first, self.followed, self._services = chains, first, followed, services
-        self.handoffs = list(
-            filter(is_handoff, filter(is_marked_as_work, first.analysis.flow.steps))
-        )
-        self._stages: dict[tuple[int, bool], list[Stage]] = {}
-        self._writes: dict[int, list[CellWrite]] = {}
-        self._later_writes: dict[int, list[StageWrite]] = {}
-        self._rival_races: dict[str, list[_Race]] = {}
-
-    def iter_races(self, handoff: Step) -> Iterator["_Race"]:
-        if not self.chains.feeds_any(self.first, handoff, self.followed):
-            return
-        for is_sent in (False, True):
-            for cell in sorted(self.collect_cells(handoff, is_sent), key=repr):
-                if later_writes := self._get_later_writes(handoff):
-                    yield _Race(self, handoff, later_writes, cell, is_sent)
-
-    def list_rival_races(self, table: str) -> list["_Race"]:
-        """Return the races of the other operations that test the qualified `table`."""
-        if table not in self._rival_races:
-            owner = self.chains.relations.profiles[get_service_name(table)]
-            sources = (
-                _create_source(self.chains, name, [])
-                for name, footprint in owner.footprints.items()
-                if name != self.first.name and table.partition(".")[2] in footprint.tested_tables
-            )
-            self._rival_races[table] = [
-                race
-                for source in filter(None, sources)
-                for handoff in source.handoffs
-                for race in source.iter_races(handoff)
-            ]
-        return self._rival_races[table]
-
-    @functools.cached_property
-    def _inserted_rows(self) -> set[Cell]:
-        """An insert settles its own test of the row, unless a `read` has seen that row too."""
-        analysis = self.first.analysis
-        steps = analysis.flow.steps
-        inserted = {analysis.create_cell(s, EXISTENCE) for s in steps if isinstance(s, Insert)}
-        return inserted - analysis.collect_cells(e for s in steps for e in get_expressions(s))
-
-    def collect_cells(self, handoff: Step, is_sent: bool) -> frozenset[Cell]:
-        """Return the cells that `handoff` tests, or with `is_sent` those whose values it has.
-
-        A copy within one table only saves a value, which a later write may restore.
-        """
-        if not is_sent:
-            return self.first.preconditions.get_tests(handoff) - self._inserted_rows
-        own_table = self.first.qualify_table(getattr(handoff, "table", ""))
-        analysis = self.first.analysis
-        cells = analysis.collect_cells(get_expressions(handoff))
-        if analysis.operation.poll:
-            fields = analysis.flow.collect_fields(get_expressions(handoff))
-            cells.update(map(analysis.create_polled_cell, fields))
-        return frozenset(cell for cell in cells if cell.column and cell.table != own_table)
-
-    def list_stages(self, handoff: Step, has_leaves: bool = False) -> list[Stage]:
-        key = (handoff.index, has_leaves)
-        if key not in self._stages:
-            stages = self.chains.list_stages(self.first, [handoff], self.followed, has_leaves)
-            self._stages[key] = stages
-        return self._stages[key]
-
-    def _get_later_writes(self, handoff: Step) -> list[StageWrite]:
-        if handoff.index not in self._later_writes:
-            self._later_writes[handoff.index] = self._list_later_writes(handoff)
-        return self._later_writes[handoff.index]
-
-    def _list_later_writes(self, handoff: Step) -> list[StageWrite]:
-        """An operation that only reads a row of the first can have any purpose, unless it adds."""
-        return [
-            each
-            for stage in self.list_stages(handoff)
-            if stage.is_deferred and get_service_name(stage.name) in self._services
-            for each in stage.iter_writes()
-            if not stage.is_optional or (each.is_increment and all(each.cell.key))
-        ]
-
-    def list_own_writes(self, handoff: Step) -> list[CellWrite]:
-        """Return the writes that the first stage makes whenever it makes `handoff`."""
-        if handoff.index not in self._writes:
-            flow, get_writes = self.first.analysis.flow, self.first.preconditions.get_writes
-            conditions = set(flow.list_conditions(handoff))
-            steps = (
-                step
-                for step in flow.steps
-                if get_writes(step)
-                and flow.can_both_run(step, handoff)
-                and conditions.issuperset(flow.list_conditions(step))
-            )
-            self._writes[handoff.index] = [write for step in steps for write in get_writes(step)]
-        return self._writes[handoff.index]
-
-
-def _list_writers(owner: ServiceProfile, table: str) -> list[str]:
-    return sorted({name for name, _ in owner.table_writers.get(table.rpartition(".")[2], ())})
-
-
-def _list_related_writers(owner: ServiceProfile, tables: set[str]) -> list[str]:
-    """Return the operations that write one of `tables`, or a table that such a writer tests."""
-    writers = (owner.footprints[name] for table in tables for name in _list_writers(owner, table))
-    related = tables.union(*(each.tested_tables for each in writers))
-    return sorted({name for table in related for name in _list_writers(owner, table)})
+def _iter_races(source: Source, handoff: Step) -> Iterator["_Race"]:
+    if not source.chains.feeds_any(source.first, handoff, source.followed):
+        return
+    for is_sent in (False, True):
+        for cell in sorted(source.collect_cells(handoff, is_sent), key=repr):
+            if later_writes := source.get_later_writes(handoff):
+                yield _Race(source, handoff, later_writes, cell, is_sent)
 
 
 def _can_overlap(first: Cell, second: Cell) -> bool:
     return first.column == second.column and can_share_row(None, first, second)
+
+
+def _admits_values(condition: Condition, values: Mapping[tuple[str, str], Constant | None]) -> bool:
+    """`values` is by table and column, whatever the key."""
+
+    def get_value(subject: Subject) -> Constant | None:
+        return values.get((subject.table, subject.column)) if type(subject) is Cell else None
+
+    return condition.admits_values(get_value)
 
 
 class _Race:
@@ -196,7 +74,7 @@ class _Race:
 
     def __init__(
         self,
-        source: _Source,
+        source: Source,
         handoff: Step,
         later_writes: list[StageWrite],
         cell: Cell,
@@ -226,6 +104,7 @@ class _Race:
                     self._describe_second_input(later)
                     or self._describe_overwrite(later)
                     or self._describe_second_operation(later)
+                    or self._describe_ignored_hold(later)
                 )
             if race:
                 return f"It {verb} {subject}, {race}"
@@ -247,11 +126,7 @@ class _Race:
     def _is_excluded(self, stage: Stage, step: Step, value: Constant | None = None) -> bool:
         """Tell whether `step` of another input cannot run now, if the tested cell has `value`."""
         values = {self._column: value} | self._stored_values
-
-        def get_value(subject: Subject) -> Constant | None:
-            return values.get((subject.table, subject.column)) if type(subject) is Cell else None
-
-        return not stage.get_condition(step).admits_values(get_value)
+        return not _admits_values(stage.get_condition(step), values)
 
     @functools.cached_property
     def _is_reserved(self) -> bool:
@@ -298,7 +173,7 @@ class _Race:
             stage.name for stage in self._source.list_stages(self._handoff) if not stage.is_optional
         }
         skipped = skipped - {self._first.name} if self._is_shared else skipped | {self._first.name}
-        for name in (each for each in _list_writers(owner, cell.table) if each not in skipped):
+        for name in (each for each in list_writers(owner, cell.table) if each not in skipped):
             for change in self._source.chains.list_writes(name):
                 if _can_overlap(change.cell, cell) and not all(
                     self._is_excluded(change.stage, change.step, value)
@@ -333,7 +208,8 @@ class _Race:
         """Two operations are harmless if their chains do the same work for one row."""
         if not self._ends_test(later) or self._is_excluded(self._first, self._handoff):
             return None
-        for rival in self._source.list_rival_races(self._cell.table):
+        sources = self._source.list_rivals(self._cell.table)
+        for rival in (r for s in sources for step in s.handoffs for r in _iter_races(s, step)):
             if rival._is_sent or not _can_overlap(rival._cell, self._cell):
                 continue
             end = next(filter(rival._ends_test, rival._later_writes), None)
@@ -361,8 +237,46 @@ class _Race:
             for step, terms in self._iter_untested_work(later, is_second_input=True)
         }
 
+    def _is_released_before(self, later: StageWrite) -> bool:
+        """Tell whether a stage on the way to `later` undoes the claim of the first."""
+        source = self._source
+        for release in self._later_writes if self._is_shared else ():
+            column, stage = (release.cell.table, release.cell.column), release.stage
+            if stage.name == later.stage.name or column not in self._stored_values:
+                continue
+            values = self._stored_values | {column: release.value or OTHER_VALUE}
+            if _admits_values(self._condition, values):
+                steps = (
+                    s
+                    for s in stage.analysis.flow.steps
+                    if stage.analysis.flow.can_both_run(s, release.step)
+                )
+                successors = source.chains.list_stages(stage, steps, source.followed, False)
+                if any(each.name == later.stage.name for each in successors):
+                    return True
+        return False
+
+    def _describe_ignored_hold(self, later: StageWrite) -> str | None:
+        """The first stage has reserved in another column, which each rival must test too."""
+        held = {(w.cell.table, w.cell.column) for w in self._source.list_own_writes(self._handoff)}
+        if not self._is_reserved or self._column in held or later.sign is None:
+            return None
+        for change in () if later.has_test(self._cell) else self._changes:
+            tested = {
+                (c.table, c.column) for c in change.stage.collect_tests(change.step) if c.column
+            }
+            if change.sign == later.sign and self._column in tested and tested.isdisjoint(held):
+                return (
+                    f"and reserves in another column, which {change.stage.name} does not test "
+                    f"when it takes the same amount before {later.stage.name} does. Include that "
+                    "column in its test."
+                )
+        return None
+
     def _describe_second_input(self, later: StageWrite) -> str | None:
-        if not (self._has_second_input and self._ends_test(later)):
+        if not self._ends_test(later):
+            return None
+        if not (self._has_second_input or self._is_released_before(later)):
             return None
         is_tested = later.has_test(self._cell)
         is_repeated = later.is_increment and not is_tested
@@ -383,17 +297,18 @@ class _Race:
         return None
 
     def _describe_overwrite(self, later: StageWrite) -> str | None:
-        cell, is_tested = self._cell, later.has_test(self._cell)
+        cell = self._cell
         is_claimed = self._is_reserved or self._column in self._stored_values
-        if is_claimed and (is_tested or not later.is_overwrite):
+        if is_claimed and not later.is_overwrite:
             return None
         for change in self._changes:
+            is_tested = later.has_test(cell) and not later.ignores_value(change.value)
             is_relied_on = change.has_test(change.cell)
             is_commuting = not (later.is_overwrite or change.is_overwrite or is_relied_on)
             if (
                 is_commuting
                 or (later.value is not None and later.value == change.value)
-                or (is_claimed and not is_relied_on)
+                or (is_claimed and (is_tested or not is_relied_on))
                 or (
                     is_claimed
                     and change.value == self._stored_values.get(self._column, OTHER_VALUE)
@@ -404,8 +319,8 @@ class _Race:
             if not is_tested:
                 return (
                     f"and {change.stage.name} can change that before {later.stage.name} writes it "
-                    "without a test. Test it again in the `where` of that write, and do all other "
-                    "work only if it matched."
+                    "without a test for that. Test it again in the `where` of that write, and do "
+                    "all other work only if it matched."
                 )
             if is_relied_on and (work := self._find_untested_work(later, is_second_input=False)):
                 return (
@@ -486,7 +401,10 @@ class _Race:
         If `later` tests the cell, only increments and the calls of externals count, unless its
         miss leads to a step that undoes them.
         """
-        is_tested = later.has_test(self._cell)
+        is_ignored = is_second_input and later.ignores_value(later.value)
+        is_tested = later.has_test(self._cell) and not is_ignored
+        block = later.stage.analysis.operation.steps
+        repeated = find_conditional_steps(block, later.step, True) if is_ignored else set()
         undone = self._collect_undone_targets(later) if is_tested else set()
         source, flow = self._source, self._first.analysis.flow
         stages = (
@@ -504,6 +422,8 @@ class _Race:
                     is_untested = stage.analysis.flow.can_both_run(step, self._handoff) and (
                         self._cell in stage.preconditions.get_tests(step)
                     )
+                elif stage.name == later.stage.name and step.index in repeated:
+                    is_untested = True
                 else:
                     is_untested = (
                         stage.can_run(step)

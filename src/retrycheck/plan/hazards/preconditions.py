@@ -36,8 +36,8 @@ Lookup = Callable[[Subject], Constant | None]
 # Stands for any value that is no literal of the model.
 OTHER_VALUE = Constant("(another value)")
 _TRUE = Constant(True)
-# Bindings of `let` can double the size of a condition at each level.
-_MAX_BINDING_DEPTH = 6
+# Each binding of `let` can multiply the size of a condition, so only this many nodes count.
+_MAX_NODE_COUNT = 200
 
 
 class _Atom(NamedTuple):
@@ -56,13 +56,15 @@ class Condition(NamedTuple):
 
     def admits_values(self, get_value: Lookup) -> bool:
         """Tell whether it can hold if the subjects have these values."""
-        results = (
-            part.admits_values(get_value)
-            if isinstance(part, Condition)
-            else _decide_atom(part, get_value) is not False
-            for part in self.parts
-        )
-        return all(results) if self.is_conjunction else any(results)
+        # A generator would double the depth of the stack, which a long `match` exhausts.
+        for part in self.parts:
+            if isinstance(part, Condition):
+                can_hold = part.admits_values(get_value)
+            else:
+                can_hold = _decide_atom(part, get_value) is not False
+            if can_hold != self.is_conjunction:
+                return can_hold
+        return self.is_conjunction
 
     def admits_value(self, cell: Cell, value: Constant) -> bool:
         return self.admits_values(lambda subject: value if subject == cell else None)
@@ -80,13 +82,13 @@ class Condition(NamedTuple):
 
     def _project(self, cell: Cell, value: Constant | None) -> bool | None:
         """Evaluate only the atoms that have `cell`. Return `None` if there is none."""
-        results = {
-            part._project(cell, value)
-            if isinstance(part, Condition)
-            else bool(_decide_atom(part, lambda s: value if s == cell else None))
-            for part in self.parts
-            if isinstance(part, Condition) or cell in part.subjects
-        } - {None}
+        results: set[bool | None] = set()
+        for part in self.parts:
+            if isinstance(part, Condition):
+                results.add(part._project(cell, value))
+            elif cell in part.subjects:
+                results.add(bool(_decide_atom(part, lambda s: value if s == cell else None)))
+        results.discard(None)
         return (all(results) if self.is_conjunction else any(results)) if results else None
 
     def iter_comparisons(self) -> Iterator[tuple[Subject, ...]]:
@@ -130,10 +132,10 @@ class Preconditions:
     def get_condition(self, step: Step) -> Condition:
         if not self._reached:
             poll = self.analysis.operation.poll
-            selection = [self._convert(poll.where, True, None, 0)] if poll and poll.where else []
+            selection = [self._convert(poll.where, True, None, [])] if poll and poll.where else []
             self._visit_block(self.analysis.operation.steps, (_join(True, selection),))
         if step.index not in self._conditions:
-            match = self._convert_match(step, True, 0) if isinstance(step, Write) else _ALWAYS
+            match = self._convert_match(step, True, []) if isinstance(step, Write) else _ALWAYS
             self._conditions[step.index] = _join(True, (self._reached[step.index], match))
         return self._conditions[step.index]
 
@@ -168,7 +170,7 @@ class Preconditions:
             return _NEVER
         if isinstance(step, If):
             taken, skipped = (
-                _join(True, [self._convert(step.condition, value, None, 0)])
+                _join(True, [self._convert(step.condition, value, None, [])])
                 for value in (True, False)
             )
             then_end = self._visit_block(step.then_steps, (*entry, taken))
@@ -179,46 +181,46 @@ class Preconditions:
         if isinstance(step, Transaction | Lock):
             return _join(False, ends[: 1 if getattr(step, "on_busy", ()) is None else 2])
         if isinstance(step, Insert) and step.on_conflict == "fail":
-            return _join(False, (self._convert_match(step, True, 0), *ends))
+            return _join(False, (self._convert_match(step, True, []), *ends))
         return _ALWAYS
 
-    def _convert_match(self, write: Write, is_matched: bool, depth: int) -> Condition:
+    def _convert_match(
+        self, write: Write, is_matched: bool, expanded: list[Expression]
+    ) -> Condition:
         is_insert = isinstance(write, Insert)
         if is_insert and not self.analysis.collect_tests(write)[0]:
             return _ALWAYS
         existence = self.analysis.create_cell(write, EXISTENCE)
         parts: list[Condition | _Atom] = [_Atom((existence,), _TRUE, is_matched != is_insert)]
         if write.where is not None:
-            parts.append(self._convert(write.where, is_matched, write, depth + 1))
+            parts.append(self._convert(write.where, is_matched, write, expanded))
         elif isinstance(write, Insert) and write.on_conflict == "update":
             return _ALWAYS
         return _join(is_matched != is_insert, parts)
 
     def _convert(
-        self, expression: Expression, value: bool, write: Write | None, depth: int
+        self, expression: Expression, value: bool, write: Write | None, expanded: list[Expression]
     ) -> Condition | _Atom:
         """Return the condition that `expression` has `value`. Its `row` is that of `write`.
 
-        Without `write`, that is the polled row.
+        Without `write`, that is the polled row. `expanded` collects the visited nodes.
         """
         flow = self.analysis.flow
-        expression = flow.resolve_binding(expression)
-        if depth <= _MAX_BINDING_DEPTH:
+        expanded.append(expression)
+        if len(expanded) <= _MAX_NODE_COUNT:
+            expression = flow.resolve_binding(expression)
             match expression:
                 case Unary("not", operand):
-                    return self._convert(operand, not value, write, depth)
+                    return self._convert(operand, not value, write, expanded)
                 case Binary("and" | "or" as operator, left, right):
-                    parts = (
-                        self._convert(side, value, write, depth + isinstance(side, Binding))
-                        for side in (left, right)
-                    )
+                    parts = (self._convert(side, value, write, expanded) for side in (left, right))
                     return _join((operator == "and") == value, parts)
                 case Binary("==" | "!=" as operator, Binding() as left, Constant(bool(literal))):
                     return self._convert(
-                        left, value == (literal == (operator == "==")), write, depth + 1
+                        left, value == (literal == (operator == "==")), write, expanded
                     )
                 case Binding(name) if isinstance(step := flow.find_definition(name), Write):
-                    return self._convert_match(step, value, depth)
+                    return self._convert_match(step, value, expanded)
         return self._convert_comparison(expression, value, write)
 
     def _convert_comparison(

@@ -24,7 +24,7 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
-from retrycheck.plan.data_flows import EXISTENCE, Use, is_marked_as_work
+from retrycheck.plan.data_flows import EXISTENCE, DataFlow, Use, is_marked_as_work
 from retrycheck.plan.footprints import Footprint, get_key
 from retrycheck.plan.hazards.cell_accesses import (
     AccessAnalysis,
@@ -34,6 +34,7 @@ from retrycheck.plan.hazards.cell_accesses import (
     order_write,
 )
 from retrycheck.plan.hazards.chains import Chains
+from retrycheck.plan.locks import describe_lock
 
 
 class Projection(NamedTuple):
@@ -111,7 +112,11 @@ def iter_projections(
                         is_same = _is_same_entity(cell, write.cell) and (
                             None not in cell.key or _has_same_key(analysis, reader, work)
                         )
-                        if is_source and is_same and cell != write.cell:
+                        is_own_row = cell.table == write.cell.table and write.cell.column in (
+                            EXISTENCE,
+                            cell.column,
+                        )
+                        if is_source and is_same and not is_own_row:
                             yield Projection(reader, cell, work, write)
 
 
@@ -182,8 +187,23 @@ def _has_same_key(analysis: AccessAnalysis, reader: Step, work: Step) -> bool:
 
 
 def _is_same_entity(source: Cell, target: Cell) -> bool:
-    parts = ({p for p in cell.key if not isinstance(p, Constant)} for cell in (source, target))
-    return next(parts) == next(parts)
+    """Tell whether all inputs that write `target` read the same `source`."""
+    parts = {part for part in source.key if not isinstance(part, Constant)}
+    return parts <= set(target.key) and (
+        bool(parts) or all(type(p) is Constant for p in target.key)
+    )
+
+
+def has_early_snapshot(flow: DataFlow, reader: Step) -> bool:
+    """Tell whether `reader` sees a snapshot of MySQL from before a wait for a lock."""
+    for transaction in (step for step in flow.steps if isinstance(step, Transaction)):
+        steps = list(iter_steps(transaction.steps))
+        if transaction.isolation == "mysql_repeatable_read" and reader in steps:
+            plain = [s for s in steps if isinstance(s, Read | PrefixRead) and not describe_lock(s)]
+            return reader in plain and any(
+                describe_lock(step) and plain[0].index < step.index < reader.index for step in steps
+            )
+    return False
 
 
 def _has_version_guard(
@@ -226,6 +246,8 @@ def _is_isolated(analysis: AccessAnalysis, reader: Step, work: Write | Call) -> 
     A snapshot aborts it. It waits for a write that has matched the source or the target before.
     """
     if isinstance(work, Call) or not isinstance(reader, Read | PrefixRead) or reader.lagging:
+        return False
+    if has_early_snapshot(analysis.flow, reader):
         return False
     for transaction in (step for step in analysis.flow.steps if isinstance(step, Transaction)):
         steps = list(iter_steps(transaction.steps))

@@ -1,7 +1,8 @@
 """Tests of a cell that only a provider's webhook changes, after the call that the test admits.
 
 The model does not say which messages answer a call. A subscriber of a topic without publishers is
-taken for such a reply if the call has sent the key of its row.
+taken for such a reply if the call has sent the key of its row. Another subscriber of the same
+message counts too.
 """
 
 from collections.abc import Iterator
@@ -25,7 +26,10 @@ def iter_provider_replies(chains: Chains, name: str) -> Iterator[Hazard]:
         for table in tables
         for writer, _ in profile.table_writers.get(table, ())
         if profile.service.operations[writer].topic
-        and not relations.feeders.get(profile.footprints[writer].input_channel)
+        and (
+            profile.footprints[writer].input_channel == footprint.input_channel
+            or not relations.feeders.get(profile.footprints[writer].input_channel)
+        )
     }
     if not webhooks:
         return
@@ -50,8 +54,8 @@ def iter_provider_replies(chains: Chains, name: str) -> Iterator[Hazard]:
             if reply := next((r for r in replies if _is_reply(first, call, cell, r, writes)), None):
                 reason = (
                     f"It tests {table} before its call of {call.target}, and only "
-                    f"{reply.stage.name} changes that row, on a message from outside the model. "
-                    "If that message answers the call, another input passes the same test until "
+                    f"{reply.stage.name} changes that row, in an attempt of its own. "
+                    "If its message belongs to the call, another input passes the same test until "
                     "then. Claim the row with a conditional write before the call, or give the "
                     "call the row's key. If the message is unrelated, `accept` this finding."
                 )
@@ -78,7 +82,9 @@ def _is_reply(
     """Tell whether `write` adds a value of `call`, or ends the tested state for good."""
     if write.is_increment and cell.column:
         value = get_assignments(write.step)[cell.column]
-        return not write.stage.analysis.flow.collect_fields([value]).isdisjoint(call.values)
+        fields = write.stage.analysis.flow.collect_fields([value])
+        is_sibling = write.stage.analysis.operation.topic == first.analysis.operation.topic
+        return (is_sibling and not write.has_test(write.cell)) or not fields.isdisjoint(call.values)
     condition = first.get_condition(call)
     return write.value is not None and all(
         each.value is not None and condition.can_fail_after(cell, each.value) for each in writes

@@ -54,6 +54,7 @@ from retrycheck.plan.hazards.preconditions import Preconditions
 from retrycheck.plan.hazards.projections import (
     Projection,
     can_project,
+    has_early_snapshot,
     iter_projections,
     iter_sent_projections,
 )
@@ -62,6 +63,7 @@ from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_eras
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
+from retrycheck.plan.locks import describe_lock
 from retrycheck.plan.routing_keys import find_nullable_field
 from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
@@ -295,6 +297,7 @@ class RemoteReads:
         for copier in dict.fromkeys(copiers if changer else ()):
             has_second_input = can_share_row(operation.input.identity, write.cell, write.cell)
             copies = [write] * has_second_input if is_sent else list_writes(copier, write.cell)
+            copies = [_remove_absent_lock(analysis.flow, work, each) for each in copies]
             relied = self._get_accesses(copier).relied
             is_reader = any((c.table, c.column) == (cell.table, cell.column) for c in relied)
             if copies and (is_reader or copier == operation.name):
@@ -317,7 +320,7 @@ class RemoteReads:
         """Its `reason` is empty if a lock or a member excludes `changes`, and else a stand-in."""
         target = get_step_target(dependent.work)
         hazard = functools.partial(Hazard, analysis.operation.name, "repeats_test", target)
-        is_lagging = self._can_lag(dependent)
+        is_lagging = self._can_lag(dependent) or has_early_snapshot(analysis.flow, dependent.reader)
         exclusions = (
             () if is_lagging else self._iter_exclusions(analysis, dependent, rival, changes)
         )
@@ -372,6 +375,16 @@ class RemoteReads:
                 ("pools", pool, "concurrency"): 1,
                 ("pools", pool, "handoff"): "exclusive",
             }
+
+
+def _remove_absent_lock(flow: DataFlow, work: Step, write: CellWrite) -> CellWrite:
+    """`for_update` locks nothing while the row that `work` would insert does not exist."""
+    if not isinstance(work, Insert) or any(
+        isinstance(step, Insert) and step.table == work.table for step in flow.steps[: work.index]
+    ):
+        return write
+    locks = (lock for lock in write.locks if lock.description != describe_lock(work))
+    return write._replace(locks=frozenset(locks))
 
 
 def _iter_dependent_writes(

@@ -1,4 +1,5 @@
 # expect s.a/recoverability: not_proven
+# expect u.b/recoverability: not_proven
 # Publish before the commit of an update; the subscriber queries the status and skips.
 topics:
   ship:
