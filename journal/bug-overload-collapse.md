@@ -11,6 +11,8 @@
   iteration of the loop. `TlsAcceptor` signs on threads, and skips a client that has closed. `RetrySchedule`
   spreads a submitter's retries at the rate of runs. The queue does not count what a submitter holds beyond
   a share against the others.
+  A test of this fix found that with a hard limit of 4,096 open files or fewer, one submitter's polls could
+  occupy every connection. The limit on requests in progress now follows that on connections.
 - **Test.** `tests/service/test_connections.py`, `tests/service/test_overload.py`,
   `tests/service/test_admission.py`, `tests/promises/test_under_faults.py`
 

@@ -15,7 +15,7 @@ import pytest
 
 from retrycheck.service.local_cluster.ports import HOST
 from tests.support.certificates import write_certificate
-from tests.support.cluster import wait_until
+from tests.support.cluster import get_metric, wait_until
 from tests.support.nodes import create_unique_files
 
 LIMIT = 16
@@ -110,6 +110,17 @@ def test_oldest_pending_sockets_are_closed_when_more_arrive_than_the_server_can_
     assert endpoint.call(endpoint.create_connection(), "GET", "/healthz")[0].status == 200
     closed = select.select(sockets, [], [], 0)[0]
     assert len(closed) >= 2 * LIMIT and sockets[-1] not in closed
+
+
+@pytest.mark.parametrize("endpoint", ["plain"], indirect=True)
+def test_polls_of_one_submitter_leave_connections_under_a_low_limit_on_open_files(endpoint):
+    endpoint.start_server("import resource\nresource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))")
+    run_id = endpoint.submit_run(endpoint.create_connection())[1]["id"]
+    for _ in range(150):
+        endpoint.send_request(endpoint.create_connection(), "GET", f"/v1/runs/{run_id}?wait=60")
+    name = "retrycheck_http_requests_total"
+    wait_until(lambda: get_metric(endpoint.server.url, name, status="429") > 0, 30)
+    assert get_metric(endpoint.server.url, name, route="get_run", status="200") == 0
 
 
 def test_refusal_with_a_long_hint_closes_its_connection(endpoint):

@@ -29,7 +29,10 @@ _LOGGER = logging.getLogger(__name__)
 def create_application(
     handlers: Handlers, authenticator: Authenticator, metrics: Metrics, listener: Listener
 ) -> web.Application:
-    throttle, retries = Throttle(), RetrySchedule(handlers.get_runs_per_second)
+    throttle, retries = (
+        Throttle(listener.request_limit),
+        RetrySchedule(handlers.get_runs_per_second),
+    )
 
     def guard_handler(route: Route, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:

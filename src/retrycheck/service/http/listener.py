@@ -17,14 +17,13 @@ from collections.abc import Iterator
 
 from aiohttp import web
 
-from retrycheck.service.http.throttle import IN_PROGRESS_BYTES, REQUEST_OVERHEAD_BYTES
+from retrycheck.service.http.throttle import IN_PROGRESS_REQUEST_COUNT
 from retrycheck.service.http.tls import TlsAcceptor
 from retrycheck.service.tasks import TaskSet
 
 # The connections without a request in progress, including those in their handshake.
 MAX_IDLE_CONNECTION_COUNT = 1024
-# The throttle refuses requests before they occupy every connection.
-MAX_CONNECTION_COUNT = IN_PROGRESS_BYTES // REQUEST_OVERHEAD_BYTES + MAX_IDLE_CONNECTION_COUNT
+MAX_CONNECTION_COUNT = IN_PROGRESS_REQUEST_COUNT + MAX_IDLE_CONNECTION_COUNT
 MAX_PENDING_SOCKET_COUNT = 2048
 
 # An iteration of the event loop starts one socket, and one more for each such part of its duration.
@@ -48,6 +47,10 @@ class Listener:
         descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
         self._connection_limit = min(MAX_CONNECTION_COUNT, descriptor_count // 2)
         self._pending_limit = min(MAX_PENDING_SOCKET_COUNT, descriptor_count // 8)
+        # The requests in progress that leave connections for refusals and probes.
+        self.request_limit = (
+            self._connection_limit * IN_PROGRESS_REQUEST_COUNT // MAX_CONNECTION_COUNT
+        )
         self._pending = deque[socket.socket]()
         self._has_pending = asyncio.Event()
         self._idle = OrderedDict[_Connection, None]()

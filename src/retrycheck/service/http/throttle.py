@@ -16,6 +16,7 @@ REQUEST_BURST_COUNT = 2000
 IN_PROGRESS_BYTES = 256 * 2**20
 # What a request counts as in addition to its body: its buffers, its task and its connection.
 REQUEST_OVERHEAD_BYTES = 2**16
+IN_PROGRESS_REQUEST_COUNT = IN_PROGRESS_BYTES // REQUEST_OVERHEAD_BYTES
 # The submissions, publications and uploads in progress. Each waits for the store.
 IN_PROGRESS_WRITE_COUNT = 512
 # Beyond a burst of refusals, clients return as fast as runs end, but at least at the minimum rate.
@@ -68,7 +69,10 @@ class RetrySchedule:
 
 
 class Throttle:
-    def __init__(self) -> None:
+    def __init__(self, request_limit: int = IN_PROGRESS_REQUEST_COUNT) -> None:
+        self._request_limit = request_limit
+        self._request_counts = Counter[str]()
+        self._total_request_count = 0
         self._held_bytes = Counter[str]()
         self._total_bytes = 0
         self._write_counts = Counter[str]()
@@ -86,9 +90,13 @@ class Throttle:
             IN_PROGRESS_BYTES,
             retry_after_seconds=1,
         )
+        counts = (self._request_counts[submitter], self._total_request_count)
+        check_share("requests in progress", *counts, self._request_limit, retry_after_seconds=1)
         if is_write:
             counts = (self._write_counts[submitter], self._total_write_count)
             check_share("submissions in progress", *counts, IN_PROGRESS_WRITE_COUNT, 1)
+        self._request_counts[submitter] += 1
+        self._total_request_count += 1
         self._write_counts[submitter] += is_write
         self._total_write_count += is_write
         cost = body_bytes + REQUEST_OVERHEAD_BYTES
@@ -97,6 +105,8 @@ class Throttle:
         try:
             yield
         finally:
+            self._request_counts[submitter] -= 1
+            self._total_request_count -= 1
             self._held_bytes[submitter] -= cost
             self._total_bytes -= cost
             self._write_counts[submitter] -= is_write
