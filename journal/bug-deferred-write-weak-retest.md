@@ -5,4 +5,4 @@
 - **Cause.** Any test of the column counted as a repeated test, and any lock on the row as held.
 - **Fix.** The condition of the later write is evaluated with the rival's value. The other shapes are added to the hazards.
 - **Also.** Chained `let` bindings made the conversion of a condition exponential, and a `match` of 150 cases exhausted the stack. A condition now expands to 200 nodes, and the rest is opaque.
-- **Test.** `tests/bugs/races/deferred_write_weak_retest`, `tests/plan/test_preconditions.py`.
+- **Test.** `tests/bugs/races/deferred_write_weak_retest`, `tests/plan/test_deferred_writes.py`.

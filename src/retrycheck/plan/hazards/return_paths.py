@@ -15,7 +15,7 @@ from retrycheck.plan.index import Relations
 from retrycheck.schema.requirements import get_service_name
 
 _SHORT_PATH_LENGTH = 3
-_MAX_FULL_ANCESTOR_COUNT = 32
+_MAX_OPERATION_COUNT = 32
 
 
 class _Node(NamedTuple):
@@ -35,18 +35,25 @@ class ReturnPaths:
     def collect_operations(self, source: str, writer: str) -> set[str]:
         """Return the operations after `source` on its paths to `writer`, which is among them.
 
-        If more than `_MAX_FULL_ANCESTOR_COUNT` operations lead to `writer`, a path counts only if
-        it is a shortest one, or has at most `_SHORT_PATH_LENGTH` sends.
+        If these are more than `_MAX_OPERATION_COUNT`, a path counts only if it is a shortest one,
+        or has at most `_SHORT_PATH_LENGTH` sends.
         """
         distances = self._get_distances(writer)
         if source not in distances:
             return set()
-        found, level = set[str](), {source}
-        is_small = len(distances) <= _MAX_FULL_ANCESTOR_COUNT
-        length = max(distances[source], _SHORT_PATH_LENGTH, len(distances) * is_small)
+        found = self._follow_paths(source, writer, len(distances) + 1)
+        if len(found) <= _MAX_OPERATION_COUNT:
+            return found
+        return self._follow_paths(source, writer, max(distances[source], _SHORT_PATH_LENGTH))
+
+    def _follow_paths(self, source: str, writer: str, length: int) -> set[str]:
+        """Return the operations after `source` on the paths of at most `length` sends."""
+        distances, found, level = self._distances[writer], set[str](), {source}
         for remaining in reversed(range(length)):
-            successors = set[str]().union(*(self._successors[name] for name in level))
+            successors = set[str]().union(*(self._successors[name] for name in level)) - found
             level = {n for n in successors if n == writer or distances.get(n, inf) <= remaining}
+            if not level:
+                break
             found |= level
         return found
 
