@@ -82,7 +82,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `separates_keys` | a subscriber | an external, whose keys no other service sends |
     | `owns_keys` | a caller | an `overwrite` external, whose keys no other service sends |
     | `keeps_values` | a caller | a target, for which a retry reads the same values |
-    | `owns_marks` | a receiver | a target, whose work no other mark or early mark skips |
+    | `owns_marks` | a receiver | a target, whose work no wrong mark or fault of a callee skips |
     | `arrives_in_order` | a request, whose callers exclude early inputs | the same |
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
     | `reads_writes` | a reader | a table or a callee, whose lag changes none of its work |

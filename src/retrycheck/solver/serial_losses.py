@@ -2,9 +2,13 @@
 
 from collections.abc import Iterator
 from itertools import product
+from typing import NamedTuple
 
-from retrycheck.model.steps import Call, Delete, Insert, Publish, Write
+from retrycheck.model.expressions import Fresh
+from retrycheck.model.steps import Call, Delete, Insert, Publish, Update, Write, get_expressions
 from retrycheck.model.targets import get_qualified_target
+from retrycheck.plan.data_flows import DataFlow
+from retrycheck.plan.footprints import get_key
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import InputList
 from retrycheck.semantics.losses.candidates import Candidates, Sweeper, has_arithmetic
@@ -12,11 +16,11 @@ from retrycheck.semantics.losses.serial_slices import create_serial_slice
 from retrycheck.semantics.losses.shared_marks import Rival
 from retrycheck.semantics.properties.findings import get_step_target
 from retrycheck.semantics.properties.labels import create_work_label
-from retrycheck.solver.activities import Activity
+from retrycheck.solver.activities import Activity, is_read_only
 from retrycheck.solver.serial_runs import Output, SerialRuns, list_outputs
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
-from retrycheck.symbolic.values import NamedValues
+from retrycheck.symbolic.values import NULL, NamedValues
 
 _OWN, _OTHER = 0, 1
 _RELATION_TEXTS = {
@@ -26,6 +30,14 @@ _RELATION_TEXTS = {
     "same row": "for the same polled row",
     "same key": "for another input with the same key",
 }
+
+
+class _Meeting(NamedTuple):
+    """If `is_met`, the checked input accesses what a peer's `mark` has written or erased."""
+
+    mark: Output
+    is_erasure: bool
+    is_met: Term
 
 
 def describe_serial_loss(slice_: Slice, candidates: Candidates) -> str | None:
@@ -43,17 +55,48 @@ def _iter_reasons(slice_: Slice, candidates: Candidates) -> Iterator[str | None]
         yield _describe_erased_job(slice_, sweeper)
     for rival in candidates.rivals:
         yield _describe_shared_mark(slice_, rival)
-    for peer, pairs in candidates.twin_steps:
-        yield _describe_twin_work(slice_, peer, pairs)
+    for name in candidates.erasers:
+        yield _describe_erasing_peer(slice_, name)
+    for name in candidates.earlier_callers:
+        yield _describe_loss_after_call(slice_, name)
+    for name, pairs in candidates.twin_steps:
+        topics = {each.topic for each in slice_.peers if each.name == name}
+        can_share_message = slice_.operation.topic in topics - {None}
+        for message_index in (1, 0)[: 1 + can_share_message]:
+            inputs = InputList((slice_.operation.name, name), (0, message_index))
+            yield _describe_twin_work(slice_, inputs, pairs)
 
 
 def _list_work(*activities: Activity) -> list[Output]:
     return [each for one in activities for each in list_outputs(one) if not each.step.bookkeeping]
 
 
-def _has_finished(activity: Activity) -> Term:
-    """Return whether the attempt returns, without `rejected` or `abandoned`."""
-    returns = (r for r in activity.run.returns if not (r.step.rejected or r.step.abandoned))
+def _list_work_with_queries(activity: Activity) -> list[Output]:
+    """The answer of a query stands for the values of its request, as each run has its own."""
+    run, flow = activity.run, DataFlow(activity.run.operation)
+    queries = [each for each in run.sends if is_read_only(each) or each.step.bookkeeping]
+    outputs = []
+    for work in _list_work(activity):
+        indexes = {use.step_index for use in flow.collect_uses(get_expressions(work.step))}
+        arguments = {
+            f"{name} of step {query.step.index}": run.terms.select_value(
+                query.event.condition, value, NULL
+            )
+            for query in queries
+            if query.step.index in indexes and isinstance(work.step, Call | Publish)
+            for name, value in query.values.items()
+        }
+        outputs.append(work._replace(values={**work.values, **arguments}))
+    return outputs
+
+
+def _has_finished(activity: Activity, can_reject: bool = False) -> Term:
+    """Return whether the attempt returns without `abandoned`, and rejects only if it can."""
+    returns = (
+        each
+        for each in activity.run.returns
+        if not each.step.abandoned and (can_reject or not each.step.rejected)
+    )
     return activity.run.terms.disjoin(*[each.condition for each in returns])
 
 
@@ -74,9 +117,10 @@ def _has_work_on(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
 def _describe_erased_value(slice_: Slice) -> str | None:
     """Compare one attempt with one that crashes and its retry."""
     runs = SerialRuns(slice_, InputList((slice_.operation.name,), (0,)))
-    (single,), (crashed, retry) = runs.add_run([_OWN]), runs.add_run([_OWN, _OWN], can_crash=True)
-    terms, retried, outputs = runs.terms, _list_work(retry), _list_work(crashed, retry)
-    for work in _list_work(single):
+    (single,), (crashed, retry) = runs.add_run([_OWN]), runs.add_run([_OWN, _OWN], crash_index=0)
+    terms, retried = runs.terms, _list_work_with_queries(retry)
+    outputs = _list_work_with_queries(crashed) + retried
+    for work in _list_work_with_queries(single):
         reason = _describe_other_values("a retry", work)
         runs.add_case(reason, _is_missing(runs, work, outputs), _has_work_on(runs, work, retried))
     # A sum that is added twice changes the later values too, and is a finding of idempotency.
@@ -91,7 +135,7 @@ def _describe_erased_value(slice_: Slice) -> str | None:
 def _describe_erased_job(slice_: Slice, sweeper: Sweeper) -> str | None:
     """Compare one attempt with one that crashes, and whose row `sweeper` then selects."""
     runs = SerialRuns(slice_, InputList((slice_.operation.name, sweeper.operation), (0, 1)))
-    (single,), (crashed, poll) = runs.add_run([_OWN]), runs.add_run([_OWN, _OTHER], can_crash=True)
+    (single,), (crashed, poll) = runs.add_run([_OWN]), runs.add_run([_OWN, _OTHER], crash_index=0)
     terms, selection = runs.terms, poll.run.statements[0]
     for work in (each for each in _list_work(single) if each.step.index in sweeper.step_indexes):
         label = create_work_label(work.step)
@@ -106,6 +150,53 @@ def _describe_erased_job(slice_: Slice, sweeper: Sweeper) -> str | None:
         if isinstance(each.step, Write) and each.step.table == selection.step.table
     )
     return runs.find_case(_has_finished(single), _has_finished(poll), terms.disjoin(*is_own_row))
+
+
+def _describe_erasing_peer(slice_: Slice, name: str) -> str | None:
+    """Compare one attempt with one that gives `name` an input and crashes, and its retry."""
+    runs = SerialRuns(slice_, InputList((slice_.operation.name, name), (0, 1)))
+    (single,), (crashed, peer, retry) = (
+        runs.add_run([_OWN]),
+        runs.add_run([_OWN, _OTHER, _OWN], crash_index=0),
+    )
+    terms, outputs = runs.terms, _list_work(crashed, peer, retry)
+    for work in _list_work(single):
+        reason = (
+            f"After a crash, {name} can run before the retry, and delete or clear what that needs "
+            f"for its step on {get_step_target(work.step)}. Do that step before the write or "
+            f"publish that starts {name}, or store its values under the input's identity."
+        )
+        if not isinstance(work.step, Update | Delete):
+            is_replaced = _has_work_on(runs, work, _list_work(peer))
+            runs.add_case(reason, _is_missing(runs, work, outputs), -is_replaced)
+    if peer.run.operation.topic is not None:
+        is_caused = _is_sent(runs, crashed, peer)
+    else:
+        (alone,) = runs.add_run([_OTHER])
+        is_caused = -terms.disjoin(*[each.is_work for each in list_outputs(alone)])
+    finished = map(_has_finished, (single, peer, retry))
+    return runs.find_case(*finished, is_caused, -_has_expired(peer))
+
+
+def _describe_loss_after_call(slice_: Slice, name: str) -> str | None:
+    """Compare one attempt with one that crashes and its retry, all after an input of `name`."""
+    runs = SerialRuns(slice_, InputList((slice_.operation.name, name), (0, 1)))
+    peer, single = runs.add_run([_OTHER, _OWN])
+    _, crashed, retry = runs.add_run([_OTHER, _OWN, _OWN], crash_index=1)
+    outputs = _list_work(crashed, retry)
+    for work in _list_work(single):
+        reason = (
+            f"If a `lookup` finds the call of {name}, a crash can make the retry skip the work on "
+            f"{get_step_target(work.step)}. Write the mark that the retry tests after that work."
+        )
+        runs.add_case(reason, work.is_work, -_has_work_on(runs, work, outputs))
+    return runs.find_case(*map(_has_finished, (peer, single, retry)))
+
+
+def _has_expired(activity: Activity) -> Term:
+    """A poller that waits for a deadline is meant to take a row from other operations."""
+    terms, expirations = activity.run.terms, activity.run.expirations
+    return terms.disjoin(*[terms.conjoin(e.is_evaluated, e.is_expired) for e in expirations])
 
 
 def _describe_other_values(reader: str, work: Output) -> str:
@@ -125,63 +216,80 @@ def _describe_shared_mark(slice_: Slice, rival: Rival) -> str | None:
     terms, second_work, outputs = runs.terms, _list_work(second), _list_work(peer, second)
     is_idle = -terms.disjoin(*[each.is_work for each in second_work])
     is_same_kind = rival.relation == "same key" and rival.operation == slice_.operation.name
-    marks = list(_iter_met_marks(runs, rival, single, peer, second))
+    meetings = list(_iter_meetings(runs, rival, single, peer, second))
     for work in _list_work(single):
-        is_lost = _is_missing(runs, work, outputs)
-        if is_same_kind:
-            is_lost = terms.conjoin(is_lost, -_has_work_on(runs, work, outputs))
+        is_missing = _is_missing(runs, work, outputs)
         is_skipped = -terms.disjoin(*[e.is_executed for e in second_work if e.step is work.step])
-        for mark, is_met in marks:
-            # Otherwise the row can be one that either operation creates if it is absent.
-            is_inbox = mark.bookkeeping or not isinstance(mark, Insert)
-            runs.add_case(
-                _describe_mark(rival, mark, work),
-                is_met,
-                is_lost,
-                TRUE if isinstance(mark, Delete) else is_skipped,
-                TRUE if is_inbox and rival.relation != "same key" else is_idle,
-            )
-    is_related = _relate_inputs(runs, rival, single, peer)
-    return runs.find_case(*map(_has_finished, (single, peer, second)), is_related)
+        for mark, is_erasure, is_met in meetings:
+            conditions = [is_met, is_missing, TRUE if is_erasure else is_skipped]
+            if rival.relation == "same key" or not (is_erasure or _is_inbox(mark)):
+                conditions.append(is_idle)
+            # Once for each entity is a plausible rule, but not for the amounts added to it.
+            is_amount = has_arithmetic(work.step) and get_key(work.step) == get_key(mark.step)
+            if is_same_kind and not is_amount:
+                conditions.append(-_has_work_on(runs, work, outputs))
+            runs.add_case(_describe_mark(rival, mark, is_erasure, work), *conditions)
+    can_reject = rival.relation != "same key" or slice_.operation.topic is not None
+    finished = _has_finished(single), _has_finished(peer), _has_finished(second, can_reject)
+    return runs.find_case(*finished, _relate_inputs(runs, rival, single, peer))
 
 
-def _describe_mark(rival: Rival, mark: Write, work: Output) -> str:
-    relation, target = _RELATION_TEXTS[rival.relation], get_step_target(work.step)
-    if isinstance(mark, Delete):
-        return (
-            f"{rival.operation} deletes a row of {mark.table} {relation}, so it can run first, and "
-            f"this operation then lacks that row for its work on {target}. Delete the row after "
-            "both have finished, or give each operation a row of its own."
-        )
+def _is_inbox(mark: Output) -> bool:
+    """A new row with data can instead be one that either operation creates if it is absent."""
+    step = mark.step
     return (
-        f"{rival.operation} writes the same row of {mark.table} {relation}, so this operation can "
-        f"take its input for a duplicate and skip its work on {target}. Give each kind of work its "
-        "own mark: add a literal to the key, or use another column or table."
-    ) + " If only the first input is meant to win, store a literal that names it." * (
-        rival.relation in ("same key", "same row")
+        step.bookkeeping
+        or not isinstance(step, Insert)
+        or all(isinstance(each, Fresh) for each in step.values.values())
     )
 
 
-def _iter_met_marks(
+def _describe_mark(rival: Rival, mark: Output, is_erasure: bool, work: Output) -> str:
+    relation, target = _RELATION_TEXTS[rival.relation], get_step_target(work.step)
+    row = f"{'key' if isinstance(mark.step, Call) else 'row'} of {get_step_target(mark.step)}"
+    if is_erasure:
+        return (
+            f"{rival.operation} deletes or clears a {row} {relation}, so it can run first, and "
+            f"this operation then lacks that row for its work on {target}. Do that after both have "
+            "finished, or put the values into the message."
+        )
+    reason = (
+        f"{rival.operation} writes the same {row} {relation}, so this operation can take its "
+        f"input for a duplicate and skip its work on {target}. Give each piece of work its own "
+        "mark: add a literal or the identity to the key, or use another column or table."
+    )
+    if rival.relation in ("same key", "same row"):
+        reason += (
+            " If only the first input is meant to win, store a literal that names it, or give "
+            "`idempotency` that `key`."
+        )
+    return reason
+
+
+def _iter_meetings(
     runs: SerialRuns, rival: Rival, single: Activity, peer: Activity, second: Activity
-) -> Iterator[tuple[Write, Term]]:
-    """Yield each mark of `peer`, and whether `second` meets it, as `single` would write it."""
-    terms, own_marks = runs.terms, {each.step.index: each for each in list_outputs(single)}
-    statements = [*second.run.statements, *(each.read for each in second.run.prefix_reads)]
+) -> Iterator[_Meeting]:
+    terms, run = runs.terms, second.run
+    statements = (*run.statements, *(each.read for each in run.prefix_reads))
+    accesses = [(each.step.table, each.event, each.key) for each in statements]
+    accesses += ((each.step.target, each.event, each.key) for each in run.sends)
+    own_marks = {e.step.index: e for e in list_outputs(single) if isinstance(e.step, Write)}
     for index, other in product(dict(rival.marks), list_outputs(peer)):
-        if not isinstance(other.step, Write) or (index, other.step.index) not in rival.marks:
+        if (index, other.step.index) not in rival.marks:
             continue
-        accesses = [
-            terms.conjoin(e.event.condition, terms.equate_keys(e.key, other.key[: len(e.key)]))
-            for e in statements
-            if e.step.table == other.step.table
-        ]
-        conditions = [other.is_work, terms.disjoin(*accesses)]
+        is_accessed = (
+            terms.conjoin(event.condition, terms.equate_keys(key, other.key[: len(key)]))
+            for target, event, key in accesses
+            if target == get_step_target(other.step)
+        )
+        conditions = [other.is_work, terms.disjoin(*is_accessed)]
         if own := own_marks.get(index):
             conditions += own.is_work, terms.equate_keys(own.key, other.key)
-            if not (isinstance(own.step, Insert) and isinstance(other.step, Insert)):
-                conditions.append(runs.equate_outputs(own, other))
-        yield other.step, terms.conjoin(*conditions)
+            are_inserts = isinstance(own.step, Insert) and isinstance(other.step, Insert)
+            if not are_inserts and rival.relation != "same message":
+                conditions.append(runs.equate_common_values(own, other))
+        is_erasure = isinstance(other.step, Delete) or (not own and isinstance(other.step, Update))
+        yield _Meeting(other, is_erasure, terms.conjoin(*conditions))
 
 
 def _relate_inputs(runs: SerialRuns, rival: Rival, single: Activity, peer: Activity) -> Term:
@@ -191,13 +299,8 @@ def _relate_inputs(runs: SerialRuns, rival: Rival, single: Activity, peer: Activ
     if rival.relation == "callee":
         return _is_sent(runs, single, peer)
     if rival.relation == "same row":
-        # A poller that waits for a deadline is meant to take the row from the other.
-        is_late = [
-            terms.conjoin(each.is_evaluated, each.is_expired)
-            for each in (*single.run.expirations, *peer.run.expirations)
-        ]
         is_same_row = terms.equate_named(fields[_OWN], fields[_OTHER])
-        return terms.conjoin(is_same_row, -terms.disjoin(*is_late))
+        return terms.conjoin(is_same_row, -_has_expired(single), -_has_expired(peer))
     # Two handlers may be meant to do the same work, so their data is equal wherever it can be.
     own, other = single.run.operation, peer.run.operation
     if own is other or rival.relation != "same key":
@@ -237,11 +340,13 @@ def _is_sent(runs: SerialRuns, sender: Activity, receiver: Activity) -> Term:
     )
 
 
-def _describe_twin_work(slice_: Slice, peer: str, pairs: tuple[tuple[int, int], ...]) -> str | None:
+def _describe_twin_work(
+    slice_: Slice, inputs: InputList, pairs: tuple[tuple[int, int], ...]
+) -> str | None:
     """Compare the two orders of two inputs with a run in which the first one is repeated last."""
-    runs = SerialRuns(slice_, InputList((slice_.operation.name, peer), (0, 1)))
+    runs, peer = SerialRuns(slice_, inputs), inputs.operations[_OTHER]
     own_first, peer_first = runs.add_run([_OWN, _OTHER]), runs.add_run([_OTHER, _OWN])
-    _, between, repeated = runs.add_run([_OWN, _OTHER, _OWN], can_crash=True)
+    _, between, repeated = runs.add_run([_OWN, _OTHER, _OWN], crash_index=0)
     terms = runs.terms
     orders = ((repeated, between), own_first, peer_first[::-1])
     work = [[{e.step.index: e for e in _list_work(one)} for one in order] for order in orders]

@@ -39,7 +39,7 @@ class Output(NamedTuple):
 
 
 class _SharedChooser(FreeChooser):
-    """Makes the same choices in each attempt of one input, and lets no call meet a fault."""
+    """Makes the same choices in each attempt of one input. Only one that `can_crash` has faults."""
 
     def __init__(self, terms: Formulas) -> None:
         super().__init__(terms)
@@ -48,7 +48,7 @@ class _SharedChooser(FreeChooser):
 
     def choose(self, site: Site, outcomes: Sequence[str]) -> Term:
         if site.kind in _CALL_FAULT_KINDS:
-            return FALSE
+            return super().choose(site, outcomes) if self.can_crash else FALSE
         if site not in self._choices:
             self._choices[site] = super().choose(site, outcomes)
         return self._choices[site]
@@ -70,13 +70,19 @@ class SerialRuns:
         self._cases: dict[str, Term] = {}
         self._solver = LazySolver(self.terms, Budget(search.limits.solver_resource_count))
 
-    def add_run(self, input_indexes: Sequence[int], can_crash: bool = False) -> list[Activity]:
-        """Return one attempt for each of `input_indexes`. With `can_crash`, the first one can."""
-        world = World(self.scenario)
+    def add_run(self, input_indexes: Sequence[int], crash_index: int = -1) -> list[Activity]:
+        """Return one attempt for each of `input_indexes`.
+
+        The one at `crash_index` can crash, or fail after a fault of a call that does work.
+        """
+        world, terms = World(self.scenario), self.terms
         for phase, index in enumerate(input_indexes):
-            self._choosers[index].can_crash = can_crash and phase == 0
+            self._choosers[index].can_crash = phase == crash_index
             timeline = world.add_timeline(index, TRUE, phase=phase, is_alone=True)
-            Attempt(world, index, "baseline", timeline, self._choosers[index])
+            run = Attempt(world, index, "baseline", timeline, self._choosers[index]).run
+            for send in run.sends:
+                has_fault = terms.disjoin(send.is_timed_out, send.is_transient)
+                world.exclude(send.event.condition, has_fault, -run.is_failed)
         self._worlds.append(world)
         return list(map(Activity, world.attempts))
 
@@ -108,13 +114,19 @@ class SerialRuns:
         return self.terms.disjoin(self.terms.equate_values(first, second), are_generated)
 
     def equate_outputs(self, first: Output, second: Output) -> Term:
-        """Compare the keys, and the values that both outputs have."""
+        """Return whether `second` can stand for `first`. A write needs each of its columns."""
         if get_qualified_target(first.step) != get_qualified_target(second.step):
             return FALSE
-        if len(first.key) != len(second.key):
+        has_columns = (
+            not isinstance(first.step, Write) or first.values.keys() <= second.values.keys()
+        )
+        if len(first.key) != len(second.key) or not has_columns:
             return FALSE
-        pairs = [(v, second.values[n]) for n, v in first.values.items() if n in second.values]
-        pairs += zip(first.key, second.key, strict=True)
+        are_equal = map(self.equate_values, first.key, second.key)
+        return self.terms.conjoin(*are_equal, self.equate_common_values(first, second))
+
+    def equate_common_values(self, first: Output, second: Output) -> Term:
+        pairs = ((v, second.values[n]) for n, v in first.values.items() if n in second.values)
         return self.terms.conjoin(*[self.equate_values(*pair) for pair in pairs])
 
 

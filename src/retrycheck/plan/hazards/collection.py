@@ -9,6 +9,7 @@ from retrycheck.plan.hazards.call_cycles import (
     list_transitive_callees,
 )
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
+from retrycheck.plan.hazards.fault_answers import FaultAnswers
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
 from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
@@ -38,6 +39,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
     finder = RouteFinder(relations.profiles, relations.sending_services)
     uncommitted_rows = UncommittedRows(finder)
     remote_marks = RemoteMarks(relations, finder)
+    fault_answers = FaultAnswers(relations)
 
     def has_lagging_read(operation: str) -> bool:
         steps = finder.get_profile(operation).footprints[operation].steps
@@ -59,6 +61,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
             early_inputs = relations.facts.get(("operations", name, "early_inputs"))
             yield from uncommitted_rows.iter_early_queries(name, early_inputs)
         yield from remote_marks.iter_hazards(name)
+        yield from fault_answers.iter_hazards(profile, name)
         yield from iter_repeated_jobs(relations, finder, name)
         yield from _iter_partial_identities(relations, profile, name)
         yield from iter_shared_lookups(relations, name)

@@ -49,21 +49,16 @@ def iter_erased_results(
     """A callee returns what it then overwrites, and later work uses that result."""
     for work, use in _iter_sent_uses(externals, analysis):
         call = analysis.flow.steps[use.step_index]
-        if isinstance(call, Call) and call.calls_operation:
-            profile = profiles[get_service_name(call.target)]
-            operation, flow = (
-                profile.service.operations[call.target],
-                profile.get_data_flow(call.target),
+        if not (isinstance(call, Call) and call.calls_operation):
+            continue
+        if _erases_member(profiles, call.target, use.member, frozenset()):
+            target = get_qualified_target(work)[1]
+            reason = (
+                f"{call.target} overwrites what it returns as {use.member}, so a retry after "
+                f"a crash gets another value for its step on {target}. Let the callee store "
+                "that value under the request's identity, and return it for a repeat."
             )
-            callee = AccessAnalysis(operation, flow, profile.service.tables, {})
-            if _erases_member(callee, use.member):
-                target = get_qualified_target(work)[1]
-                reason = (
-                    f"{call.target} overwrites what it returns as {use.member}, so a retry after "
-                    f"a crash gets another value for its step on {target}. Let the callee store "
-                    "that value under the request's identity, and return it for a repeat."
-                )
-                yield Hazard(analysis.operation.name, "keeps_values", target, reason)
+            yield Hazard(analysis.operation.name, "keeps_values", target, reason)
 
 
 def _iter_sent_uses(
@@ -86,12 +81,25 @@ def _can_erase(analysis: AccessAnalysis, step: Step, cell: Cell) -> bool:
     )
 
 
-def _erases_member(callee: AccessAnalysis, member: str) -> bool:
-    """Tell whether each `return` that takes `member` from a row has overwritten that since."""
-    flow = callee.flow
+def _erases_member(
+    profiles: Mapping[str, ServiceProfile], name: str, member: str, callers: frozenset[str]
+) -> bool:
+    """Tell whether each `return` that takes `member` from a row or a callee has lost that since."""
+    profile = profiles[get_service_name(name)]
+    flow = profile.get_data_flow(name)
+    callee = AccessAnalysis(profile.service.operations[name], flow, profile.service.tables, {})
+
+    def is_forwarded(value: Expression) -> bool:
+        return any(
+            isinstance(call := flow.steps[use.step_index], Call)
+            and call.calls_operation
+            and call.target not in callers
+            and _erases_member(profiles, call.target, use.member, callers | {name})
+            for use in flow.collect_uses([value])
+        )
 
     def is_erased(step: Return, value: Expression) -> bool:
-        return any(
+        return is_forwarded(value) or any(
             _can_erase(callee, eraser, cell)
             for use in flow.collect_uses([value])
             for eraser in flow.steps[use.step_index + 1 : step.index]
@@ -103,6 +111,6 @@ def _erases_member(callee: AccessAnalysis, member: str) -> bool:
         (step, step.values[member])
         for step in flow.steps
         if isinstance(step, Return) and not step.rejected and member in step.values
-        if callee.collect_cells([step.values[member]])
+        if callee.collect_cells([step.values[member]]) or is_forwarded(step.values[member])
     ]
     return bool(returns) and all(is_erased(*each) for each in returns)

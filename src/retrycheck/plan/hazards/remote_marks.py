@@ -1,6 +1,6 @@
 """Marks of work done that no slice shows to be shared or early: see docs/serial-runs.md."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterable, Iterator
 from itertools import product
 
 from retrycheck.model.expressions import (
@@ -52,7 +52,7 @@ class RemoteMarks:
         for step in footprint.steps:
             if isinstance(step, Call) and step.calls_operation and step.binding:
                 yield from self._iter_callee_marks(name, step)
-            elif isinstance(step, Insert) and footprint.input_channel.is_topic:
+            elif isinstance(step, Insert) and profile.service.operations[name].poll is None:
                 is_inbox = step.bookkeeping or all(type(v) is Fresh for v in step.values.values())
                 if is_inbox and profile.service.tables[step.table].unique:
                     yield from self._iter_shared_identifiers(name, step)
@@ -60,13 +60,9 @@ class RemoteMarks:
     def _get_flow(self, name: str) -> DataFlow:
         return self._finder.get_profile(name).get_data_flow(name)
 
-    def _list_work(self, name: str) -> list[_Work]:
-        steps, externals = self._get_flow(name).steps, self._relations.externals
-        return [s for s in steps if isinstance(s, _Work) and can_do_work(s, externals)]
-
     def _select_unshared(self, work: list[_Work], peer: str) -> list[_Work]:
-        targets = set(map(get_qualified_target, self._list_work(peer)))
-        return [step for step in work if get_qualified_target(step) not in targets]
+        shared = list(map(_describe_work, _list_work(self._relations, peer)))
+        return [step for step in work if _describe_work(step) not in shared]
 
     def _get_row(self, called: CalledStep) -> _Row:
         assert isinstance(called.step, TableStatement)
@@ -76,7 +72,7 @@ class RemoteMarks:
     def _iter_callee_marks(self, name: str, test: Call) -> Iterator[Hazard]:
         """The status of `test` makes the operation skip work once it has written some row."""
         flow = self._get_flow(name)
-        if not any(flow.depends_on(step, test) for step in self._list_work(name)):
+        if not any(flow.depends_on(step, test) for step in _list_work(self._relations, name)):
             return
         steps = [e for e in self._finder.iter_called_steps(name) if e.operation != name]
         statements = [e for e in steps if isinstance(e.step, TableStatement)]
@@ -88,7 +84,12 @@ class RemoteMarks:
                 if each.entry is test and each.operation == test.target
                 if self._get_row(each) == row
             ]
-            skipped = self._list_skipped_work(name, test, tests, mark.step) if tests else []
+            if not tests:
+                continue
+            callee = self._get_flow(test.target)
+            reached = collect_reached_steps(callee, _bind_marked_row(callee, tests, mark.step))
+            statuses = collect_statuses(callee, reached)
+            skipped = list_skipped_work(self._relations, name, test, statuses)
             # The totals show the loss after a call that is work, and also its other status.
             for work in skipped if test.bookkeeping else ():
                 if mark.entry.index < work.index and flow.can_both_run(mark.entry, work):
@@ -102,26 +103,6 @@ class RemoteMarks:
             for peer in self._iter_other_writers(name, row) if skipped else ():
                 for work in self._select_unshared(skipped, peer):
                     yield _create_shared_hazard(name, peer, row[1], work)
-
-    def _list_skipped_work(
-        self, name: str, test: Call, tests: list[Step], mark: Step
-    ) -> list[_Work]:
-        """Return the work that only a first status reaches, if the caller returns without it."""
-        flow, callee = self._get_flow(name), self._get_flow(test.target)
-        later = collect_statuses(
-            callee, collect_reached_steps(callee, _bind_marked_row(callee, tests, mark))
-        )
-        outcome = BindingMember(test.binding or "", "outcome")
-        reached = set[int]().union(
-            *(collect_reached_steps(flow, {outcome: status}, test) for status in later)
-        )
-        endings = (flow.steps[index] for index in reached - {END_INDEX})
-        if END_INDEX not in reached and not any(
-            isinstance(step, Return) and not step.abandoned for step in endings
-        ):
-            return []
-        skipped = collect_reached_steps(flow, {}, test) - reached
-        return [step for step in self._list_work(name) if step.index in skipped]
 
     def _iter_other_writers(self, name: str, row: _Row) -> Iterator[str]:
         """Yield the other subscribers of the topic of `name` whose callees write `row`."""
@@ -137,43 +118,100 @@ class RemoteMarks:
                     yield peer
 
     def _iter_shared_identifiers(self, name: str, mark: Insert) -> Iterator[Hazard]:
-        """One attempt of a publisher gives two subscribers of two topics the same inbox row."""
+        """One attempt of a sender leads, on two channels, to inputs with the same inbox row."""
         profile = self._finder.get_profile(name)
-        topic = profile.service.operations[name].topic
+        channel = profile.footprints[name].input_channel
         others = [
             (peer, step)
             for peer in sorted({writer for writer, _ in profile.table_writers[mark.table]})
-            if profile.service.operations[peer].topic not in (None, topic)
+            if profile.footprints[peer].input_channel != channel
+            if profile.service.operations[peer].poll is None
             for step in profile.footprints[peer].steps
             if isinstance(step, Insert) and step.table == mark.table
-            if not any(
-                isinstance(a, Constant) and isinstance(b, Constant) and a != b
-                for a, b in zip(mark.key, step.key, strict=True)
-            )
+            if not _have_other_literals(mark.key, step.key)
+            if not _have_other_literals(mark.values.values(), map(step.values.get, mark.values))
+            if not is_barrier(profile.footprints[peer].steps, step)
         ]
-        routes = self._list_sent_keys(name, mark) if others else []
+        if not others or is_barrier(profile.footprints[name].steps, mark):
+            return
+        routes = [each for each in self._list_routes(name, mark) if each.length]
         for peer, step in others if routes else ():
             if any(
                 (first.operation, first.key) == (second.operation, second.key)
                 and self._can_send_both(first, second)
-                for first, second in product(routes, self._list_sent_keys(peer, step))
+                for first, second in product(routes, self._list_routes(peer, step))
             ):
                 flow = self._get_flow(name)
-                guarded = [each for each in self._list_work(name) if _is_guarded(flow, each, mark)]
+                guarded = [
+                    each
+                    for each in _list_work(self._relations, name)
+                    if _is_guarded(flow, each, mark)
+                ]
                 for work in self._select_unshared(guarded, peer):
                     yield _create_shared_hazard(name, peer, mark.table, work)
 
-    def _list_sent_keys(self, name: str, mark: Insert) -> list[Route]:
-        """Return the key of `mark` in terms of each direct sender."""
+    def _list_routes(self, name: str, mark: Insert) -> list[Route]:
         key = self._finder.create_terms(name, mark.key)
-        guards = self._finder.get_profile(name).get_guards(name, mark.index)
-        start, sends = Route(name, mark.index, key, guards=guards), self._finder.list_sends_to(name)
-        return [route for send in sends if (route := self._finder.extend_route(start, send))]
+        return self._finder.list_routes(Route(name, mark.index, key))
 
     def _can_send_both(self, first: Route, second: Route) -> bool:
         flow = self._get_flow(first.operation)
         sends = (flow.steps[each.step_index] for each in (first, second))
-        return can_all_hold(first.guards | second.guards) and flow.can_both_run(*sends)
+        are_two_steps = first.step_index != second.step_index and flow.can_both_run(*sends)
+        return are_two_steps and can_all_hold(first.guards | second.guards)
+
+
+def _have_other_literals(first: Iterable[Expression], second: Iterable[Expression | None]) -> bool:
+    pairs = zip(first, second, strict=True)
+    return any(isinstance(a, Constant) and isinstance(b, Constant) and a != b for a, b in pairs)
+
+
+def is_barrier(steps: Iterable[Step], mark: Write) -> bool:
+    """Tell whether `steps` have a mark of their own besides `mark`, which stops another operation.
+
+    A compensation does that, in case it overtakes the request that it undoes.
+    """
+    inserts = (step for step in steps if isinstance(step, Insert) and step.table == mark.table)
+    return any(_have_other_literals(step.key, mark.key) for step in inserts)
+
+
+def list_skipped_work(
+    relations: Relations, name: str, call: Call, statuses: Collection[str]
+) -> list[_Work]:
+    """Return the work of `name` that none of `statuses` of `call` reaches, if it then returns.
+
+    A request that is rejected, and an input that is abandoned, owe no work.
+    """
+    profile = relations.profiles[get_service_name(name)]
+    flow, outcome = profile.get_data_flow(name), BindingMember(call.binding or "", "outcome")
+    reached = set[int]().union(
+        *(collect_reached_steps(flow, {outcome: status}, call) for status in statuses)
+    )
+    can_reject = profile.footprints[name].is_request
+    if END_INDEX not in reached and not any(
+        isinstance(step, Return) and not (step.abandoned or (step.rejected and can_reject))
+        for step in map(flow.steps.__getitem__, reached)
+    ):
+        return []
+    skipped = collect_reached_steps(flow, {}, call) - reached
+    work = _list_work(relations, name)
+    # Other work on those paths is the operation's way to handle these statuses.
+    return (
+        []
+        if any(s.index in reached and flow.depends_on(s, call) for s in work)
+        else [s for s in work if s.index in skipped]
+    )
+
+
+def _list_work(relations: Relations, name: str) -> list[_Work]:
+    steps = relations.profiles[get_service_name(name)].footprints[name].steps
+    return [s for s in steps if isinstance(s, _Work) and can_do_work(s, relations.externals)]
+
+
+def _describe_work(step: _Work) -> object:
+    """Return what two steps of two operations have in common if they do the same work."""
+    values = (getattr(step, name, None) for name in ("values", "assignments"))
+    return get_qualified_target(step), *values
 
 
 def _is_guarded(flow: DataFlow, work: Step, mark: Insert) -> bool:

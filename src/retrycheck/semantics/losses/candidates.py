@@ -2,15 +2,21 @@
 
 from collections import Counter
 from collections.abc import Iterator
+from itertools import product
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Binary, Binding, BindingMember, Exists
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    BindingMember,
+    Exists,
+    RowColumn,
+    iter_nodes,
+)
 from retrycheck.model.steps import (
     Call,
-    If,
     Insert,
-    Let,
     Lookup,
     PrefixRead,
     Publish,
@@ -27,9 +33,10 @@ from retrycheck.plan.footprints import compute_footprint
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, Cell, can_overlap
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
-from retrycheck.semantics.execution.providers import list_working_steps
+from retrycheck.semantics.execution.providers import get_provider, list_working_steps
+from retrycheck.semantics.losses.paths import simplify_expression
 from retrycheck.semantics.losses.serial_slices import convert_poller
-from retrycheck.semantics.losses.shared_marks import Rival, iter_rivals
+from retrycheck.semantics.losses.shared_marks import Rival, erases_read, iter_rivals
 from retrycheck.semantics.properties.checks import get_monitor_kind
 from retrycheck.semantics.properties.findings import Executable, get_step_target
 from retrycheck.semantics.properties.labels import create_work_label
@@ -48,6 +55,8 @@ class Candidates(NamedTuple):
     can_erase_value: bool = False
     sweepers: tuple[Sweeper, ...] = ()
     rivals: tuple[Rival, ...] = ()
+    erasers: tuple[str, ...] = ()
+    earlier_callers: tuple[str, ...] = ()
     twin_steps: tuple[tuple[str, tuple[tuple[int, int], ...]], ...] = ()
 
 
@@ -57,43 +66,73 @@ def find_candidates(slice_: Slice) -> Candidates:
     if monitor == "recoverability":
         steps = list(_iter_erasable_steps(slice_))
         sweepers = tuple(_iter_sweepers(slice_, steps))
-        return Candidates(bool(steps), sweepers, tuple(iter_rivals(slice_)))
+        return Candidates(
+            bool(steps),
+            sweepers,
+            tuple(iter_rivals(slice_)),
+            tuple(_iter_erasers(slice_)),
+            tuple(_iter_earlier_callers(slice_)),
+        )
     if monitor == "idempotency" and slice_.peers:
         return Candidates(twin_steps=tuple(_iter_twin_steps(slice_)))
     return Candidates()
 
 
 def _iter_erasable_steps(slice_: Slice) -> Iterator[Executable]:
-    """Yield the steps that use what was seen of a target before a change to it, after that."""
+    """Yield the work whose data can vary, and that can follow a change to what an attempt sees."""
     operation = convert_poller(slice_, slice_.operation)
-    steps = list(iter_steps(operation.steps))
-    sources = [
-        s for s in steps if isinstance(s, TableStatement | PrefixRead | Lookup) and s.binding
+    steps, times = list(iter_steps(operation.steps)), map_effect_times(operation)
+    handled = {
+        inner.index: call.index
+        for call in steps
+        if isinstance(call, Call)
+        and (call.on_timeout or get_provider(slice_, call).transient_outcomes)
+        for inner in steps[call.index + 1 :]
+    }
+    change_times = [
+        min(times[change.index], handled.get(change.index, len(steps)) - 0.5)
+        for change in steps
+        if isinstance(change, Executable) and any(_can_observe(s, change, times) for s in steps)
     ]
-    effects = [step for step in steps if isinstance(step, Executable)]
-    if not sources or len(effects) < 2:
-        return
-    target_counts = Counter(map(get_qualified_target, list_working_steps(slice_, operation)))
-    definitions = Counter(n for step in steps if isinstance(step, Let) for n, _ in step.bindings)
-    conditions = [step.condition for step in steps if isinstance(step, If)]
-    flow, times = DataFlow(operation), map_effect_times(operation)
-    for effect in effects:
-        changes = [each for each in effects if times[each.index] < times[effect.index]]
-        nodes = list(flow.iter_nodes(get_expressions(effect) if changes else ()))
-        is_chosen = any(isinstance(n, Binding) and definitions[n.name] > 1 for n in nodes)
-        if changes and (is_chosen or target_counts[get_qualified_target(effect)] > 1):
-            nodes += flow.iter_nodes(conditions)
-        names = {n.binding for n in nodes if isinstance(n, BindingMember | Exists)}
-        names.update(n.name for n in nodes if isinstance(n, Binding))
-        if any(
-            (source.target if isinstance(source, Lookup) else source.table)
-            == get_step_target(change)
-            and source.index <= times[change.index]
-            for source in sources
-            if source.binding in names
-            for change in changes
-        ):
-            yield effect
+    work = list_working_steps(slice_, operation) if change_times else []
+    target_counts = Counter(map(get_qualified_target, work))
+    for step in (each for each in work if times[each.index] > min(change_times)):
+        sent = (e for e in get_expressions(step) if e is not getattr(step, "where", None))
+        nodes = iter_nodes(simplify_expression(operation, each, {}) for each in sent)
+        can_vary = any(isinstance(node, Binding | BindingMember | Exists) for node in nodes)
+        if can_vary or target_counts[get_qualified_target(step)] > 1:
+            yield step
+
+
+def _can_observe(step: Step, change: Executable, times: dict[int, float]) -> bool:
+    """Tell whether `step` sees the target of `change` before that takes effect."""
+    if isinstance(step, Lookup):
+        return step.target == get_step_target(change) and step.index < change.index
+    if not (isinstance(step, TableStatement | PrefixRead) and isinstance(change, Write)):
+        return False
+    has_output = step.binding or RowColumn in map(type, iter_nodes(get_updates(step).values()))
+    return step.table == change.table and step.index <= times[change.index] and bool(has_output)
+
+
+def _iter_erasers(slice_: Slice) -> Iterator[str]:
+    """Yield the peers to which the operation can give an input, and that erase what it reads."""
+    footprint = compute_footprint(slice_.operation)
+    for peer in slice_.peers:
+        is_poller = peer.poll is not None and peer.name in slice_.continuations
+        if is_poller or (peer.topic and compute_footprint(peer).input_channel in footprint.sends):
+            steps = product(footprint.steps, iter_steps(peer.steps))
+            if any(erases_read(slice_.operation, *pair) for pair in steps):
+                yield peer.name
+
+
+def _iter_earlier_callers(slice_: Slice) -> Iterator[str]:
+    """Yield the peers whose calls a `lookup` can find, as no later row stands for such a call."""
+    steps = iter_steps(slice_.operation.steps)
+    targets = {step.target for step in steps if isinstance(step, Lookup)}
+    if targets and slice_.goal.level != "atomic" and not slice_.continuations:
+        for peer in slice_.peers:
+            if any(isinstance(s, Call) and s.target in targets for s in iter_steps(peer.steps)):
+                yield peer.name
 
 
 def _iter_sweepers(slice_: Slice, steps: list[Executable]) -> Iterator[Sweeper]:

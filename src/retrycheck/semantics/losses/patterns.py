@@ -56,7 +56,7 @@ def describe_loss_pattern(slice_: Slice) -> str | None:
     """Return why the recoverability of `slice_` must not be proven, if a pattern applies."""
     if slice_.goal.property != "recoverability" or slice_.goal.repeat_step is not None:
         return None
-    finders = (_iter_own_conflicts, _iter_rejected_jobs, _iter_null_operands)
+    finders = (_iter_own_conflicts, _iter_merged_jobs, _iter_rejected_jobs, _iter_null_operands)
     return next((reason for find_reasons in finders for reason in find_reasons(slice_)), None)
 
 
@@ -144,6 +144,39 @@ def _has_other_data(operation: Operation, first: Insert, second: Insert) -> bool
     flow = DataFlow(operation)
     is_conditional = flow.list_conditions(first) != flow.list_conditions(second)
     return any(not (is_conditional and isinstance(value, Constant)) for value in lost)
+
+
+def _iter_merged_jobs(slice_: Slice) -> Iterator[str]:
+    """An insert ignores, untested, the row of another input, whose identity a poller works for."""
+    operation, steps = slice_.operation, list(iter_steps(slice_.operation.steps))
+    for poller in (each for each in slice_.peers if each.name in slice_.continuations):
+        statements = [
+            s for s in steps if poller.poll and getattr(s, "table", "") == poller.poll.table
+        ]
+        if len(statements) != 1 or not isinstance(job := statements[0], Insert):
+            continue
+        key = _simplify_all(operation, job.key, {})
+        missing = set(map(InputField, operation.input.identity)).difference(key)
+        is_fixed = all(isinstance(part, Constant | InputField) for part in key)
+        if (
+            job.on_conflict == "fail"
+            or job.binding
+            or not is_fixed
+            or not slice_.tables[job.table].unique
+        ):
+            continue
+        columns = {
+            InputField(n)
+            for n, v in job.values.items()
+            if simplify_expression(operation, v, {}) in missing
+        }
+        for work in list_working_steps(slice_, poller):
+            if not columns.isdisjoint(_simplify_all(poller, getattr(work, "key", ()), {})):
+                yield (
+                    f"Two inputs can name one row of {job.table}, which keeps the identity of only "
+                    f"one, so {poller.name} skips the work of the other on "
+                    f"{get_step_target(work)}. Put the identity into the key of that row."
+                )
 
 
 def _iter_rejected_jobs(slice_: Slice) -> Iterator[str]:

@@ -13,7 +13,18 @@ from retrycheck.model.expressions import (
     RowColumn,
     Unary,
 )
-from retrycheck.model.steps import If, Insert, PrefixRead, Read, Return, Step, Update, map_steps
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Insert,
+    PrefixRead,
+    Read,
+    Return,
+    Step,
+    Update,
+    map_steps,
+)
+from retrycheck.plan.skipped_work import can_do_work
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import Goal
 from retrycheck.semantics.bounds.relaxation import admit_later_rows
@@ -30,7 +41,8 @@ def create_serial_slice(slice_: Slice) -> Slice:
     Its goal is recoverability, whose baseline attempts meet no faults but crashes.
     """
     operation, *peers = (
-        _simplify_steps(convert_poller(slice_, each)) for each in (slice_.operation, *slice_.peers)
+        _simplify_steps(slice_, convert_poller(slice_, each))
+        for each in (slice_.operation, *slice_.peers)
     )
     tables = {
         name: replace(table, retention=None, invariant=(), transitions={}, final_state=())
@@ -74,7 +86,7 @@ def _shift_step(step: Step) -> Step:
     return step
 
 
-def _simplify_steps(operation: Operation) -> Operation:
+def _simplify_steps(slice_: Slice, operation: Operation) -> Operation:
     """Remove lag, and stop the `bookkeeping` counters, from which a retry may draw a new number."""
 
     def remove_increment(name: str, value: Expression) -> Expression:
@@ -82,11 +94,14 @@ def _simplify_steps(operation: Operation) -> Operation:
         if isinstance(total, Binary) and total.operator == "+":
             for counter, amount in ((total.left, total.right), (total.right, total.left)):
                 is_counter = counter == RowColumn(name) or getattr(counter, "member", "") == name
-                if is_counter and isinstance(amount, Constant):
+                if is_counter and isinstance(amount, Constant | InputField):
                     return counter
         return value
 
     def simplify_step(step: Step) -> Step:
+        if isinstance(step, Call):
+            # In a baseline, only such a call can meet a fault.
+            return replace(step, reconciles=can_do_work(step, slice_.externals))
         if isinstance(step, Read | PrefixRead):
             return replace(step, lagging=False)
         if isinstance(step, Insert | Update) and step.bookkeeping and step.assignments:

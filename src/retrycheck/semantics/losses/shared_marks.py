@@ -19,22 +19,29 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import (
+    Call,
     Delete,
     If,
     Insert,
+    Lookup,
     PrefixRead,
+    Publish,
     Read,
+    Step,
     TableStatement,
     Update,
     Write,
     iter_steps,
 )
+from retrycheck.model.targets import get_qualified_target
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import compute_footprint, get_key
+from retrycheck.plan.hazards.remote_marks import is_barrier
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.losses.paths import simplify_expression
 from retrycheck.semantics.losses.serial_slices import convert_poller
+from retrycheck.semantics.properties.findings import get_step_target
 
 # Such a field names one message or request, so that of another input is assumed to differ.
 _MESSAGE_IDENTIFIER = re.compile(
@@ -68,18 +75,20 @@ class _Mark(NamedTuple):
 
 def iter_rivals(slice_: Slice) -> Iterator[Rival]:
     operation = slice_.operation
-    tables = compute_footprint(operation).accessed_tables
+    footprint = compute_footprint(operation)
+    tables, externals = footprint.accessed_tables, footprint.externals
     own_marks: list[_Mark] | None = None
     for peer in (operation, *slice_.peers):
-        if tables.isdisjoint(compute_footprint(peer).written_tables):
+        other = compute_footprint(peer)
+        if tables.isdisjoint(other.written_tables) and externals.isdisjoint(other.externals):
             continue
         for relation in _iter_relations(operation, peer):
             own_marks = _list_tested_marks(slice_) if own_marks is None else own_marks
             marks = tuple(
-                (own.step.index, other.step.index)
-                for own, other in product(own_marks, _list_marks(convert_poller(slice_, peer)))
-                if _can_be_confused(own, other, relation)
-                if relation != "same key" or _is_shared_inbox(operation, own, peer, other)
+                (own.step.index, mark.step.index)
+                for own, mark in product(own_marks, _list_marks(convert_poller(slice_, peer)))
+                if _can_be_confused(own, mark, relation)
+                if relation != "same key" or _is_shared_inbox(operation, own, peer, mark)
             )
             if relation == "same message":
                 marks += tuple(_iter_foreign_tests(operation, peer))
@@ -88,16 +97,47 @@ def iter_rivals(slice_: Slice) -> Iterator[Rival]:
 
 
 def _iter_foreign_tests(operation: Operation, peer: Operation) -> Iterator[tuple[int, int]]:
-    """Pair each read with a delete of its row, and with a mark in an inbox of the operation."""
+    """Pair each read with its erasure, and with a mark in an inbox of the operation."""
     steps = list(iter_steps(operation.steps))
-    inboxes = {step.table for step in steps if isinstance(step, Insert) and step.bookkeeping}
-    for read, other in product(steps, _list_marks(peer)):
-        if isinstance(read, Read | PrefixRead) and read.table == other.step.table:
-            key = [simplify_expression(operation, part, {}) for part in get_key(read)]
-            is_mark = isinstance(other.step, Insert) and other.step.bookkeeping
-            is_relevant = isinstance(other.step, Delete) or (is_mark and read.table in inboxes)
-            if is_relevant and not any(map(_are_different_parts, key, other.key)):
-                yield read.index, other.step.index
+    inboxes = {
+        get_qualified_target(s) for s in steps if isinstance(s, Insert | Call) and s.bookkeeping
+    }
+    tests = [s for s in steps if isinstance(s, Read | PrefixRead | Lookup | Call) and s.binding]
+    for test, other in product(tests, iter_steps(peer.steps)):
+        target = test.target if isinstance(test, Lookup | Call) else test.table
+        is_mark = (
+            isinstance(other, Insert | Call)
+            and other.bookkeeping
+            and bool(other.key)
+            and get_qualified_target(other) in inboxes
+            and get_step_target(other) == target
+        )
+        if is_mark or erases_read(operation, test, other):
+            keys = (
+                [simplify_expression(owner, part, {}) for part in get_key(step)]
+                for owner, step in ((operation, test), (peer, other))
+            )
+            if not any(map(_are_different_parts, *keys)):
+                yield test.index, other.index
+
+
+def erases_read(operation: Operation, read: Step, write: Step) -> bool:
+    """Tell whether `write` deletes the row of `read`, or clears a column that `operation` sends."""
+    if not (isinstance(read, Read | PrefixRead) and isinstance(write, Delete | Update)):
+        return False
+    if read.table != write.table or read.binding is None or isinstance(write, Delete):
+        return read.table == write.table and read.binding is not None
+    cleared = {
+        BindingMember(read.binding, name)
+        for name, value in write.assignments.items()
+        if isinstance(value, Constant) and value.value is not False and not value.value
+    }
+    flow = DataFlow(operation) if cleared else None
+    return flow is not None and any(
+        not cleared.isdisjoint(flow.iter_nodes(step.values.values()))
+        for step in flow.steps
+        if isinstance(step, Insert | Publish | Call) and not step.bookkeeping
+    )
 
 
 def _iter_relations(operation: Operation, peer: Operation) -> Iterator[Relation]:
@@ -177,7 +217,7 @@ def _are_different_parts(first: Expression, second: Expression) -> bool:
 
 
 def _can_be_confused(own: _Mark, other: _Mark, relation: Relation) -> bool:
-    """Different literals tell who wrote a row, as in a claim or a status, but not in an inbox."""
+    """Different literals tell which of two events has won a row, as in a claim or a status."""
     differ = _are_different_parts if relation == "same message" else _are_different_literals
     if own.step.table != other.step.table or any(map(differ, own.key, other.key)):
         return False
@@ -185,8 +225,9 @@ def _can_be_confused(own: _Mark, other: _Mark, relation: Relation) -> bool:
         return type(own.step) is type(other.step)
     names = own.values.keys() & other.values.keys()
     are_inserts = isinstance(own.step, Insert) and isinstance(other.step, Insert)
-    is_for_one_input = relation in ("same message", "sender", "callee")
-    if is_for_one_input and (own.step.bookkeeping or relation == "same message") and are_inserts:
+    if relation == "same message":
+        return are_inserts or bool(names)
+    if relation in ("sender", "callee") and own.step.bookkeeping and are_inserts:
         return True
     is_different = any(_are_different_literals(own.values[n], other.values[n]) for n in names)
     return (are_inserts or bool(names)) and not is_different
@@ -201,6 +242,8 @@ def _is_shared_inbox(operation: Operation, own: _Mark, peer: Operation, other: _
     is_inbox = own.step.bookkeeping and other.step.bookkeeping
     is_inbox |= isinstance(own.step, Insert) and has_no_data
     if not (is_inbox and names and names == other_names):
+        return False
+    if any(is_barrier(iter_steps(o.steps), m.step) for o, m in ((operation, own), (peer, other))):
         return False
     fields = operation.input.fields
     if any(fields[n].kind == "unique" or _MESSAGE_IDENTIFIER.fullmatch(n) for n in names):

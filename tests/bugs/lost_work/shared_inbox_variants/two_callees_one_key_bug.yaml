@@ -1,0 +1,27 @@
+# A saga sends its identifier to two operations that share one table of request keys.
+# expect bank.credit/recoverability: not_proven
+services:
+  saga:
+    operations:
+      transfer:
+        request: {fields: {request_id: string, payer: string, payee: string}, identity: request_id}
+        steps:
+          - {call: bank.debit, values: {request_id: input.request_id, account_id: input.payer}}
+          - {call: bank.credit, values: {request_id: input.request_id, account_id: input.payee}}
+  bank:
+    tables:
+      requests: {key: request_id, initial: absent, bookkeeping: true}
+      accounts: {key: account_id, columns: {balance: int}, initial: present}
+    operations:
+      debit:
+        request: {fields: {request_id: string, account_id: string}, identity: request_id}
+        steps:
+          - transaction:
+              - {insert: requests, key: input.request_id, on_conflict: ignore, as: is_new}
+              - {if: is_new, then: {update: accounts, key: input.account_id, set: {balance: row.balance - 1}}}
+      credit:
+        request: {fields: {request_id: string, account_id: string}, identity: request_id}
+        steps:
+          - transaction:
+              - {insert: requests, key: input.request_id, on_conflict: ignore, as: is_new}
+              - {if: is_new, then: {update: accounts, key: input.account_id, set: {balance: row.balance + 1}}}
