@@ -2,18 +2,28 @@
 
 from collections.abc import Iterator
 from itertools import product
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 from retrycheck.model.expressions import Fresh
-from retrycheck.model.steps import Call, Delete, Insert, Publish, Update, Write, get_expressions
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Insert,
+    Publish,
+    Update,
+    Write,
+    get_expressions,
+    iter_steps,
+)
 from retrycheck.model.targets import get_qualified_target
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import get_key
+from retrycheck.plan.hazards.remote_marks import is_guarded_by
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import InputList
 from retrycheck.semantics.losses.candidates import Candidates, Sweeper, has_arithmetic
 from retrycheck.semantics.losses.serial_slices import create_serial_slice
-from retrycheck.semantics.losses.shared_marks import Rival
+from retrycheck.semantics.losses.shared_marks import Rival, erases_read
 from retrycheck.semantics.properties.findings import get_step_target
 from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.solver.activities import Activity, is_read_only
@@ -21,6 +31,8 @@ from retrycheck.solver.serial_runs import Output, SerialRuns, list_outputs
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 from retrycheck.symbolic.values import NULL, NamedValues
+
+_MeetingKind = Literal["mark", "status", "erasure"]
 
 _OWN, _OTHER = 0, 1
 _RELATION_TEXTS = {
@@ -36,7 +48,7 @@ class _Meeting(NamedTuple):
     """If `is_met`, the checked input accesses what a peer's `mark` has written or erased."""
 
     mark: Output
-    is_erasure: bool
+    kind: _MeetingKind
     is_met: Term
 
 
@@ -216,19 +228,25 @@ def _describe_shared_mark(slice_: Slice, rival: Rival) -> str | None:
     terms, second_work, outputs = runs.terms, _list_work(second), _list_work(peer, second)
     is_idle = -terms.disjoin(*[each.is_work for each in second_work])
     is_same_kind = rival.relation == "same key" and rival.operation == slice_.operation.name
+    flow = DataFlow(slice_.operation)
     meetings = list(_iter_meetings(runs, rival, single, peer, second))
     for work in _list_work(single):
         is_missing = _is_missing(runs, work, outputs)
         is_skipped = -terms.disjoin(*[e.is_executed for e in second_work if e.step is work.step])
-        for mark, is_erasure, is_met in meetings:
-            conditions = [is_met, is_missing, TRUE if is_erasure else is_skipped]
-            if rival.relation == "same key" or not (is_erasure or _is_inbox(mark)):
+        for mark, kind, is_met in meetings:
+            conditions = [is_met, is_missing]
+            if kind != "erasure":
+                if not is_guarded_by(flow, work.step, get_step_target(mark.step)):
+                    continue
+                conditions.append(is_skipped)
+            is_ambiguous = kind == "status" or (kind == "mark" and not _is_inbox(mark))
+            if is_ambiguous or rival.relation == "same key":
                 conditions.append(is_idle)
             # Once for each entity is a plausible rule, but not for the amounts added to it.
             is_amount = has_arithmetic(work.step) and get_key(work.step) == get_key(mark.step)
             if is_same_kind and not is_amount:
                 conditions.append(-_has_work_on(runs, work, outputs))
-            runs.add_case(_describe_mark(rival, mark, is_erasure, work), *conditions)
+            runs.add_case(_describe_mark(rival, mark, kind, work), *conditions)
     can_reject = rival.relation != "same key" or slice_.operation.topic is not None
     finished = _has_finished(single), _has_finished(peer), _has_finished(second, can_reject)
     return runs.find_case(*finished, _relate_inputs(runs, rival, single, peer))
@@ -244,10 +262,16 @@ def _is_inbox(mark: Output) -> bool:
     )
 
 
-def _describe_mark(rival: Rival, mark: Output, is_erasure: bool, work: Output) -> str:
+def _describe_mark(rival: Rival, mark: Output, kind: _MeetingKind, work: Output) -> str:
     relation, target = _RELATION_TEXTS[rival.relation], get_step_target(work.step)
     row = f"{'key' if isinstance(mark.step, Call) else 'row'} of {get_step_target(mark.step)}"
-    if is_erasure:
+    if kind == "status":
+        return (
+            f"{rival.operation} changes a {row} {relation}, so it can run first, and this "
+            f"operation then skips its work on {target}. Admit the new value in the test, or let "
+            "one of the two publish the input of the other."
+        )
+    if kind == "erasure":
         return (
             f"{rival.operation} deletes or clears a {row} {relation}, so it can run first, and "
             f"this operation then lacks that row for its work on {target}. Do that after both have "
@@ -273,6 +297,7 @@ def _iter_meetings(
     statements = (*run.statements, *(each.read for each in run.prefix_reads))
     accesses = [(each.step.table, each.event, each.key) for each in statements]
     accesses += ((each.step.target, each.event, each.key) for each in run.sends)
+    steps = list(iter_steps(run.operation.steps))
     own_marks = {e.step.index: e for e in list_outputs(single) if isinstance(e.step, Write)}
     for index, other in product(dict(rival.marks), list_outputs(peer)):
         if (index, other.step.index) not in rival.marks:
@@ -288,8 +313,12 @@ def _iter_meetings(
             are_inserts = isinstance(own.step, Insert) and isinstance(other.step, Insert)
             if not are_inserts and rival.relation != "same message":
                 conditions.append(runs.equate_common_values(own, other))
-        is_erasure = isinstance(other.step, Delete) or (not own and isinstance(other.step, Update))
-        yield _Meeting(other, is_erasure, terms.conjoin(*conditions))
+        is_erasure = isinstance(other.step, Delete) or erases_read(
+            run.operation, steps[index], other.step
+        )
+        is_mark = own is not None or other.step.bookkeeping
+        kind: _MeetingKind = "erasure" if is_erasure else "mark" if is_mark else "status"
+        yield _Meeting(other, kind, terms.conjoin(*conditions))
 
 
 def _relate_inputs(runs: SerialRuns, rival: Rival, single: Activity, peer: Activity) -> Term:

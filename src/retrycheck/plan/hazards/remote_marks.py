@@ -145,7 +145,7 @@ class RemoteMarks:
                 guarded = [
                     each
                     for each in _list_work(self._relations, name)
-                    if _is_guarded(flow, each, mark)
+                    if is_guarded_by(flow, each, mark.table)
                 ]
                 for work in self._select_unshared(guarded, peer):
                     yield _create_shared_hazard(name, peer, mark.table, work)
@@ -214,9 +214,17 @@ def _describe_work(step: _Work) -> object:
     return get_qualified_target(step), *values
 
 
-def _is_guarded(flow: DataFlow, work: Step, mark: Insert) -> bool:
-    is_tested = any(getattr(e, "table", None) == mark.table for e in flow.list_dependencies(work))
-    return is_tested or (mark.on_conflict == "fail" and flow.share_transaction(work, mark))
+def is_guarded_by(flow: DataFlow, work: Step, target: str) -> bool:
+    """Tell whether what the table or external `target` holds can make an attempt skip `work`."""
+    return any(
+        target in (getattr(step, "table", None), getattr(step, "target", None))
+        and (
+            (step is work and (isinstance(step, Insert) or getattr(step, "where", None)))
+            or flow.depends_on(work, step)
+            or (isinstance(step, Insert) and step.on_conflict == "fail")
+        )
+        for step in flow.steps
+    )
 
 
 def _bind_marked_row(flow: DataFlow, tests: list[Step], mark: Step) -> dict[Expression, Scalar]:

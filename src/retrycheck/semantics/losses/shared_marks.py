@@ -39,7 +39,7 @@ from retrycheck.plan.footprints import compute_footprint, get_key
 from retrycheck.plan.hazards.remote_marks import is_barrier
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
-from retrycheck.semantics.losses.paths import simplify_expression
+from retrycheck.semantics.losses.paths import list_conditions, simplify_expression
 from retrycheck.semantics.losses.serial_slices import convert_poller
 from retrycheck.semantics.properties.findings import get_step_target
 
@@ -97,12 +97,13 @@ def iter_rivals(slice_: Slice) -> Iterator[Rival]:
 
 
 def _iter_foreign_tests(operation: Operation, peer: Operation) -> Iterator[tuple[int, int]]:
-    """Pair each read with its erasure, and with a mark in an inbox of the operation."""
+    """Pair each read with its erasure, a new status, and a mark in an inbox of the operation."""
     steps = list(iter_steps(operation.steps))
     inboxes = {
         get_qualified_target(s) for s in steps if isinstance(s, Insert | Call) and s.bookkeeping
     }
     tests = [s for s in steps if isinstance(s, Read | PrefixRead | Lookup | Call) and s.binding]
+    conditions = set(DataFlow(operation).iter_nodes(list_conditions(operation)))
     for test, other in product(tests, iter_steps(peer.steps)):
         target = test.target if isinstance(test, Lookup | Call) else test.table
         is_mark = (
@@ -112,13 +113,23 @@ def _iter_foreign_tests(operation: Operation, peer: Operation) -> Iterator[tuple
             and get_qualified_target(other) in inboxes
             and get_step_target(other) == target
         )
-        if is_mark or erases_read(operation, test, other):
+        if is_mark or erases_read(operation, test, other) or _sets_status(conditions, test, other):
             keys = (
                 [simplify_expression(owner, part, {}) for part in get_key(step)]
                 for owner, step in ((operation, test), (peer, other))
             )
             if not any(map(_are_different_parts, *keys)):
                 yield test.index, other.index
+
+
+def _sets_status(tested_nodes: set[Expression], read: Step, write: Step) -> bool:
+    """Tell whether `write` assigns a literal to a column of `read` that a condition tests."""
+    if not (isinstance(read, Read) and isinstance(write, Write) and read.table == write.table):
+        return False
+    return any(
+        isinstance(value, Constant) and BindingMember(read.binding or "", name) in tested_nodes
+        for name, value in get_updates(write).items()
+    )
 
 
 def erases_read(operation: Operation, read: Step, write: Step) -> bool:
