@@ -5,4 +5,5 @@
 - Cause: A label omits values that are not literals.
 - Fix: A pattern finds a step that uses a read column after a commit has deleted it, or set it to a literal or a field.
 - Cost: No search. The pattern is syntactic, so it can miss a value that passes through other steps. The verdict is unknown, not disproven.
+- Later replaced by a comparison of serial runs: see `bug-erased-value-variants.md`.
 - Test: `tests/bugs/lost_work/retry_sends_other_values`.
