@@ -11,7 +11,7 @@ from retrycheck.cluster.partitioned.store import NO_EPOCH
 from retrycheck.pipeline.interfaces import CacheEntry
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.maintenance import clean_store
-from retrycheck.service.storage import migrations, projects, runs, tokens
+from retrycheck.service.storage import backup, migrations, projects, runs, tokens
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.postgres import PostgresSession
 from retrycheck.service.storage.results import SqlResultCache, evict_entries
@@ -176,6 +176,22 @@ def test_restore_from_a_slow_disk_outlasts_the_idle_timeout(store, postgres):
     with contextlib.closing(Store(url, timeout_seconds=None)) as copy:
         copy.write(restore_backup, SlowFile(create_backup(store)))
         assert copy.read_report(run_id) == b"report"
+
+
+def test_paused_restore_loses_its_locks(store, postgres, monkeypatch):
+    class PausingFile(io.BytesIO):
+        def seek(self, offset):
+            if self.tell():
+                run_ids.append(copy.admit_run(create_run()).run.status.id)
+            return super().seek(offset)
+
+    monkeypatch.setattr(backup, "_RESTORE_IDLE_TIMEOUT_SECONDS", 1)
+    run_ids, url = [], postgres.get_url(postgres.create_database())
+    with contextlib.closing(Store(url)) as copy:
+        copy.write(migrations.migrate_schema)
+        with pytest.raises(StoreError, match="already has runs"):
+            copy.write(restore_backup, PausingFile(create_backup(store)))
+        assert run_ids and copy.count_rows("runs") == len(run_ids)
 
 
 def test_restore_replaces_no_publication(store, postgres):

@@ -17,6 +17,10 @@ ROW_COUNT = 2000
 BLOCK_BYTES = 8192
 
 
+class LostRowsError(Exception):
+    pass
+
+
 def zero_block(content):
     return content[:BLOCK_BYTES] + bytes(BLOCK_BYTES) + content[2 * BLOCK_BYTES :]
 
@@ -163,6 +167,33 @@ def test_verification_does_not_look_like_a_server(store):
 
         counts = [count_sessions_after_a_pass() for _ in range(4)]
     assert counts[1] == counts[3]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=LostRowsError, reason="an insert initializes a page of zeros on every node"
+)
+def test_zeros_on_a_running_leader_do_not_reach_the_standbys(store):
+    leader = store.wait_until_caught_up()
+    standby, count = (leader + 1) % len(INDEXES), "SELECT count(*) FROM events"
+    query_node(store, leader, "CREATE TABLE events (number bigint)")
+
+    def zero_page():
+        """`VACUUM FULL` writes past the buffers, so the next read is from the damaged file."""
+        query_node(store, leader, "TRUNCATE events")
+        query_node(store, leader, "INSERT INTO events SELECT generate_series(1, 10)")
+        query_node(store, leader, "VACUUM FULL events")
+        with find_file(store, leader, "events").open("r+b") as file:
+            file.write(bytes(BLOCK_BYTES))
+        return query_node(store, leader, count) == 0
+
+    wait_until(zero_page)
+    query_node(store, leader, "INSERT INTO events VALUES (11)")
+    position = query_node(store, leader, "SELECT pg_current_wal_lsn()::text")
+    wait_until(
+        lambda: query_node(store, standby, f"SELECT pg_last_wal_replay_lsn() >= '{position}'")
+    )
+    if query_node(store, standby, count) != 11:
+        raise LostRowsError
 
 
 def test_leader_with_a_hung_postmaster_is_replaced(store):

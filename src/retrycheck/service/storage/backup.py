@@ -17,6 +17,8 @@ from retrycheck.service.storage.transactions import Row, StoreError, Transaction
 
 _BATCH_ROW_COUNT = 200
 _LENGTH_BYTES = 4
+# A restore that is paused or cut off loses its locks after this time.
+_RESTORE_IDLE_TIMEOUT_SECONDS = 30
 _INCOMPLETE_MESSAGE = "the backup is incomplete; nothing was restored"
 # Each table with its primary key. Servers and checkpoints belong to a running cluster.
 _INITIAL_TABLE_KEYS = {
@@ -87,9 +89,10 @@ def _write_records(transaction: Transaction, file: IO[bytes]) -> int:
 
 def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
     """Add the rows of a backup to a store without runs and projects, and return their number."""
-    transaction.disable_idle_timeout()
+    transaction.set_idle_timeout(0)
     # The file is read before the schema is locked, which a starting server would wait for.
     _verify_frame(file)
+    transaction.set_idle_timeout(_RESTORE_IDLE_TIMEOUT_SECONDS)
     migrate_schema(transaction)
     # A server must not confirm a publication that a row of the backup then replaces.
     tables = _EARLIER_TABLE_KEYS.get(get_schema_version(transaction), _TABLE_KEYS)

@@ -55,11 +55,11 @@ _TERMINATE_STALLED_SESSIONS = """
     AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - interval '5s'
 """
 _WRITE_WAL = "SELECT pg_logical_emit_message(true, 'retrycheck', '')"
-_DISABLE_IDLE_TIMEOUT = "SET LOCAL idle_in_transaction_session_timeout = 0"
+_SET_IDLE_TIMEOUT = "SET LOCAL idle_in_transaction_session_timeout ="
 _BEGIN = {
     Mode.WRITE: f"BEGIN; {_WRITE_WAL}",
     Mode.READ: f"BEGIN; {_WRITE_WAL}",
-    Mode.SNAPSHOT: f"BEGIN ISOLATION LEVEL REPEATABLE READ; {_DISABLE_IDLE_TIMEOUT}; {_WRITE_WAL}",
+    Mode.SNAPSHOT: f"BEGIN ISOLATION LEVEL REPEATABLE READ; {_SET_IDLE_TIMEOUT} 0; {_WRITE_WAL}",
 }
 _TRANSIENT_ERRORS = (
     psycopg.OperationalError,
@@ -117,8 +117,8 @@ class PostgresTransaction:
     def get_time(self) -> float:
         return float(self.query("SELECT date_part('epoch', clock_timestamp())")[0][0])
 
-    def disable_idle_timeout(self) -> None:
-        self.query(_DISABLE_IDLE_TIMEOUT)
+    def set_idle_timeout(self, seconds: int) -> None:
+        self.query(f"{_SET_IDLE_TIMEOUT} '{seconds}s'")
 
     def lock_tables(self, tables: Iterable[str]) -> None:
         self.query(f"LOCK TABLE {', '.join(tables)} IN EXCLUSIVE MODE")

@@ -85,7 +85,7 @@ class SqliteTransaction:
     def get_time(self) -> float:
         return time.time()
 
-    def disable_idle_timeout(self) -> None:
+    def set_idle_timeout(self, seconds: int) -> None:
         """SQLite has none."""
 
     def lock_tables(self, tables: Iterable[str]) -> None:

@@ -68,8 +68,8 @@ class Transaction(Protocol):
     def get_time(self) -> float:
         """Return the seconds since the Unix epoch, by the clock of the store."""
 
-    def disable_idle_timeout(self) -> None:
-        """Let this transaction wait for a file between its statements."""
+    def set_idle_timeout(self, seconds: int) -> None:
+        """Let this transaction pause for `seconds` between statements, or without limit for 0."""
 
     def lock_tables(self, tables: Iterable[str]) -> None:
         """Exclude other writers of `tables` until this transaction ends."""
