@@ -1,5 +1,7 @@
 """One node has damaged files. It must not lead with them, and needs no operator."""
 
+import asyncio
+import contextlib
 import os
 import random
 import signal
@@ -7,7 +9,7 @@ import signal
 import psycopg
 import pytest
 
-from retrycheck.service.replicated.database import build_tls_parameters
+from retrycheck.service.replicated.database import DatabaseMonitor, build_tls_parameters
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.identity import APPLICATION_DATABASE, SUPERUSER
 from tests.support.cluster import wait_until
@@ -194,6 +196,19 @@ def test_zeros_on_a_running_leader_do_not_reach_the_standbys(store):
     )
     if query_node(store, standby, count) != 11:
         raise LostRowsError
+
+
+@pytest.mark.xfail(strict=True, reason="the verification reads the buffers, and not the files")
+def test_flipped_bit_behind_a_buffer_is_detected(store):
+    leader = store.wait_until_caught_up()
+    query_node(store, leader, "SELECT count(ctid) FROM numbers")
+    query_node(store, leader, "CHECKPOINT")
+    path = find_file(store, leader, "numbers")
+    with path.open("r+b") as file:
+        file.write(flip_bit(path.read_bytes()))
+    monitor = DatabaseMonitor(store.members[leader], NodeDirectory(store.get_path(leader)))
+    with contextlib.closing(monitor):
+        assert asyncio.run(monitor.verify_data()) is False
 
 
 def test_leader_with_a_hung_postmaster_is_replaced(store):

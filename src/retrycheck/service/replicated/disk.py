@@ -142,6 +142,7 @@ async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
         *(f"--{name}={value}" for name, value in parameters.items()),
     )
     result, idle_count, segments = Inspection(), 0, list[str | None]()
+    state = None
     with contextlib.closing(DatabaseMonitor(local, directory, is_local=True)) as monitor:
         while process.poll() is None:
             if not result.state and (state := await monitor.read_state()) and state.is_replay_idle:
@@ -153,8 +154,10 @@ async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
             if idle_count * _POLL_SECONDS > _REPLAY_SAMPLE_SECONDS:
                 idle_count = 0
                 segments.append(_read_replayed_segment(process.pid))
-                if segments[-1] and segments.count(segments[-1]) >= _STALLED_SAMPLE_COUNT:
-                    _LOGGER.error("PostgreSQL neither replays WAL nor accepts a connection")
+                has_stalled = segments[-1] and segments.count(segments[-1]) >= _STALLED_SAMPLE_COUNT
+                is_refusing = state is None and not directory.is_postgres_starting()
+                if has_stalled or (is_refusing and await monitor.verify_data() is False):
+                    _LOGGER.error("PostgreSQL accepts no connection to this data")
                     kill_descendants()
                     return Inspection(is_intact=False)
             await asyncio.sleep(_POLL_SECONDS)
