@@ -13,7 +13,7 @@
 - **Fix.** `ownership.py` gives each subject an owner, and a holder: the component that has its facts in the head and still uses it.
   The planner applies the same rules to a submission, and makes it invalid while a restricted component holds foreign edits for it.
 - **Options.** Checking a submission before it is saved would put a planner on the path of every acknowledgement, so the check is part of
-  the execution. A submission whose files already have a finished run reuses that report, and is not checked. Stripping foreign edits
+  the execution. Stripping foreign edits
   from a stored head was rejected: a file holds other declarations too. Requiring the project's scope for the first facts of a topic
   with subscribers was rejected: two publications get round it, and it breaks "in any order". A component that claims to be the only
   publisher of a topic therefore still owns its facts. Earlier releases stored no scope, so a component counts as unrestricted if its

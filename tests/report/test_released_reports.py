@@ -79,6 +79,7 @@ def test_members_of_a_later_release_are_ignored(tmp_path):
     mappings += [
         child for item in objects if "members" in item for child in list_containers(item["members"])
     ]
+    mappings += [document["exposed_steps"], *document["exposed_steps"].values()]
     mappings += [
         row
         for item in objects

@@ -5,9 +5,17 @@ import contextlib
 import pytest
 
 from retrycheck.model.syntax.parsing import parse_file
+from retrycheck.report.reading import LazyReport
 from retrycheck.service.planner.ownership import list_foreign_edits, list_imposed_edits
-from tests.service.test_projects import DUPLICATING_SUBSCRIBER, SUBSCRIBER, TOPIC, Project
+from tests.service.test_projects import (
+    DUPLICATING_SUBSCRIBER,
+    PUBLISHER,
+    SUBSCRIBER,
+    TOPIC,
+    Project,
+)
 from tests.support.api import Api
+from tests.support.reports import render_files
 from tests.support.stores import Store
 
 ORDERS = "topics: {orders: {fields: {id: string}, identity: id}}"
@@ -142,3 +150,57 @@ def test_pending_publication_of_a_restricted_token_blocks_no_submission(cluster)
     assert "error" in Project(Api(cluster.url, token), project.name).publish("mail", MAIL)
     run = project.submit("dispatch", f"{TOPIC}{SUBSCRIBER}#")
     assert project.wait_for_error(run["id"]) is None
+
+
+def create_restricted_project(cluster, project, component):
+    token = cluster.create_token(component, f"--scope=publish:{project.name}/{component}")
+    return Project(Api(cluster.url, token), project.name)
+
+
+def test_finished_run_of_the_same_files_excuses_no_foreign_edit(cluster):
+    project = Project(Api(cluster.url, cluster.token))
+    mail = create_restricted_project(cluster, project, "mail")
+    project.publish("dispatch", TOPIC + SUBSCRIBER)
+    mail.publish("mail", MAIL)
+    opt_out = OPT_OUT.replace("billing", "dispatch").replace("charge", "book")
+    assert project.wait_for_error(project.submit("mail", opt_out)["id"]) is None
+    assert "this token may not" in (mail.wait_for_error(mail.submit("mail", opt_out)["id"]) or "")
+
+
+@pytest.mark.xfail(strict=True, reason="The publishers in a model are taken to be all.")
+def test_new_publisher_does_not_take_over_the_facts_of_a_topic():
+    assert is_refused([MAIL], [PUBLISHING_MAIL, ORDERED_TOPIC], [ORDERS, BILLING])
+
+
+@pytest.mark.xfail(strict=True, reason="The publishers in a model are taken to be all.")
+def test_new_publisher_does_not_exclude_a_null_that_a_subscriber_tests():
+    topic = ORDERS.replace("{id: string}", "{id: string, token: string}")
+    billing = BILLING.replace("{call: psp}", "{call: psp, key: [input.id, input.token]}")
+    tester = SUBSCRIBING_MAIL.replace("return: ok", "if: input.token == null, then: {return: ok}")
+    forwarder = (
+        PUBLISHING_MAIL.replace("mail", "relay")
+        .replace("id: string", "id: string, token: string")
+        .replace("id: input.id", "id: input.id, token: input.token")
+    )
+    verdicts = []
+    for texts in ([topic, billing, tester], [topic, billing, tester, forwarder]):
+        report = LazyReport(render_files({f"{i}.yaml": t.encode() for i, t in enumerate(texts)}))
+        verdicts.append(report.get_obligation("billing.charge/idempotency").verdict)
+    assert verdicts == ["unknown", "unknown"]
+
+
+@pytest.mark.xfail(strict=True, reason="Components share one namespace of pools.")
+def test_component_supplies_no_facts_to_a_later_user_of_its_pool():
+    texts = [MAIL, POOL_USE, WIDE_POOL]
+    assert is_refused(texts, [MAIL, POOL_USE, SERIAL_POOL], [ORDERS, BILLING])
+
+
+@pytest.mark.xfail(strict=True, reason="The head keeps the earlier files of a pending component.")
+def test_proof_does_not_rest_on_the_earlier_files_of_a_pending_component(cluster):
+    project = Project(Api(cluster.url, cluster.token))
+    # Equal files in the same cluster would give the runs of other tests another base.
+    project.publish("orders", f"{TOPIC}{PUBLISHER}# {project.name}")
+    project.publish("dispatch", SUBSCRIBER)
+    project.publish("dispatch", DUPLICATING_SUBSCRIBER.replace("call: carrier", "call: courier"))
+    run = project.submit("orders", f"{TOPIC}{PUBLISHER}#")
+    assert project.get_verdict(run["id"]) != "proven"

@@ -19,6 +19,7 @@ from retrycheck.plan.results import create_unknown
 from retrycheck.plan.verdicts import ServiceVerdicts
 from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.chunks import ITEM_SEPARATOR
+from retrycheck.report.exposed_steps import map_exposed_steps
 from retrycheck.report.findings import build_blocking_checks
 from retrycheck.report.header import END_OF_REPORT
 from retrycheck.report.obligations import build_local_report, build_obligation_report
@@ -29,6 +30,7 @@ from retrycheck.report.summaries import (
     describe_model_declarations,
 )
 from retrycheck.report.totals import Totals, count_totals
+from retrycheck.schema.findings import ExposedSteps
 from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.report import REPORT_FORMAT, ObligationReport
 from retrycheck.schema.requirements import get_service_name
@@ -113,7 +115,10 @@ class ReportBuilder:
         ]
         self._update_totals(self._counted_summaries, summaries)
         middle_chunk = self._get_middle_chunk(loaded, plan.index)
-        return _assemble_report(loaded, options, self._totals, sections, middle_chunk, summaries)
+        exposed_steps = map_exposed_steps(self._totals.duplicates, plan.index, loaded.locations)
+        return _assemble_report(
+            loaded, options, self._totals, sections, middle_chunk, summaries, exposed_steps
+        )
 
     def has_section(self, verdicts: ServiceVerdicts, loaded: LoadedModel) -> bool:
         """Tell whether a report of `loaded` can be rendered without reading `verdicts`."""
@@ -205,7 +210,7 @@ def render_fault_report(loaded: LoadedModel, options: RunOptions, reason: str) -
     reports.sort(key=lambda report: report.id)
     sections = [_Section(_encode_obligations(reports), {})] if reports else []
     middle_chunk = _create_middle_chunk({"digests": {}})
-    return _assemble_report(loaded, options, count_totals(reports), sections, middle_chunk, [])
+    return _assemble_report(loaded, options, count_totals(reports), sections, middle_chunk, [], {})
 
 
 def _create_middle_chunk(members: Mapping[str, object]) -> ReportChunk:
@@ -223,6 +228,7 @@ def _assemble_report(
     obligations: list[_Section],
     middle_chunk: ReportChunk,
     services: list[_Section],
+    exposed_steps: ExposedSteps,
 ) -> RenderedReport:
     """What most edits change is in the first chunk, so that runs share the middle one."""
     header = {
@@ -237,6 +243,8 @@ def _assemble_report(
     }
     if loaded.model.earlier_hash is not None:
         header["earlier_model_hash"] = loaded.model.earlier_hash
+    if exposed_steps:
+        header["exposed_steps"] = exposed_steps
     chunks = (
         _create_chunk(b"{" + _encode_members(header) + b',\n"obligations":[\n'),
         *_iter_chunks(obligations),

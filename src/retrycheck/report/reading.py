@@ -11,7 +11,7 @@ import msgspec
 
 from retrycheck.report.header import InvalidReportError as InvalidReportError
 from retrycheck.report.header import ReportHeader
-from retrycheck.schema.findings import AcceptEntry, FindingReport
+from retrycheck.schema.findings import AcceptEntry, ExposedSteps, FindingReport
 from retrycheck.schema.report import REPORT_FORMAT, AssumptionSummary, ObligationReport, Report
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import Declaration, OperationSummary, ServiceSummary
@@ -32,6 +32,7 @@ class _Outline(ReportHeader, frozen=True, kw_only=True):
     declarations: dict[str, msgspec.Raw] = {}
     assumptions: tuple[AssumptionSummary, ...] = ()
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
+    exposed_steps: ExposedSteps = {}
 
 
 class ObligationVerdict(msgspec.Struct):
@@ -53,6 +54,7 @@ class LazyReport:
         self.declarations = outline.declarations
         self.assumptions = outline.assumptions
         self.unmatched_acceptances = outline.unmatched_acceptances
+        self.exposed_steps = outline.exposed_steps
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
         self._services: dict[str, ServiceSummary] = {}

@@ -8,16 +8,28 @@ from msgspec.structs import replace
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     BindingMember,
+    Constant,
     Expression,
     InputField,
     RowColumn,
     iter_subexpressions,
 )
-from retrycheck.model.steps import If, Read, Return, Step, get_blocks, get_expressions
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Publish,
+    Read,
+    Return,
+    Step,
+    Write,
+    get_blocks,
+    get_expressions,
+    iter_steps,
+)
 from retrycheck.report.digests import compute_short_digest, erase_identifiers, erase_name
 from retrycheck.report.marks import describe_subject, list_step_marks
 from retrycheck.report.references import ReferenceResolver, get_declaration_key
-from retrycheck.report.step_paths import map_step_paths
+from retrycheck.report.step_paths import StepPath, ends_attempt, map_step_paths
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import NamedDigest, StepSignature
 
@@ -63,18 +75,36 @@ def list_flagged_signatures(
     }
     for kind, step in list_step_marks(steps):
         flags[step.index].append(kind)
-    subjects = {describe_subject(s) for s in steps if flags[s.index] or isinstance(s, Return)}
-    signatures = list_signatures(operation, steps, lambda s: describe_subject(s) in subjects)
+    # An edit can move a step from another target to that of a mark.
+    kinds = {type(step) for step in steps if flags[step.index] or isinstance(step, Return)}
+    signatures = list_signatures(operation, steps, lambda step: type(step) in kinds)
     abandoning = {index for index, names in flags.items() if "abandoned" in names}
     paths = map_step_paths(operation) if abandoning else {}
-    conditions = {index: paths[index].conditions for index in abandoning}
+    conditions = {
+        index: (*paths[index].conditions, *_iter_final_work(operation, steps, paths, index))
+        for index in abandoning
+    }
     for step in steps:
         if indexes := getattr(step, "compensates", ()):
             conditions[step.index] = (_describe_compensated(operation, steps, indexes),)
+    for call in (step for step in iter_written_steps(steps) if "reconciles" in flags[step.index]):
+        reconciliation = _describe_reconciliation(operation, steps, call)
+        conditions[call.index] = (*conditions.get(call.index, ()), *reconciliation)
     return tuple(
         replace(each, flags=tuple(flags[each.index]), conditions=conditions.get(each.index, ()))
         for each in signatures
     )
+
+
+def _iter_final_work(
+    operation: Operation, steps: tuple[Step, ...], paths: Mapping[int, StepPath], exit_index: int
+) -> Iterator[NamedDigest]:
+    """Identify the work that precedes the step `exit_index` under the same conditions."""
+    conditions = paths[exit_index].conditions
+    for step in steps[:exit_index] if conditions else ():
+        if isinstance(step, Write | Publish | Call) and paths[step.index].conditions == conditions:
+            key = get_declaration_key(get_service_name(operation.name), step)
+            yield NamedDigest(compute_short_digest((type(step).__name__, "final")), ((key, ""),))
 
 
 def _describe_compensated(
@@ -88,6 +118,46 @@ def _describe_compensated(
             parts.append((type(step).__name__, counts[describe_subject(step)]))
             references.append((get_declaration_key(get_service_name(operation.name), step), ""))
     return NamedDigest(compute_short_digest(parts), tuple(references))
+
+
+def _describe_reconciliation(
+    operation: Operation, steps: tuple[Step, ...], call: Step
+) -> list[NamedDigest]:
+    """Identify the endings after a fault of `call`, which its `reconciles` declares to be valid.
+
+    Each step with work in a handler has its own digest, so that a further one is no change. One
+    digest covers the exits, and the other steps whose conditions read the result of `call`.
+    """
+    service, paths = get_service_name(operation.name), map_step_paths(operation)
+    call_key, call_conditions = get_declaration_key(service, call), paths[call.index].conditions
+    tests = (s for s in steps if isinstance(s, If) and _mentions_timeout(s.condition))
+    blocks = (*get_blocks(call), *(test.then_steps for test in tests))
+    handler_indexes = {step.index for block in blocks for step in iter_steps(block)}
+    signatures = {each.index: each for each in list_signatures(operation, steps, lambda _: True)}
+    digests, others = [], [NamedDigest(str(getattr(call, "on_timeout", None) is None))]
+    for step in iter_written_steps(steps):
+        conditions = [c for c in paths[step.index].conditions if c not in call_conditions]
+        reads_result = any(key == call_key for c in conditions for key, _ in c.references)
+        has_work = isinstance(step, Write | Publish | Call)
+        if step.index > call.index and reads_result and (has_work or ends_attempt((step,))):
+            kind = f"{type(step).__name__} {getattr(step, 'bookkeeping', False)}"
+            target = ((get_declaration_key(service, step), ""),) if has_work else ()
+            parts = [NamedDigest(kind, target), *conditions]
+            if has_work and step.index in handler_indexes:
+                signature = signatures[step.index]
+                digests.append(_join_digests([*parts, signature.values]))
+            else:
+                others += parts
+    return [_join_digests(others), *digests]
+
+
+def _mentions_timeout(condition: Expression) -> bool:
+    return Constant("timeout") in iter_subexpressions(condition)
+
+
+def _join_digests(parts: list[NamedDigest]) -> NamedDigest:
+    references = tuple(reference for part in parts for reference in part.references)
+    return NamedDigest(compute_short_digest([part.digest for part in parts]), references)
 
 
 def list_signatures(

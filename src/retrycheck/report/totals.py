@@ -7,7 +7,7 @@ from typing import get_args
 
 from retrycheck.plan.blockers import Blocker
 from retrycheck.schema.findings import CHAIN_KIND, AcceptEntry, EffectiveVerdict
-from retrycheck.schema.goals import FindingKey
+from retrycheck.schema.goals import FindingKey, StepReference
 from retrycheck.schema.options import is_selected
 from retrycheck.schema.report import AssumptionSummary, ObligationReport
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES, Assumption, Verdict
@@ -19,7 +19,8 @@ class Totals:
 
     `entries` holds those of `accept`, and `matched_entries` those that covered a finding. An entry
     for one of `open_ids` may cover a finding that the check did not reach. `findings` holds the
-    identifier of each obligation that has some, with their keys.
+    identifier of each obligation that has some, with their keys. `duplicates` holds the step of
+    each `duplicate-work` that is not accepted.
     """
 
     verdicts: Counter[tuple[Verdict, EffectiveVerdict]] = field(default_factory=Counter)
@@ -30,6 +31,7 @@ class Totals:
     open_ids: Counter[str] = field(default_factory=Counter)
     findings: Counter[tuple[str, tuple[FindingKey, ...]]] = field(default_factory=Counter)
     blockers: Counter[Blocker] = field(default_factory=Counter)
+    duplicates: Counter[StepReference] = field(default_factory=Counter)
 
     def add_part(self, part: "Totals", sign: int) -> None:
         for member in fields(self):
@@ -86,4 +88,11 @@ def count_totals(
             if item.findings
         ),
         blockers=Counter(blockers),
+        duplicates=Counter(
+            step
+            for item in obligations
+            for finding in item.findings
+            if finding.kind == "duplicate-work" and finding.acceptance is None
+            if (step := finding.segments[0].violation.step)
+        ),
     )

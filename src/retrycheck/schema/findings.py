@@ -61,6 +61,10 @@ class FindingStep(Record, frozen=True):
     index: int | None = None
 
 
+# By the declaration key of an input that a known duplicate reaches, the steps of each receiver.
+ExposedSteps = dict[str, dict[str, tuple[FindingStep, ...]]]
+
+
 class FindingReport(Record, frozen=True):
     """One kind of violation on one target.
 
@@ -97,7 +101,8 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
     """A check of another goal that is not proven, and on which an obligation depends.
 
     `findings` holds those that no `accept` covers, and `accepted_findings` the others. `cause` is
-    set if something other than a finding keeps the check from being proven.
+    set if something other than a finding keeps the check from being proven. For a hazard of the
+    obligation's own operation, which has no execution, `step_count` counts the steps on its target.
     """
 
     goal: str
@@ -106,6 +111,7 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
     findings: tuple[FindingKey, ...] = ()
     accepted_findings: tuple[FindingKey, ...] = ()
     cause: str | None = None
+    step_count: int = 0
 
     @property
     def is_accepted(self) -> bool:

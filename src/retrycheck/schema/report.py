@@ -9,6 +9,7 @@ from retrycheck.schema.findings import (
     AcceptEntry,
     BlockerReport,
     EffectiveVerdict,
+    ExposedSteps,
     FindingReport,
     MissingFact,
 )
@@ -118,3 +119,4 @@ class Report(Record, frozen=True):
     assumptions: tuple[AssumptionSummary, ...] = ()
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
     earlier_model_hash: str | None = None
+    exposed_steps: ExposedSteps = {}

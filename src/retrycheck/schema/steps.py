@@ -19,8 +19,9 @@ class StepSignature(Record, frozen=True, omit_defaults=True):
 
     `values` covers what it sends, stores or returns, `options` its other expressions, and `context`
     the conditions around it. `flags` holds its marks, and `required`, `lagging` or `rejected`.
-    With `abandoned`, `conditions` holds each condition under which the step runs. With
-    `compensates`, it identifies the steps that it undoes.
+    With `abandoned`, `conditions` holds each condition under which the step runs, and the work
+    that precedes it under these. With `compensates`, it identifies the steps that it undoes, and
+    with `reconciles`, those that follow a fault of the call.
     """
 
     subject: str

@@ -54,7 +54,7 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
 
     `field_uses` pairs each declaration key with its fields or columns, and the number and a digest
     of their uses.
-    `step_signatures` covers each `return`, and the steps whose subject has a step with a flag.
+    `step_signatures` covers each `return`, and each kind of step of which one has a flag.
     `merging_key` is the key of `idempotency`, if inputs of different identities can share it, and
     so a `required` step or a keyed call. `repeated_externals` has the declaration key of an
     external once for each call to it but the first.

@@ -3,6 +3,7 @@
 The encoded members of the two reports may leave out services that are equal in both.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator
 from fnmatch import fnmatchcase
 from functools import cached_property
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 
 from retrycheck.report.comparison.causes import CauseFinder
 from retrycheck.report.comparison.facts import list_fact_changes
-from retrycheck.report.comparison.hidden_steps import collect_moved_findings
+from retrycheck.report.comparison.hidden_steps import collect_moved_findings, iter_exposed_work
 from retrycheck.report.comparison.issues import (
     Issue,
     IssueChanges,
@@ -184,13 +185,20 @@ class _Comparer:
                 yield replace(change, base_verdict=old.verdict, verdict=new.verdict)
 
     def _iter_operation_changes(self) -> Iterator[Change]:
-        for name, operation in self._renames.new.items():
-            old_name = self._renames.operations.get(name, name)
-            location = operation.location or _NO_LOCATION
+        exposed = defaultdict[str, list[tuple[str, Location | None]]](list)
+        for name, text, location in iter_exposed_work(self._base, self._report, self._renames):
+            exposed[name].append((text, location))
+        for name in dict.fromkeys((*self._renames.new, *exposed)):
+            old_name, operation = (
+                self._renames.operations.get(name, name),
+                self._renames.new.get(name),
+            )
+            location = (operation and operation.location) or _NO_LOCATION
             if old_name != name and self._is_read_by_selection(f"operation {name}"):
                 causes = (f"it was {old_name}",)
                 yield Change(name, "renamed", False, None, None, causes, location)
-            weakenings = list(self._weakenings.iter_operation_weakenings(name))
+            weakenings = list(self._weakenings.iter_operation_weakenings(name)) if operation else []
+            weakenings += exposed[name]
             if weakenings and self._is_read_by_selection(f"operation {name}"):
                 texts = [text for text, _ in weakenings]
                 yield _create_weakening(name, texts, weakenings[0][1] or location)

@@ -50,6 +50,29 @@ def map_fields(
     return names | dict(zip(old.get("key", ()), new.get("key", ()), strict=False))
 
 
+def drop_unused_fields(old: Members, new: Members, old_uses: FieldUses) -> Members:
+    """Return the message `old` without the fields that nothing used, and that `new` deletes.
+
+    One stays if a new field admits its values, as the key of a runtime fact may name it. All
+    stay if a new field claims a relation between messages.
+    """
+    fields, new_fields = old.get("fields", {}), new.get("fields", {})
+    added_types = [item for name, item in new_fields.items() if name not in fields]
+    if any(item["kind"] in ("unique", "sequence") for item in added_types):
+        return old
+    used_names = {*old_uses, *old.get("identity", ()), *new_fields}
+    kept_fields = {
+        name: item
+        for name, item in fields.items()
+        if name in used_names
+        # The elements and the length of a list have no identifier as their name.
+        or not name.isidentifier()
+        or item["kind"] == "sequence"
+        or any(is_widening(item, added_type) for added_type in added_types)
+    }
+    return old | {"fields": kept_fields} if fields else old
+
+
 def list_replaced_fields(
     members: Members, kept_names: set[str], old_uses: Mapping[str, str], uses: Mapping[str, str]
 ) -> list[tuple[str, str]]:

@@ -7,9 +7,10 @@ from msgspec.structs import replace
 
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.step_pairs import iter_possible_pairs
-from retrycheck.report.reading import get_operation_name
+from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.goals import FindingKey
+from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.steps import StepSignature
 
@@ -28,6 +29,11 @@ def iter_hidden_steps(
         if key not in old_findings:
             continue
         old = old_findings[key][0]
+        if _is_replaced_provider(old_name, old, finding, renames):
+            yield (
+                f"{finding.target} replaces {old.target} and gets other values, so the known "
+                f"{finding.kind} may be another one"
+            )
         old_steps = [_rename_step(old_name, step, renames) for step in old.steps]
         steps = _list_uncovered_steps(old_steps, finding.steps) if len(finding.steps) > 1 else []
         partners = _map_partners(old_name, old, finding, renames)
@@ -37,6 +43,55 @@ def iter_hidden_steps(
                 f"the step at {location.file}:{location.line} is new or less protected, and the "
                 f"known {finding.kind} on {finding.target} would hide a second one that it causes"
             )
+
+
+def iter_widened_hazards(
+    base: ObligationReport, current: ObligationReport, renames: Renames
+) -> Iterator[str]:
+    """Yield a phrase for each known hazard of the operation whose target has further steps."""
+    old_counts = {
+        renames.rename_finding(blocker.goal, key): blocker.step_count
+        for blocker in base.blockers
+        if blocker.step_count
+        for key in (*blocker.findings, *blocker.accepted_findings)
+    }
+    for blocker in current.blockers if old_counts else ():
+        for key in (*blocker.findings, *blocker.accepted_findings):
+            if (
+                0
+                < old_counts.get(renames.qualify_finding(blocker.goal, key), 0)
+                < blocker.step_count
+            ):
+                yield (
+                    f"a further step uses {key.target}, and the known {key.kind} on it would hide "
+                    "a second one"
+                )
+
+
+def iter_exposed_work(
+    base: LazyReport, report: LazyReport, renames: Renames
+) -> Iterator[tuple[str, str, Location]]:
+    """Yield the operation, a phrase and the position of each step that a known duplicate repeats.
+
+    The steps that it already repeated in `base` are left out.
+    """
+    is_same_release = base.header.checker_version == report.header.checker_version
+    old_inputs = {renames.new_keys.get(key, key): each for key, each in base.exposed_steps.items()}
+    for key, receivers in report.exposed_steps.items():
+        # The duplicate is then a new finding. The report of an earlier release cannot tell.
+        if key not in old_inputs and (is_same_release or report.header.has_model_of(base.header)):
+            continue
+        for name, steps in receivers.items():
+            old_name = renames.operations.get(name, name)
+            old_steps = old_inputs.get(key, {}).get(old_name, ())
+            if name in renames.new:
+                old_steps = tuple(_rename_step(old_name, step, renames) for step in old_steps)
+            for location in (step.location for step in _list_uncovered_steps(old_steps, steps)):
+                text = (
+                    f"the step at {location.file}:{location.line} is new or less protected, and a "
+                    f"sender's known duplicate-work reaches it through {key}"
+                )
+                yield name, text, location
 
 
 def collect_moved_findings(
@@ -61,6 +116,20 @@ def collect_moved_findings(
             if partners and known_indexes.isdisjoint((*partners, None)):
                 keys.add(finding.key)
     return keys
+
+
+def _is_replaced_provider(
+    old_name: str, old: FindingReport, finding: FindingReport, renames: Renames
+) -> bool:
+    """The shape of the steps, which tells a rename, has neither fields nor string literals."""
+    if old.target == finding.target or not old.step_signatures:
+        return False
+    old_steps = [renames.rename_signature(old_name, step) for step in old.step_signatures]
+    old_values, values = (
+        {step.values for step in steps if step.subject == f"call: {finding.target}"}
+        for steps in (old_steps, finding.step_signatures)
+    )
+    return old_values != values
 
 
 def _group_base_findings(

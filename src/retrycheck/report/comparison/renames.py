@@ -11,7 +11,13 @@ from contextlib import contextmanager
 from msgspec.structs import replace
 
 from retrycheck.report.comparison.declarations import list_declaration_weakenings
-from retrycheck.report.comparison.field_renames import FieldUses, map_fields, rename_fields
+from retrycheck.report.comparison.field_renames import (
+    FieldUses,
+    drop_unused_fields,
+    map_fields,
+    rename_fields,
+)
+from retrycheck.report.comparison.fields import Members
 from retrycheck.report.reading import InvalidReportError, LazyReport, get_operation_name
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.requirements import get_service_name
@@ -66,9 +72,16 @@ class Renames:
                 old_uses = _collect_field_uses(self._base, self.old, old_key)
                 uses = _collect_field_uses(self._report, self.new, key)
                 with reject_malformed_declaration(key):
-                    names = map_fields(old.members, new.members, old_uses, uses)
+                    members = self._drop_unused_fields(old_key, old.members, new.members)
+                    names = map_fields(members, new.members, old_uses, uses)
             self._field_names[old_key, key] = names
         return self._field_names[old_key, key]
+
+    def _drop_unused_fields(self, old_key: str, old: Members, new: Members) -> Members:
+        # The report of another release may list no uses.
+        if self._base.header.checker_version != self._report.header.checker_version:
+            return old
+        return drop_unused_fields(old, new, _collect_field_uses(self._base, self.old, old_key))
 
     def rename_operation(self, old_name: str) -> str:
         return self.new_keys.get(f"operation {old_name}", f" {old_name}").partition(" ")[2]
@@ -227,13 +240,14 @@ class Renames:
             return []
         names = self.map_fields(old_key, key)
         with reject_malformed_declaration(key):
-            texts = list_declaration_weakenings(key, rename_fields(old.members, names), new.members)
+            members = self._drop_unused_fields(old_key, old.members, new.members)
+            texts = list_declaration_weakenings(key, rename_fields(members, names), new.members)
         return texts and texts + [f"{name} replaces {n}" for n, name in names.items() if n != name]
 
     def rename_finding(self, old_goal: str, key: FindingKey) -> FindingKey:
         """Return the result of `qualify_finding` for a finding of the base."""
         operation = get_operation_name(old_goal)
-        if key.kind == "excludes-null":
+        if key.kind in ("excludes-null", "scopes-sequence"):
             # Its target is a field of the input.
             named = self.rename_references(operation, NamedDigest("", (("", key.target),)))
             return FindingKey(key.kind, named.references[0][1])

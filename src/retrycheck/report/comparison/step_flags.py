@@ -13,11 +13,16 @@ def collect_weakened_flags(
     old_steps: Sequence[StepSignature], steps: Sequence[StepSignature]
 ) -> set[tuple[str, str]]:
     """Return the flag and subject of each step that may have gained trust or lost a demand."""
-    return {
+    flags = {
         (flag, new.subject)
         for old, new in iter_possible_pairs(old_steps, steps)
         for flag in {*old.flags} ^ {*new.flags}
         if (flag in old.flags) == (flag in DEMANDING_FLAGS)
+    }
+    return flags | {
+        (flag, new.subject)
+        for old, new in iter_possible_pairs(old_steps, steps, can_change_target=True)
+        for flag in {*new.flags} - {*old.flags} - DEMANDING_FLAGS
     }
 
 
@@ -28,7 +33,7 @@ def collect_widened_marks(
     return {
         (flag, step.subject)
         for step in steps
-        for flag in {"abandoned", "compensates"}.intersection(step.flags)
+        for flag in {"abandoned", "compensates", "reconciles"}.intersection(step.flags)
         if not any(
             flag in old.flags
             and old.subject == step.subject

@@ -11,7 +11,7 @@ from msgspec.structs import asdict, replace
 
 from retrycheck.report.comparison.field_renames import get_field_types, list_replaced_fields
 from retrycheck.report.comparison.fields import Members, list_predecessors
-from retrycheck.report.comparison.hidden_steps import iter_hidden_steps
+from retrycheck.report.comparison.hidden_steps import iter_hidden_steps, iter_widened_hazards
 from retrycheck.report.comparison.renames import (
     STEP_NAMESPACES,
     Renames,
@@ -33,8 +33,9 @@ from retrycheck.schema.summaries import Mark, OperationSummary
 _NO_OPERATION = OperationSummary(uses=(), marks=(), identity=(), peers=(), required_steps=())
 _Rename = Callable[..., str]
 _MOVED_MARK_SUFFIXES = {
-    "abandoned": ", or has other conditions",
+    "abandoned": ", or has other conditions or less work before it",
     "compensates": ", or names another step",
+    "reconciles": ", or other steps follow a fault of it",
 }
 
 
@@ -51,6 +52,7 @@ class WeakeningFinder:
         rename_subject = partial(self._renames.rename_subject, old_name)
         if base.check_digest != current.check_digest:
             yield from self._iter_hidden_steps(base.id, base.findings, current.findings)
+            yield from dict.fromkeys(iter_widened_hazards(base, current, self._renames))
         if name not in self._renames.new and base.requirement == current.requirement:
             return
         old_operation = self._base.get_operation(old_name) or _NO_OPERATION

@@ -134,6 +134,9 @@ class _Batch:
         )
 
     def _get_reusable_run(self, run: NewRun, manifest: bytes) -> _Columns | None:
+        if run.details.ownership is not None and manifest != run.base_manifest:
+            # Only an execution checks what the edit of a component declares for others.
+            return None
         digest = runs.compute_content_digest(manifest, run.options)
         return self._reusable.get((digest, run.checker_version))
 
