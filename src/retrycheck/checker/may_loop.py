@@ -143,7 +143,6 @@ class MayLoop:
         if needs_relaxation and is_cheap and not (count or is_loss):
             # Setup inputs refute the violation only if they reach every step.
             self._has_unreached_step, needs_relaxation = True, False
-            needed_count = max(needed_count, MAX_SETUP_INPUT_COUNT)
         if needs_relaxation or needed_count > MAX_SETUP_INPUT_COUNT:
             self._accept_later_rows()
         elif needed_count > count:
