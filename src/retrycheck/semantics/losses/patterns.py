@@ -135,7 +135,7 @@ def _iter_suppressed_work(slice_: Slice, first: Insert, second: Insert) -> Itera
 
 
 def _has_other_data(operation: Operation, first: Insert, second: Insert) -> bool:
-    """Literals alone, under a further condition, are taken for the defaults of the row."""
+    """Literals alone, under a further condition in one transaction, are taken for defaults."""
     stored, ignored = (
         {name: simplify_expression(operation, value, {}) for name, value in step.values.items()}
         for step in (first, second)
@@ -143,7 +143,8 @@ def _has_other_data(operation: Operation, first: Insert, second: Insert) -> bool
     lost = [value for name, value in ignored.items() if value != stored.get(name)]
     flow = DataFlow(operation)
     is_conditional = flow.list_conditions(first) != flow.list_conditions(second)
-    return any(not (is_conditional and isinstance(value, Constant)) for value in lost)
+    is_default = is_conditional and flow.share_transaction(first, second)
+    return any(not (is_default and isinstance(value, Constant)) for value in lost)
 
 
 def _iter_merged_jobs(slice_: Slice) -> Iterator[str]:
