@@ -5,6 +5,7 @@ import time
 from msgspec.structs import replace
 
 from retrycheck.checker.coverage import is_exhaustive
+from retrycheck.checker.early_inputs import describe_early_reply, find_early_input_facts
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.checker.local import run_check
 from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
@@ -57,6 +58,9 @@ def find_proof_error(slice_, proof, seconds=120):
     if result.cause == "unsupported_feature":
         return _find_sample_error(slice_, proof, seconds)
     for violation in (finding.segment.violation for finding in result.findings):
+        # The rules exclude only some early inputs: `check_by_rule` asks the solver for the others.
+        if violation.finding_key.kind == "early-input" and find_early_input_facts(slice_) is None:
+            continue
         # No rule looks for mixed values: `check_by_rule` discards a proof if they are possible.
         if not (violation.finding_key.kind == "mixed-values" and may_mix_values(slice_)):
             return f"the search finds {violation.text}", True
@@ -73,6 +77,7 @@ def find_proof_error(slice_, proof, seconds=120):
         is_settled
         or result.reason == cover_serial_losses(slice_, LocalResult("proven", "rule", "")).reason
     )
+    is_settled = is_settled or result.reason == describe_early_reply(slice_).reason
     if not is_settled and result.cause not in ("limit", "low_bounds"):
         return f"the search does not prove: {result.reason}", True
     return None, result.cause != "limit"
