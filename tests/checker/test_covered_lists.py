@@ -6,9 +6,9 @@ from itertools import islice
 import pytest
 from msgspec.structs import replace
 
-from retrycheck.checker import widths
 from retrycheck.checker.covered_lists import compute_list_keys
 from retrycheck.pipeline.memory_cache import MemoryCache
+from retrycheck.plan import widths
 from retrycheck.plan.features import collect_features
 from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.searches import ScenarioSearch
