@@ -8,6 +8,7 @@ from retrycheck.rules.runtime import create_early_input_fact
 from retrycheck.schema.facts import Fact, format_fact_path
 from retrycheck.semantics.bounds.lookups import convert_awaited_calls
 from retrycheck.semantics.execution.environment import resolve_environment
+from retrycheck.semantics.losses.unset_columns import map_unset_columns
 from retrycheck.semantics.properties.early_inputs import convert_sending_pollers, map_awaited_tables
 
 _ORDER_ATTRIBUTES = ("ordering", "publish_order", "after_failure", "routing", "pool", "concurrency")
@@ -28,14 +29,17 @@ def find_early_input_facts(slice_: Slice) -> tuple[Fact, ...] | None:
 
 
 def describe_early_reply(slice_: Slice) -> LocalResult:
-    """Return the unknown for an input that overtakes a poller or a call. It has no finding."""
+    """Return the unknown for an input that overtakes a poller, a call or a first value."""
     path = create_early_input_fact(slice_).path
-    reason = (
-        "An input may be acknowledged without its work if it overtakes the write that a poller "
-        "makes after its send, or the call of a peer that its `lookup` awaits. Let the operation "
-        "accept the earlier state too, or `fail` on it, or declare "
-        f"{format_fact_path(path)} as `excluded`."
-    )
+    if loss := _describe_unset_column(slice_):
+        reason = f"{loss} Test for that state and `fail` on it, or return with `abandoned` there"
+    else:
+        reason = (
+            "An input may be acknowledged without its work if it overtakes the write that a poller "
+            "makes after its send, or the call of a peer that its `lookup` awaits. Let the "
+            "operation accept the earlier state too, or `fail` on it"
+        )
+    reason += f", or declare {format_fact_path(path)} as `excluded`."
     if any(fact.path == path for fact in slice_.facts):
         return create_unknown("unconfirmed", reason)
     return replace(create_unknown("absent_facts", reason), missing_facts=(path,))
@@ -44,9 +48,20 @@ def describe_early_reply(slice_: Slice) -> LocalResult:
 def _may_be_early(slice_: Slice) -> bool:
     if not resolve_environment(slice_, "may").has_early_inputs:
         return False
+    converted = convert_sending_pollers(slice_) or slice_
+    variants = filter(None, (converted, convert_awaited_calls(converted)))
+    return any(map(_has_early_input, variants)) or _describe_unset_column(slice_) is not None
+
+
+def _describe_unset_column(slice_: Slice) -> str | None:
     slice_ = convert_sending_pollers(slice_) or slice_
-    variants = filter(None, (slice_, convert_awaited_calls(slice_)))
-    return any(map(_has_early_input, variants))
+    for name, candidates in map_unset_columns(slice_).items():
+        # Importing the solver takes longer than a run that needs only rules.
+        from retrycheck.solver.early_values import describe_unset_column
+
+        if loss := describe_unset_column(slice_, name, candidates):
+            return loss
+    return None
 
 
 def _has_early_input(slice_: Slice) -> bool:

@@ -79,7 +79,7 @@ def _iter_reasons(slice_: Slice, candidates: Candidates) -> Iterator[str | None]
             yield _describe_twin_work(slice_, inputs, pairs)
 
 
-def _list_work(*activities: Activity) -> list[Output]:
+def list_work(*activities: Activity) -> list[Output]:
     return [each for one in activities for each in list_outputs(one) if not each.step.bookkeeping]
 
 
@@ -88,7 +88,7 @@ def _list_work_with_queries(activity: Activity) -> list[Output]:
     run, flow = activity.run, DataFlow(activity.run.operation)
     queries = [each for each in run.sends if is_read_only(each) or each.step.bookkeeping]
     outputs = []
-    for work in _list_work(activity):
+    for work in list_work(activity):
         indexes = {use.step_index for use in flow.collect_uses(get_expressions(work.step))}
         arguments = {
             f"{name} of step {query.step.index}": run.terms.select_value(
@@ -112,14 +112,14 @@ def _has_finished(activity: Activity, can_reject: bool = False) -> Term:
     return activity.run.terms.disjoin(*[each.condition for each in returns])
 
 
-def _is_missing(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
+def is_work_missing(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
     """Return whether `work` is done, and none of `outputs` stands for it."""
     terms = runs.terms
     matches = [terms.conjoin(each.is_executed, runs.equate_outputs(work, each)) for each in outputs]
     return terms.conjoin(work.is_work, -terms.disjoin(*matches))
 
 
-def _has_work_on(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
+def has_work_on(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
     target = get_qualified_target(work.step)
     return runs.terms.disjoin(
         *[each.is_executed for each in outputs if get_qualified_target(each.step) == target]
@@ -134,11 +134,13 @@ def _describe_erased_value(slice_: Slice) -> str | None:
     outputs = _list_work_with_queries(crashed) + retried
     for work in _list_work_with_queries(single):
         reason = _describe_other_values("a retry", work)
-        runs.add_case(reason, _is_missing(runs, work, outputs), _has_work_on(runs, work, retried))
+        runs.add_case(
+            reason, is_work_missing(runs, work, outputs), has_work_on(runs, work, retried)
+        )
     # A sum that is added twice changes the later values too, and is a finding of idempotency.
     repeats = (
         terms.conjoin(first.is_work, second.is_work)
-        for first, second in product(_list_work(crashed), retried)
+        for first, second in product(list_work(crashed), retried)
         if first.step is second.step and has_arithmetic(first.step)
     )
     return runs.find_case(_has_finished(single), _has_finished(retry), -terms.disjoin(*repeats))
@@ -149,13 +151,13 @@ def _describe_erased_job(slice_: Slice, sweeper: Sweeper) -> str | None:
     runs = SerialRuns(slice_, InputList((slice_.operation.name, sweeper.operation), (0, 1)))
     (single,), (crashed, poll) = runs.add_run([_OWN]), runs.add_run([_OWN, _OTHER], crash_index=0)
     terms, selection = runs.terms, poll.run.statements[0]
-    for work in (each for each in _list_work(single) if each.step.index in sweeper.step_indexes):
+    for work in (each for each in list_work(single) if each.step.index in sweeper.step_indexes):
         label = create_work_label(work.step)
-        twins = [each for each in _list_work(poll) if create_work_label(each.step) == label]
+        twins = [each for each in list_work(poll) if create_work_label(each.step) == label]
         # Another key is a finding of idempotency.
-        outputs = _list_work(crashed) + [each._replace(key=work.key) for each in twins]
+        outputs = list_work(crashed) + [each._replace(key=work.key) for each in twins]
         reason = _describe_other_values(sweeper.operation, work)
-        runs.add_case(reason, _is_missing(runs, work, outputs), _has_work_on(runs, work, twins))
+        runs.add_case(reason, is_work_missing(runs, work, outputs), has_work_on(runs, work, twins))
     is_own_row = (
         terms.conjoin(each.is_work, terms.equate_keys(each.key, selection.key))
         for each in list_outputs(crashed)
@@ -171,16 +173,16 @@ def _describe_erasing_peer(slice_: Slice, name: str) -> str | None:
         runs.add_run([_OWN]),
         runs.add_run([_OWN, _OTHER, _OWN], crash_index=0),
     )
-    terms, outputs = runs.terms, _list_work(crashed, peer, retry)
-    for work in _list_work(single):
+    terms, outputs = runs.terms, list_work(crashed, peer, retry)
+    for work in list_work(single):
         reason = (
             f"After a crash, {name} can run before the retry, and delete or clear what that needs "
             f"for its step on {get_step_target(work.step)}. Do that step before the write or "
             f"publish that starts {name}, or store its values under the input's identity."
         )
         if not isinstance(work.step, Update | Delete):
-            is_replaced = _has_work_on(runs, work, _list_work(peer))
-            runs.add_case(reason, _is_missing(runs, work, outputs), -is_replaced)
+            is_replaced = has_work_on(runs, work, list_work(peer))
+            runs.add_case(reason, is_work_missing(runs, work, outputs), -is_replaced)
     if peer.run.operation.topic is not None:
         is_caused = _is_sent(runs, crashed, peer)
     else:
@@ -195,13 +197,13 @@ def _describe_loss_after_call(slice_: Slice, name: str) -> str | None:
     runs = SerialRuns(slice_, InputList((slice_.operation.name, name), (0, 1)))
     peer, single = runs.add_run([_OTHER, _OWN])
     _, crashed, retry = runs.add_run([_OTHER, _OWN, _OWN], crash_index=1)
-    outputs = _list_work(crashed, retry)
-    for work in _list_work(single):
+    outputs = list_work(crashed, retry)
+    for work in list_work(single):
         reason = (
             f"If a `lookup` finds the call of {name}, a crash can make the retry skip the work on "
             f"{get_step_target(work.step)}. Write the mark that the retry tests after that work."
         )
-        runs.add_case(reason, work.is_work, -_has_work_on(runs, work, outputs))
+        runs.add_case(reason, work.is_work, -has_work_on(runs, work, outputs))
     return runs.find_case(*map(_has_finished, (peer, single, retry)))
 
 
@@ -225,13 +227,13 @@ def _describe_shared_mark(slice_: Slice, rival: Rival) -> str | None:
     names = (slice_.operation.name, rival.operation)
     runs = SerialRuns(slice_, InputList(names, (0, int(rival.relation != "same message"))))
     (single,), (peer, second) = runs.add_run([_OWN]), runs.add_run([_OTHER, _OWN])
-    terms, second_work, outputs = runs.terms, _list_work(second), _list_work(peer, second)
+    terms, second_work, outputs = runs.terms, list_work(second), list_work(peer, second)
     is_idle = -terms.disjoin(*[each.is_work for each in second_work])
     is_same_kind = rival.relation == "same key" and rival.operation == slice_.operation.name
     flow = DataFlow(slice_.operation)
     meetings = list(_iter_meetings(runs, rival, single, peer, second))
-    for work in _list_work(single):
-        is_missing = _is_missing(runs, work, outputs)
+    for work in list_work(single):
+        is_missing = is_work_missing(runs, work, outputs)
         is_skipped = -terms.disjoin(*[e.is_executed for e in second_work if e.step is work.step])
         for mark, kind, is_met in meetings:
             conditions = [is_met, is_missing]
@@ -245,7 +247,7 @@ def _describe_shared_mark(slice_: Slice, rival: Rival) -> str | None:
             # Once for each entity is a plausible rule, but not for the amounts added to it.
             is_amount = has_arithmetic(work.step) and get_key(work.step) == get_key(mark.step)
             if is_same_kind and not is_amount:
-                conditions.append(-_has_work_on(runs, work, outputs))
+                conditions.append(-has_work_on(runs, work, outputs))
             runs.add_case(_describe_mark(rival, mark, kind, work), *conditions)
     can_reject = rival.relation != "same key" or slice_.operation.topic is not None
     finished = _has_finished(single), _has_finished(peer), _has_finished(second, can_reject)
@@ -369,6 +371,16 @@ def _is_sent(runs: SerialRuns, sender: Activity, receiver: Activity) -> Term:
     )
 
 
+def _has_equal_work(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
+    """Return whether one of `outputs` is work of the same step, or has the same key and values."""
+    terms = runs.terms
+    matches = (
+        terms.conjoin(e.is_work, TRUE if e.step is work.step else runs.equate_outputs(work, e))
+        for e in outputs
+    )
+    return terms.disjoin(*matches)
+
+
 def _describe_twin_work(
     slice_: Slice, inputs: InputList, pairs: tuple[tuple[int, int], ...]
 ) -> str | None:
@@ -378,7 +390,7 @@ def _describe_twin_work(
     _, between, repeated = runs.add_run([_OWN, _OTHER, _OWN], crash_index=0)
     terms = runs.terms
     orders = ((repeated, between), own_first, peer_first[::-1])
-    work = [[{e.step.index: e for e in _list_work(one)} for one in order] for order in orders]
+    work = [[{e.step.index: e for e in list_work(one)} for one in order] for order in orders]
     for own, twin in pairs:
         in_repeat, *in_orders = (
             terms.conjoin(own_work[own].is_work, peer_work[twin].is_work)
@@ -386,11 +398,26 @@ def _describe_twin_work(
             else FALSE
             for own_work, peer_work in work
         )
-        if in_repeat != FALSE:
+        if in_repeat == FALSE:
+            continue
+        outputs = work[0][0][own], work[0][1][twin]
+        own_target, peer_target = (get_step_target(each.step) for each in outputs)
+        if len({get_qualified_target(each.step) for each in outputs}) == 1:
             reason = (
-                f"If an input is repeated after one of {peer}, both do work on "
-                f"{get_step_target(work[0][0][own].step)}, although only one does in either order "
-                "without the repeat. Give both steps the same key, or claim that work in one row."
+                f"If an input is repeated after one of {peer}, both do work on {own_target}, "
+                "although only one does in either order without the repeat. Give both steps the "
+                "same key, or claim that work in one row."
             )
-            runs.add_case(reason, in_repeat, -terms.disjoin(*in_orders))
+        else:
+            reason = (
+                f"If an input is repeated after one of {peer}, it does work on {own_target} and "
+                f"that one on {peer_target}, although only one of the two happens in either order "
+                "without the repeat. Claim that work in one row."
+            )
+            # One input can do the work on both targets.
+            in_orders = [
+                terms.conjoin(*[_has_equal_work(runs, each, order) for each in outputs])
+                for order in ([*first.values(), *second.values()] for first, second in work[1:])
+            ]
+        runs.add_case(reason, in_repeat, -terms.disjoin(*in_orders))
     return runs.find_case(*[each.run.is_returned for each in (*own_first, *peer_first)])

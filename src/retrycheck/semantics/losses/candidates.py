@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import product
+from itertools import product, starmap
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
@@ -50,7 +50,7 @@ class Sweeper(NamedTuple):
 
 
 class Candidates(NamedTuple):
-    """`twin_steps` has, by peer, pairs of an own step and one of that peer with the same target."""
+    """`twin_steps` has, by peer, pairs of an own step and one of that peer whose work adds up."""
 
     can_erase_value: bool = False
     sweepers: tuple[Sweeper, ...] = ()
@@ -152,40 +152,46 @@ def _iter_twin_steps(slice_: Slice) -> Iterator[tuple[str, tuple[tuple[int, int]
         if peer.name not in (*slice_.goal.joined, *slice_.continuations)
         if not written_tables.isdisjoint(compute_footprint(peer).accessed_tables)
     ]
-    earlier_cells = dict(_iter_earlier_cells(slice_)) if peers else {}
+    earlier_cells = list(_iter_earlier_cells(slice_)) if peers else []
     for peer in (convert_poller(slice_, each) for each in peers if earlier_cells):
-        twins = [
-            (index, twin)
-            for twin in _list_additive_steps(slice_, peer)
-            for index, target in earlier_cells
-            if target == get_qualified_target(twin)
-        ]
-        if not twins:
-            continue
         analysis = AccessAnalysis(peer, DataFlow(peer), slice_.tables, {})
-        pairs = tuple(
-            (index, twin.index)
-            for index, twin in twins
-            if any(
-                can_overlap(tested, written)
-                for tested in analysis.collect_guards(twin)[0] | analysis.collect_tests(twin)[0]
-                for written in earlier_cells[index, get_qualified_target(twin)]
+        peer_cells = set[Cell]().union(*_map_written_cells(analysis).values())
+        pairs: list[tuple[int, int]] = []
+        for twin in _list_additive_steps(slice_, peer):
+            twin_tested = _collect_tested_cells(analysis, twin)
+            pairs += (
+                (step.index, twin.index)
+                for step, tested, written in earlier_cells
+                if _have_common_cell(twin_tested, written)
+                if get_qualified_target(step) == get_qualified_target(twin)
+                or _have_common_cell(tested, peer_cells)
             )
-        )
         if pairs:
-            yield peer.name, pairs
+            yield peer.name, tuple(pairs)
 
 
-def _iter_earlier_cells(slice_: Slice) -> Iterator[tuple[tuple[int, object], set[Cell]]]:
-    """Yield the index and target of a step, and the cells that an attempt can write without it."""
+def _have_common_cell(first: set[Cell], second: set[Cell]) -> bool:
+    return any(starmap(can_overlap, product(first, second)))
+
+
+def _collect_tested_cells(analysis: AccessAnalysis, step: Step) -> set[Cell]:
+    return analysis.collect_guards(step)[0] | analysis.collect_tests(step)[0]
+
+
+def _map_written_cells(analysis: AccessAnalysis) -> dict[int, set[Cell]]:
+    return {
+        step.index: {each.cell for each in analysis.iter_writes(step)}
+        for step in analysis.flow.steps
+        if isinstance(step, Write)
+    }
+
+
+def _iter_earlier_cells(slice_: Slice) -> Iterator[tuple[Executable, set[Cell], set[Cell]]]:
+    """Yield a step, the cells that it tests, and those that an attempt can write without it."""
     operation = convert_poller(slice_, slice_.operation)
     flow, times = DataFlow(operation), map_effect_times(operation)
     analysis = AccessAnalysis(operation, flow, slice_.tables, {})
-    writes = {
-        step.index: {each.cell for each in analysis.iter_writes(step)}
-        for step in flow.steps
-        if isinstance(step, Write)
-    }
+    writes = _map_written_cells(analysis)
     for step in _list_additive_steps(slice_, operation):
         conditions, cells = set(flow.list_conditions(step)), set[Cell]()
         for index in writes.keys() - {step.index}:
@@ -193,7 +199,7 @@ def _iter_earlier_cells(slice_: Slice) -> Iterator[tuple[tuple[int, object], set
             if not (is_tied and conditions.issubset(flow.list_conditions(flow.steps[index]))):
                 cells |= writes[index]
         if cells:
-            yield (step.index, get_qualified_target(step)), cells
+            yield step, _collect_tested_cells(analysis, step), cells
 
 
 def _list_additive_steps(slice_: Slice, operation: Operation) -> list[Executable]:

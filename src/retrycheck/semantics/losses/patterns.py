@@ -135,16 +135,11 @@ def _iter_suppressed_work(slice_: Slice, first: Insert, second: Insert) -> Itera
 
 
 def _has_other_data(operation: Operation, first: Insert, second: Insert) -> bool:
-    """Literals alone, under a further condition in one transaction, are taken for defaults."""
     stored, ignored = (
         {name: simplify_expression(operation, value, {}) for name, value in step.values.items()}
         for step in (first, second)
     )
-    lost = [value for name, value in ignored.items() if value != stored.get(name)]
-    flow = DataFlow(operation)
-    is_conditional = flow.list_conditions(first) != flow.list_conditions(second)
-    is_default = is_conditional and flow.share_transaction(first, second)
-    return any(not (is_default and isinstance(value, Constant)) for value in lost)
+    return any(value != stored.get(name) for name, value in ignored.items())
 
 
 def _iter_merged_jobs(slice_: Slice) -> Iterator[str]:

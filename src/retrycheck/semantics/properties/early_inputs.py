@@ -31,6 +31,7 @@ from retrycheck.model.steps import (
     map_steps,
 )
 from retrycheck.plan.continuations import find_continuations, map_effect_times
+from retrycheck.plan.footprints import compute_footprint
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Semantics
 from retrycheck.semantics.bounds.cell_plans import CellPlanner
@@ -60,9 +61,7 @@ class AwaitedTable(NamedTuple):
 def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTable]:
     """Return the tables through which an input of `other` can make one of the operation early."""
     operation = slice_.operation
-    # A subscriber that only finishes a `final_state` can get an early input of another sender.
-    is_continued = operation.name in find_continuations(other, (operation, *slice_.peers), {})
-    if other.poll is not None or is_continued:
+    if not _can_overtake(slice_, other):
         return {}
     planner = CellPlanner(slice_)
     own, uses = planner.uses[operation.name], planner.uses[other.name]
@@ -121,6 +120,23 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
         if any(table[1:]) or (name in written_tables and Insert in map(type, writes)):
             tables[name] = table
     return tables
+
+
+def _can_overtake(slice_: Slice, other: Operation) -> bool:
+    # A subscriber that only finishes a `final_state` can get an early input of another sender.
+    continuations = find_continuations(other, (slice_.operation, *slice_.peers), {})
+    return other.poll is None and slice_.operation.name not in continuations
+
+
+def list_overtaken_writes(slice_: Slice, other: Operation) -> list[Write]:
+    """Return the writes of `other` that an early input can precede, without shared bookkeeping."""
+    written_tables = compute_footprint(slice_.operation).written_tables
+    return [
+        step
+        for step in (iter_steps(other.steps) if _can_overtake(slice_, other) else ())
+        if isinstance(step, Write) and not (step.bookkeeping and step.table in written_tables)
+        if not _precedes_message(slice_, other, step)
+    ]
 
 
 def _collect_unseen_updates(slice_: Slice, other: Operation) -> set[int]:

@@ -1,6 +1,5 @@
 # The second insert was meant as an upsert, so a prepaid order stays `new`.
 # expect shop.place/recoverability: not_proven
-# expected failure: a conditional insert of literals in one transaction is taken for a default
 services:
   shop:
     tables:

@@ -1,6 +1,5 @@
 # Each half ships with a provider of its own.
 # expect shop.pay/idempotency: not_proven
-# expected failure: work on different targets is not added up
 externals:
   road: {idempotency: by_key}
   rail: {idempotency: by_key}

@@ -1,6 +1,5 @@
 # Refund overtakes capture on a counter guard.
 # expect shop.ref/recoverability: not_proven
-# expected failure: An early input whose only work is to take from a counter is proven recoverable
 topics:
   captured:
     fields:

@@ -1,6 +1,5 @@
 # Invoice sums lines that have not arrived.
 # expect shop.close/recoverability: not_proven
-# expected failure: An early input that does its work with a missing or partial value is proven recoverable
 topics:
   line:
     fields:

@@ -1,6 +1,5 @@
 # Early event: bill a zero total.
 # expect shop.d/recoverability: not_proven
-# expected failure: An early input that does its work with a missing or partial value is proven recoverable
 topics:
   priced:
     fields:

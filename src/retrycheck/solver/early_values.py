@@ -1,0 +1,147 @@
+"""Finds an early input that uses a column which is still unset (docs/serial-runs.md)."""
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.steps import Write
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.bounds.input_lists import InputList
+from retrycheck.semantics.losses.serial_slices import create_serial_slice
+from retrycheck.semantics.losses.unset_columns import UnsetColumn
+from retrycheck.semantics.properties.early_inputs import (
+    find_order_condition,
+    is_handling_return,
+    map_awaited_tables,
+)
+from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.solver.serial_losses import has_work_on, is_work_missing, list_work
+from retrycheck.solver.serial_runs import Output, SerialRuns, list_outputs
+from retrycheck.symbolic.errors import UndecidedError
+from retrycheck.symbolic.records import EXISTENCE
+from retrycheck.symbolic.terms import FALSE, Term
+from retrycheck.symbolic.values import NULL
+
+# The other input is produced first, so it has the lower values in a `sequence`.
+_OTHER, _OWN = 0, 1
+
+
+def describe_unset_column(slice_: Slice, name: str, candidates: list[UnsetColumn]) -> str | None:
+    """Return what an input loses if it overtakes one of the operation `name`, if anything."""
+    operation = slice_.operation
+    other = next(each for each in (operation, *slice_.peers) if each.name == name)
+    is_sibling = (
+        other is not operation and other.topic is not None and other.topic == operation.topic
+    )
+    try:
+        orders = (_BothOrders(slice_, other, index) for index in (1, 0)[: 1 + is_sibling])
+        return next(filter(None, (each.find_loss(candidates) for each in orders)), None)
+    except UndecidedError as error:
+        return f"The two orders of an input and one of {name} cannot be compared, as {error}."
+
+
+class _BothOrders:
+    """The checked input runs as `_early` before `_follower`, and as `_late` after `_leader`."""
+
+    def __init__(self, slice_: Slice, other: Operation, message_index: int) -> None:
+        self._slice = slice_
+        self._other = other
+        inputs = InputList((other.name, slice_.operation.name), (0, message_index))
+        self._runs = runs = SerialRuns(create_serial_slice(slice_), inputs)
+        self._terms = runs.terms
+        self._early, self._follower = runs.add_run([_OWN, _OTHER])
+        self._leader, self._late = runs.add_run([_OTHER, _OWN])
+        self._early_outputs = list_outputs(self._early)
+        self._follower_work = list_work(self._follower)
+
+    def find_loss(self, candidates: list[UnsetColumn]) -> str | None:
+        runs, terms = self._runs, self._terms
+        late_work, writes = (
+            {each.step.index: each for each in list_outputs(activity)}
+            for activity in (self._late, self._leader)
+        )
+        awaited = map_awaited_tables(self._slice, self._other)
+        for candidate in candidates:
+            work, write = late_work.get(candidate.work_index), writes.get(candidate.write_index)
+            if work is None or write is None:
+                continue
+            table, target = get_step_target(write.step), get_step_target(work.step)
+            column = candidate.column
+            is_inserted, is_replaced = self._is_first_value(write, candidate)
+            subject = f"a row of {table}" if column == EXISTENCE else f"{table}.{column}"
+            prefix = f"An input may run before {self._other.name} has written {subject}, and then"
+            runs.add_case(
+                f"{prefix} does its work on {target} with a missing or partial value.",
+                terms.disjoin(is_inserted, is_replaced),
+                self._has_other_values(work),
+                -self._writes_column(self._early_outputs, table, {column}),
+            )
+            if table in awaited:
+                steps = awaited[table].handling_steps
+                runs.add_case(
+                    f"{prefix} is acknowledged without its work on {target}.",
+                    is_replaced,
+                    work.is_work,
+                    -has_work_on(runs, work, self._early_outputs),
+                    *[-e.is_executed for e in self._early_outputs if e.step.index in steps],
+                )
+        activities = (self._early, self._follower, self._leader, self._late)
+        are_returned = (each.run.is_returned for each in activities)
+        return runs.find_case(*are_returned, -self._is_handled(), -self._are_inputs_ordered())
+
+    def _is_first_value(self, write: Output, candidate: UnsetColumn) -> tuple[Term, Term]:
+        """Return whether `write` inserts its row, and whether it replaces a placeholder.
+
+        An input that executes the same step does not wait for it.
+        """
+        terms, table, column = self._terms, get_step_target(write.step), candidate.column
+        own_writes = (e.is_executed for e in list_outputs(self._late) if e.step is write.step)
+        is_awaited = terms.conjoin(write.is_work, -terms.disjoin(*own_writes))
+        get_initial_cell = self._runs.scenario.get_initial_cell
+        existed = terms.is_true(get_initial_cell(table, write.key, EXISTENCE))
+        initial = get_initial_cell(table, write.key, column)
+        literals = (terms.create_literal(each.value) for each in candidate.placeholders)
+        is_unset = terms.disjoin(*[terms.equate_values(initial, each) for each in literals])
+        is_changed = -terms.equate_values(initial, write.values.get(column, NULL))
+        return (
+            terms.conjoin(is_awaited, -existed),
+            terms.conjoin(is_awaited, existed, is_unset, is_changed),
+        )
+
+    def _has_other_values(self, work: Output) -> Term:
+        """Return whether `_early` does `work` with other values, which `_follower` leaves."""
+        runs = self._runs
+        is_corrected = has_work_on(runs, work, self._follower_work)
+        if isinstance(work.step, Write):
+            columns = work.values.keys() - {EXISTENCE}
+            is_corrected = self._writes_column(self._follower_work, work.step.table, columns)
+        return self._terms.conjoin(
+            is_work_missing(runs, work, self._early_outputs),
+            has_work_on(runs, work, self._early_outputs),
+            -is_corrected,
+        )
+
+    def _writes_column(self, outputs: list[Output], table: str, columns: set[str]) -> Term:
+        return self._terms.disjoin(
+            *[
+                each.is_executed
+                for each in outputs
+                if isinstance(each.step, Write) and each.step.table == table
+                if not columns.isdisjoint(each.values)
+            ]
+        )
+
+    def _is_handled(self) -> Term:
+        """Return whether `_early` refuses its input, or a step runs only in the early order."""
+        terms, returns = self._terms, self._early.run.returns
+        cases = [each.condition for each in returns if is_handling_return(self._slice, each.step)]
+        for activity, regular in ((self._early, self._late), (self._follower, self._leader)):
+            executed = {each.step.index: each.is_executed for each in list_work(regular)}
+            cases += (
+                terms.conjoin(each.is_executed, -executed.get(each.step.index, FALSE))
+                for each in list_work(activity)
+            )
+        return terms.disjoin(*cases)
+
+    def _are_inputs_ordered(self) -> Term:
+        if self._other is not self._slice.operation:
+            return FALSE
+        condition = find_order_condition(self._slice, "may")
+        return self._runs.scenario.equate_fields(_OTHER, _OWN, condition)

@@ -1,0 +1,25 @@
+# The charge has a `null` total if the row has yet to be inserted.
+# expect shop.bill/recoverability: not_proven
+topics:
+  prices: {fields: {order_id: string, amount: {int: {min: 1}}}, identity: order_id}
+  releases: {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key, on_mismatch: replay}
+services:
+  shop:
+    tables:
+      orders: {key: order_id, columns: {total: int}, initial: absent}
+    operations:
+      price:
+        subscribe: prices
+        steps:
+          - {insert: orders, key: input.order_id, values: {total: input.amount}, on_conflict: ignore}
+      bill:
+        subscribe: releases
+        steps:
+          - {read: orders, key: input.order_id, as: order}
+          - {call: psp, key: input.order_id, values: {total: order.total}}
+runtime:
+  operations:
+    shop.price: {delivery: at_least_once}
+    shop.bill: {delivery: at_least_once, early_inputs: possible}

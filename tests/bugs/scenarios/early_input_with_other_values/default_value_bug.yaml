@@ -1,0 +1,26 @@
+# A `let` replaces the missing total with a default, which is charged.
+# expect shop.bill/recoverability: not_proven
+topics:
+  prices: {fields: {order_id: string, amount: {int: {min: 1}}}, identity: order_id}
+  releases: {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key, on_mismatch: replay}
+services:
+  shop:
+    tables:
+      orders: {key: order_id, columns: {total: int}, initial: {total: 0}}
+    operations:
+      price:
+        subscribe: prices
+        steps:
+          - {update: orders, key: input.order_id, set: {total: input.amount}}
+      bill:
+        subscribe: releases
+        steps:
+          - {read: orders, key: input.order_id, as: order}
+          - {if: order.total == 0, then: {let: {total: 1}}, else: {let: {total: order.total}}}
+          - {call: psp, key: input.order_id, values: {total: total}}
+runtime:
+  operations:
+    shop.price: {delivery: at_least_once}
+    shop.bill: {delivery: at_least_once, early_inputs: possible}
