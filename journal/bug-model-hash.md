@@ -8,7 +8,8 @@
   comparison of descriptions exempted only 0.1.0.
 - **Fix.** The hash covers the opt-outs and the namespaces, and the model keeps its `earlier_hash`, which matches only reports of another
   checker version. A topic is hashed at its declared size. Descriptions are compared only within one checker version.
-- **Left.** A preset without settings still has the hash of the facts that it had in 0.1.0. Changing that would change the hash of most
-  models with presets. The gate does not rely on equal hashes within one release, and `audit` recomputes from the model that it is given.
-  Reordering the bindings of a `let` changes the hash, because they are evaluated in order; the language reference now says so.
+- **Presets.** A preset without settings had the hash of its facts in 0.1.0, so `preset: sqs_fifo` and `delivery: at_least_once` shared one, with
+  different verdicts. That was first left, as the fix changes the hash of most models with presets. But a hash must name one report, so it now also
+  covers the expanded facts of each entry where they differ from the frozen ones. Entries where they are equal keep their hash.
+- **Left.** Reordering the bindings of a `let` changes the hash, because they are evaluated in order; the language reference now says so.
 - **Tests.** tests/model/test_hashes.py, and test_released_reports.py with reports that 34d13c1 wrote.

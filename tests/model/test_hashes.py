@@ -19,7 +19,7 @@ def test_model_of_first_release_keeps_its_hash(entry):
     _, expected_hash, text = entry.split(maxsplit=2)
     model = load_files({"model.yaml": text}).model
     assert (model.earlier_hash or model.content_hash) == expected_hash
-    assert model.earlier_hash is None or "idempotency: false" in text
+    assert model.earlier_hash is None or "idempotency: false" in text or "preset" in text
 
 
 def test_opt_out_of_idempotency_changes_hash():
@@ -88,14 +88,34 @@ def test_equivalent_spelling_keeps_hash(old, new):
     assert compute_hash(WHOLE_LANGUAGE.replace(old, new)) == compute_hash(WHOLE_LANGUAGE)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="The first release hashed these facts in place of the preset"
-)
-def test_preset_without_settings_differs_from_its_former_facts():
-    template = """
+PRESET_TEMPLATE = """
 topics: {t: {fields: {id: string}, identity: id}}
 services: {s: {operations: {o: {subscribe: t, steps: []}}}}
-runtime: {operations: {s.o: {%s}}}
+runtime: {%s: {%s}}}
 """
-    preset, fact = (template % text for text in ("preset: sqs_fifo", "delivery: at_least_once"))
-    assert compute_hash(preset) != compute_hash(fact)
+
+
+@pytest.mark.parametrize(
+    ("entry", "preset", "former_facts"),
+    [
+        ("operations: {s.o", "preset: sqs_fifo", "delivery: at_least_once"),
+        ("operations: {s.o", "preset: pubsub", "preset: sqs_standard"),
+        ("topics: {t", "preset: {broker: kafka, key: id}", "ordering: {key: id}"),
+        ("topics: {t", "preset: rabbitmq", "ordering: none"),
+    ],
+)
+def test_preset_without_settings_differs_from_its_former_facts(entry, preset, former_facts):
+    model, other = (
+        load_files({"model.yaml": PRESET_TEMPLATE % (entry, text)}).model
+        for text in (preset, former_facts)
+    )
+    assert model.content_hash != other.content_hash
+    assert model.earlier_hash == (other.earlier_hash or other.content_hash)
+
+
+@pytest.mark.parametrize(
+    ("entry", "preset"),
+    [("topics: {t", "preset: {broker: sqs_fifo, key: id}"), ("pools: {p", "preset: kafka")],
+)
+def test_preset_that_still_has_its_former_facts_keeps_its_hash(entry, preset):
+    assert load_files({"model.yaml": PRESET_TEMPLATE % (entry, preset)}).model.earlier_hash is None

@@ -153,6 +153,8 @@ def _iter_later_members(state: LinkState) -> Iterator[object]:
                 yield name
         for name, acceptances in service.acceptances.items():
             yield from ((name, entry) for entry in acceptances if entry.namespace)
+    for key in state.facts.sorted_keys:
+        yield from state.facts.groups[key].unhashed_facts
 
 
 def _check_file_limits(files: Mapping[str, bytes]) -> None:

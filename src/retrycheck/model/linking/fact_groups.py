@@ -26,6 +26,7 @@ class FactGroup(Value, frozen=True, array_like=True):
     """`facts` is `declared` with its presets expanded, sorted. `digest` enters the model's hash.
 
     `conflicts` holds the paths of the declared facts that contradict a preset.
+    `unhashed_facts` has the facts of each entry whose preset `digest` covers by other facts.
     """
 
     declared: dict[FactPath, FactValue]
@@ -33,6 +34,7 @@ class FactGroup(Value, frozen=True, array_like=True):
     facts: dict[FactPath, FactValue]
     digest: bytes
     conflicts: tuple[FactPath, ...]
+    unhashed_facts: tuple[tuple[str, str, dict[str, FactValue]], ...]
 
     def count_entries(self) -> int:
         return len(self.declared) + len(self.presets)
@@ -60,14 +62,19 @@ def _build_group(entries: DeclaredFacts) -> FactGroup:
     declared = {path: value for path, value in entries.items() if not isinstance(value, Preset)}
     facts = dict(declared)
     frozen: DeclaredFacts = dict(declared)
-    conflicts = []
-    for (section, name, _), preset in presets.items():
+    conflicts, unhashed = [], []
+    for (section, name, _), preset in sorted(presets.items()):
         paths = ((section, name, attribute) for attribute in _ATTRIBUTES[section])
         own_facts = {path[2]: declared[path] for path in paths if path in declared}
         expanded, attributes = expand_preset(section, preset, own_facts)
         facts.update({(section, name, attribute): value for attribute, value in expanded.items()})
         conflicts += [(section, name, attribute) for attribute in attributes]
-        for attribute, frozen_value in freeze_preset(section, preset).items():
+        frozen_preset = freeze_preset(section, preset)
+        for attribute, frozen_value in frozen_preset.items():
             frozen.setdefault((section, name, attribute), frozen_value)
+        if PRESET_KEY not in frozen_preset and frozen_preset | own_facts != expanded:
+            unhashed.append((section, name, dict(sorted(expanded.items()))))
     digest = compute_digest(sorted(frozen.items()))
-    return FactGroup(declared, presets, dict(sorted(facts.items())), digest, tuple(conflicts))
+    return FactGroup(
+        declared, presets, dict(sorted(facts.items())), digest, tuple(conflicts), tuple(unhashed)
+    )
