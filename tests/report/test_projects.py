@@ -113,6 +113,21 @@ def test_component_that_makes_the_head_invalid_blocks_nobody(project):
     assert "lacks the latest publication of mail" in result.stdout
 
 
+def test_edit_that_rests_on_a_pending_component_is_a_weakening(project):
+    for component in ("orders", "dispatch"):
+        project.send("publish", component)
+    assert project.send("submit", "orders", SHIPPING).returncode == 0
+    unkeyed = {"services/dispatch/operations/book/steps": [{"call": "undeclared"}]}
+    assert project.send("publish", "dispatch", unkeyed).returncode == 2
+    result = project.send("submit", "orders", SHIPPING)
+    assert (result.returncode, "outdated files of dispatch" in result.stdout) == (3, True)
+    assert project.send("submit", "orders", SHIPPING, "--allow-weakened").returncode == 0
+    unrelated = {"services/orders/operations/ship/steps/0/as": "is_new"}
+    assert project.send("submit", "orders", unrelated).returncode == 0
+    project.send("publish", "orders", SHIPPING)
+    assert project.send("submit", "orders", SHIPPING).returncode == 0
+
+
 def test_pull_writes_the_model_of_the_head_or_of_a_run(project):
     project.send("publish", "orders")
     run_id = project.send("publish", "dispatch", None, "--no-wait").stdout.strip()

@@ -53,6 +53,7 @@ class ReportWriter:
 
     def note_pending_components(self, run: RunStatus) -> None:
         if names := [name for name in run.pending_components if name != run.component]:
+            self._settings = self._settings._replace(pending_components=tuple(names))
             self.add_notice(
                 f"the head of {run.project} lacks the latest publication of {', '.join(names)}, "
                 "which would make it invalid"

@@ -11,6 +11,7 @@ class ViewSettings(NamedTuple):
 
     `model_root` replaces `file_prefix` in the name of each file that has it, and has `/`
     separators. The other files are not in the caller's repository. `notices` are sentences.
+    The model has outdated files of `pending_components`.
     """
 
     model_root: str = ""
@@ -18,6 +19,7 @@ class ViewSettings(NamedTuple):
     page_url: str | None = None
     notices: tuple[str, ...] = ()
     allow_weakened: bool = False
+    pending_components: tuple[str, ...] = ()
 
     def is_own_file(self, location: Location) -> bool:
         return bool(location.file) and location.file.startswith(self.file_prefix)

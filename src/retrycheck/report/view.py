@@ -150,7 +150,12 @@ def create_lazy_view(
     comparison = None
     if base is not None:
         with attribute_errors_to_base():
-            comparison = compare_reports(base, report, allow_weakened=settings.allow_weakened)
+            comparison = compare_reports(
+                base,
+                report,
+                allow_weakened=settings.allow_weakened,
+                pending_components=settings.pending_components,
+            )
     changed_ids = [change.id for change in comparison.changes] if comparison else []
     check_selection(report.header.options.select, lambda: (*report.obligation_ids, *changed_ids))
     return ReportView(report, comparison, settings)

@@ -48,6 +48,10 @@ class CauseFinder:
             causes += self._operation_causes[name]
         return tuple(dict.fromkeys(causes)) or (self._describe_indirect_cause(),)
 
+    def is_edited(self, name: str) -> bool:
+        """Return whether the operation `name` differs, or something that its checks read."""
+        return any(self._iter_operation_causes(name))
+
     def _iter_operation_causes(self, name: str) -> Iterator[str]:
         if (old_name := self._renames.operations.get(name, name)) != name:
             is_edited = self._renames.old[old_name].shape != self._renames.new[name].shape

@@ -4,7 +4,7 @@ The encoded members of the two reports may leave out services that are equal in 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from fnmatch import fnmatchcase
 from functools import cached_property
 
@@ -22,6 +22,7 @@ from retrycheck.report.comparison.issues import (
     list_base_issues,
     list_resolved_issues,
 )
+from retrycheck.report.comparison.pending import iter_pending_dependencies
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.weakening import WeakeningFinder
 from retrycheck.report.reading import (
@@ -56,11 +57,15 @@ _OLD_BASE_CAUSE = (
 
 
 def compare_reports(
-    base: LazyReport, report: LazyReport, *, allow_weakened: bool = False
+    base: LazyReport,
+    report: LazyReport,
+    *,
+    allow_weakened: bool = False,
+    pending_components: Sequence[str] = (),
 ) -> Comparison:
     """Raise `InvalidReportError` if `base` may lack obligations that `report` selects."""
     _check_selection(base.header.options.select, report.header.options.select)
-    comparer = _Comparer(base, report)
+    comparer = _Comparer(base, report, pending_components)
     changes = list(comparer.iter_changes())
     if allow_weakened:
         changes = [
@@ -76,8 +81,11 @@ def compare_reports(
 
 
 class _Comparer:
-    def __init__(self, base: LazyReport, report: LazyReport) -> None:
+    def __init__(
+        self, base: LazyReport, report: LazyReport, pending_components: Sequence[str]
+    ) -> None:
         self._base, self._report = base, report
+        self._pending_components = pending_components
         self._renames = Renames(base, report)
         self._causes = CauseFinder(base, report, self._renames)
         self._weakenings = WeakeningFinder(base, report, self._renames)
@@ -188,6 +196,8 @@ class _Comparer:
         exposed = defaultdict[str, list[tuple[str, Location | None]]](list)
         for name, text, location in iter_exposed_work(self._base, self._report, self._renames):
             exposed[name].append((text, location))
+        for name, text in self._iter_pending_dependencies():
+            exposed[name].append((text, None))
         for name in dict.fromkeys((*self._renames.new, *exposed)):
             old_name, operation = (
                 self._renames.operations.get(name, name),
@@ -202,6 +212,11 @@ class _Comparer:
             if weakenings and self._is_read_by_selection(f"operation {name}"):
                 texts = [text for text, _ in weakenings]
                 yield _create_weakening(name, texts, weakenings[0][1] or location)
+
+    def _iter_pending_dependencies(self) -> Iterator[tuple[str, str]]:
+        names = self._renames.new if self._pending_components else ()
+        if edited := list(filter(self._causes.is_edited, names)):
+            yield from iter_pending_dependencies(self._report, edited, self._pending_components)
 
     def _iter_declaration_weakenings(self) -> Iterator[Change]:
         base, report = self._base, self._report

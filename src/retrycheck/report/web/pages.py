@@ -17,10 +17,14 @@ from retrycheck.rules.catalog import RULE_EXPLANATIONS
 
 
 def render_run_page(
-    report_json: bytes, base_json: bytes | None = None, notices: tuple[str, ...] = ()
+    report_json: bytes,
+    base_json: bytes | None = None,
+    notices: tuple[str, ...] = (),
+    pending_components: tuple[str, ...] = (),
 ) -> bytes:
     """Raise `InvalidReportError` if the report cannot be read, or compared with the base."""
-    return render_report(create_view(report_json, base_json, ViewSettings(notices=notices)))
+    settings = ViewSettings(notices=notices, pending_components=pending_components)
+    return render_report(create_view(report_json, base_json, settings))
 
 
 def render_report(view: ReportView) -> bytes:

@@ -36,9 +36,10 @@ class PageRenderer:
     ) -> web.Response:
         """`runs` holds a finished run, and optionally its finished base."""
         is_compressed = accepts_encoding(request, "gzip")
+        pending = tuple(runs[0].status.pending_components)
         async with self._render_slots:
             reports = [await self._reports.read_pages(run.report_page_digests) for run in runs]
-            body = await asyncio.to_thread(_render_pages, reports, notices, is_compressed)
+            body = await asyncio.to_thread(_render_pages, reports, notices, pending, is_compressed)
         response = web.Response(body=body, headers=PAGE_HEADERS)
         if is_compressed:
             response.headers[hdrs.CONTENT_ENCODING] = "gzip"
@@ -63,11 +64,15 @@ def render_error(error: RequestError) -> web.Response:
 
 
 def _render_pages(
-    reports: list[list[Page]], notices: tuple[str, ...], is_compressed: bool
+    reports: list[list[Page]],
+    notices: tuple[str, ...],
+    pending_components: tuple[str, ...],
+    is_compressed: bool,
 ) -> bytes:
     contents = [decompress_frames(b"".join(map(Page.join_frames, pages))) for pages in reports]
     try:
-        page = render_run_page(contents[0], contents[1] if contents[1:] else None, notices)
+        base_json = contents[1] if contents[1:] else None
+        page = render_run_page(contents[0], base_json, notices, pending_components)
     except InvalidReportError as error:
         raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "invalid_base", str(error)) from error
     return gzip.compress(page, compresslevel=1) if is_compressed else page

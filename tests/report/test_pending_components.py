@@ -1,0 +1,50 @@
+"""Which edits the gate reports while a component of a project is pending."""
+
+import json
+
+import pytest
+
+from retrycheck.report.settings import ViewSettings
+from retrycheck.report.view import create_view
+from retrycheck.report.web.pages import render_run_page
+from tests.support.reports import render_files
+
+MESSAGE = {"fields": {"id": "string"}, "identity": "id"}
+VALUES = {"id": "input.id"}
+# `api` calls `orders`, whose topic `dispatch` and `mail` subscribe to.
+OPERATIONS = {
+    "api": {"request": MESSAGE, "steps": [{"call": "orders.run", "values": VALUES}]},
+    "orders": {"request": MESSAGE, "steps": [{"publish": "placed", "values": VALUES}]},
+    "dispatch": {"subscribe": "placed", "steps": []},
+    "mail": {"subscribe": "placed", "steps": []},
+}
+
+
+def render_project(edited_component=None):
+    files = {"topics/a.json": {"topics": {"placed": MESSAGE}}}
+    for name, operation in OPERATIONS.items():
+        steps = [{"let": {"id": "input.id"}}] * (name == edited_component) + operation["steps"]
+        service = {"operations": {"run": operation | {"steps": steps}}}
+        files[f"{name}/a.json"] = {"services": {name: service}}
+    return render_files({name: json.dumps(file).encode() for name, file in files.items()})
+
+
+@pytest.mark.parametrize(
+    ("edited", "pending", "expected_ids"),
+    [
+        ("api", "dispatch", ["api.run"]),
+        ("dispatch", "api", ["dispatch.run"]),
+        ("mail", "dispatch", []),
+        ("api", "unpublished", []),
+        (None, "dispatch", []),
+    ],
+)
+def test_gate_reports_the_edits_on_a_path_with_a_pending_component(edited, pending, expected_ids):
+    settings = ViewSettings(pending_components=(pending,))
+    comparison = create_view(render_project(edited), render_project(), settings).comparison
+    assert [change.id for change in comparison.regressions] == expected_ids
+
+
+def test_page_shows_the_regression_of_the_gate():
+    page = render_run_page(render_project("api"), render_project(), pending_components=("mail",))
+    assert b"1 regression against the base" in page
