@@ -7,7 +7,7 @@
 - **Cost.** A repeated submission takes a place in the queue and a run from cached results. Reusing a run with equal rules and an equal base was not
   built: the base is the newest equal run, so its identifier changes.
 - **Test.** `test_finished_run_of_the_same_files_excuses_no_foreign_edit` in tests/service/test_ownership.py.
-- **Open, with expected failures in that file.** None has a fix in the code yet.
+- **Left open then,** and fixed in bug-new-publisher-takes-over.md and bug-pending-component-passes-gate.md.
   - The only publisher of a topic owns its facts and replaces its outside senders. A model cannot say that a topic has both kinds of sender.
     Giving the facts to the declarer fails, as any component may repeat a declaration. Keeping `excludes_null` for a topic with publishers would
     make each correct design with a defensive test unknown.

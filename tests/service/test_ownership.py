@@ -5,7 +5,6 @@ import contextlib
 import pytest
 
 from retrycheck.model.syntax.parsing import parse_file
-from retrycheck.report.reading import LazyReport
 from retrycheck.service.planner.ownership import list_foreign_edits, list_imposed_edits
 from tests.service.test_projects import (
     DUPLICATING_SUBSCRIBER,
@@ -15,7 +14,6 @@ from tests.service.test_projects import (
     Project,
 )
 from tests.support.api import Api
-from tests.support.reports import render_files
 from tests.support.stores import Store
 
 ORDERS = "topics: {orders: {fields: {id: string}, identity: id}}"
@@ -33,6 +31,7 @@ SERIAL_POOL = "runtime: {pools: {workers: {concurrency: 1}}}"
 WIDE_POOL = SERIAL_POOL.replace("1", "8")
 ORDERED_TOPIC = "runtime: {topics: {orders: {ordering: total}}}"
 UNORDERED_TOPIC = ORDERED_TOPIC.replace("total", "none")
+FIFO_TOPIC = ORDERED_TOPIC.replace("ordering: total", "preset: {broker: sqs_fifo, key: id}")
 SERVICE_FACT = "runtime: {services: {billing: {lock_wait: bounded}}}"
 OPT_OUT = "services: {billing: {operations: {charge: {requires: {idempotency: false}}}}}"
 
@@ -167,40 +166,77 @@ def test_finished_run_of_the_same_files_excuses_no_foreign_edit(cluster):
     assert "this token may not" in (mail.wait_for_error(mail.submit("mail", opt_out)["id"]) or "")
 
 
-@pytest.mark.xfail(strict=True, reason="The publishers in a model are taken to be all.")
-def test_new_publisher_does_not_take_over_the_facts_of_a_topic():
-    assert is_refused([MAIL], [PUBLISHING_MAIL, ORDERED_TOPIC], [ORDERS, BILLING])
+@pytest.mark.parametrize(
+    ("head_texts", "texts"),
+    [
+        ([MAIL], [PUBLISHING_MAIL, ORDERED_TOPIC]),
+        ([MAIL], [PUBLISHING_MAIL, UNORDERED_TOPIC]),
+        ([MAIL], [ORDERS, PUBLISHING_MAIL, ORDERED_TOPIC]),
+        ([ORDERS, PUBLISHING_MAIL], [ORDERS, PUBLISHING_MAIL, ORDERED_TOPIC]),
+        ([ORDERS, PUBLISHING_MAIL, UNORDERED_TOPIC], [ORDERS, PUBLISHING_MAIL, ORDERED_TOPIC]),
+        ([ORDERS, PUBLISHING_MAIL, UNORDERED_TOPIC], [ORDERS, PUBLISHING_MAIL, FIFO_TOPIC]),
+        ([ORDERS, SUBSCRIBING_MAIL, UNORDERED_TOPIC], [ORDERS, SUBSCRIBING_MAIL, ORDERED_TOPIC]),
+    ],
+)
+def test_new_publisher_does_not_take_over_the_facts_of_a_topic(head_texts, texts):
+    assert is_refused(head_texts, texts, [ORDERS, BILLING])
 
 
-@pytest.mark.xfail(strict=True, reason="The publishers in a model are taken to be all.")
-def test_new_publisher_does_not_exclude_a_null_that_a_subscriber_tests():
-    topic = ORDERS.replace("{id: string}", "{id: string, token: string}")
-    billing = BILLING.replace("{call: psp}", "{call: psp, key: [input.id, input.token]}")
-    tester = SUBSCRIBING_MAIL.replace("return: ok", "if: input.token == null, then: {return: ok}")
-    forwarder = (
-        PUBLISHING_MAIL.replace("mail", "relay")
-        .replace("id: string", "id: string, token: string")
-        .replace("id: input.id", "id: input.id, token: input.token")
-    )
-    verdicts = []
-    for texts in ([topic, billing, tester], [topic, billing, tester, forwarder]):
-        report = LazyReport(render_files({f"{i}.yaml": t.encode() for i, t in enumerate(texts)}))
-        verdicts.append(report.get_obligation("billing.charge/idempotency").verdict)
-    assert verdicts == ["unknown", "unknown"]
+@pytest.mark.parametrize(
+    ("head_facts", "facts", "other_texts"),
+    [
+        ([], ORDERED_TOPIC, [BILLING]),
+        ([], UNORDERED_TOPIC, [ORDERS, BILLING]),
+        ([ORDERED_TOPIC], FIFO_TOPIC, [ORDERS, BILLING]),
+        ([FIFO_TOPIC], ORDERED_TOPIC.replace("total", "{key: id}"), [ORDERS, BILLING]),
+    ],
+)
+def test_publisher_declares_the_facts_of_its_own_topic_or_none_stronger(
+    head_facts, facts, other_texts
+):
+    texts = [ORDERS, PUBLISHING_MAIL]
+    assert not is_refused(texts + head_facts, [*texts, facts], other_texts)
 
 
-@pytest.mark.xfail(strict=True, reason="Components share one namespace of pools.")
+def test_new_outbox_does_not_order_the_topic_of_another_component():
+    mail = PUBLISHING_MAIL.replace("publish: orders", "publish: orders, outbox: relay")
+    texts = [mail, "runtime: {outboxes: {mail.relay: {ordering: preserved}}}"]
+    others = [ORDERS, BILLING, ORDERED_TOPIC]
+    for head_texts in ([MAIL], [PUBLISHING_MAIL], [mail]):
+        assert is_refused(head_texts, texts, others)
+    assert not is_refused(texts, texts, others)
+    assert not is_refused([MAIL], texts, [ORDERS, BILLING])
+    assert not is_refused([MAIL], [*texts, ORDERS, ORDERED_TOPIC], [BILLING])
+    declared_order = ORDERED_TOPIC.replace("ordering: total", "publish_order: preserved")
+    assert not is_refused([MAIL], texts, [*others, declared_order])
+
+
 def test_component_supplies_no_facts_to_a_later_user_of_its_pool():
     texts = [MAIL, POOL_USE, WIDE_POOL]
     assert is_refused(texts, [MAIL, POOL_USE, SERIAL_POOL], [ORDERS, BILLING])
+    exclusive_pool = SERIAL_POOL.replace("concurrency: 1", "handoff: exclusive")
+    assert is_refused(texts, [*texts, exclusive_pool], [ORDERS, BILLING])
 
 
-@pytest.mark.xfail(strict=True, reason="The head keeps the earlier files of a pending component.")
-def test_proof_does_not_rest_on_the_earlier_files_of_a_pending_component(cluster):
+def test_component_does_not_strengthen_the_facts_of_a_shared_external():
+    external = "externals: {psp: {idempotency: by_key}}"
+    old, new = (
+        [MAIL, external, f"runtime: {{externals: {{psp: {{late_calls: {value}}}}}}}"]
+        for value in ("possible", "excluded")
+    )
+    assert is_refused(old, new, [ORDERS, BILLING])
+    assert not is_refused(new, old, [ORDERS, BILLING])
+
+
+def test_stronger_fact_of_a_shared_topic_needs_the_project_scope_once(cluster):
     project = Project(Api(cluster.url, cluster.token))
+    orders = create_restricted_project(cluster, project, "orders")
     # Equal files in the same cluster would give the runs of other tests another base.
-    project.publish("orders", f"{TOPIC}{PUBLISHER}# {project.name}")
-    project.publish("dispatch", SUBSCRIBER)
-    project.publish("dispatch", DUPLICATING_SUBSCRIBER.replace("call: carrier", "call: courier"))
-    run = project.submit("orders", f"{TOPIC}{PUBLISHER}#")
-    assert project.get_verdict(run["id"]) != "proven"
+    project.publish("dispatch", f"{TOPIC}{SUBSCRIBER}# {project.name}")
+    assert "error" not in orders.publish("orders", TOPIC + PUBLISHER)
+    text = TOPIC + PUBLISHER + ORDERED_TOPIC.replace("orders", "shipments")
+    error = orders.publish("orders", text)["error"]
+    assert "may not strengthen it" in error
+    assert orders.wait_for_error(orders.submit("orders", text)["id"]) == error
+    assert "error" not in project.publish("orders", text)
+    assert "error" not in orders.publish("orders", f"{text}\n#")

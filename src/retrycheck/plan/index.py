@@ -148,9 +148,7 @@ class ModelIndex:
                 changed["forwards"],
                 lambda topic: frozenset(_join_values(parts.forwards, topic)) or None,
             ),
-            null_tests=_update_values(
-                old.null_tests, changed["null_tests"] | changed["outboxes"], self._find_null_tests
-            ),
+            null_tests=_update_values(old.null_tests, changed["null_tests"], self._find_null_tests),
             callees=_update_values(
                 old.callees,
                 changed["callees"],
@@ -166,8 +164,8 @@ class ModelIndex:
                 yield topic
 
     def _find_null_tests(self, topic: str) -> dict[str, str] | None:
-        has_sources = topic in self._parts.outboxes
-        return None if has_sources else dict(_join_values(self._parts.null_tests, topic)) or None
+        """A publisher in the model does not show that the topic has no other."""
+        return dict(_join_values(self._parts.null_tests, topic)) or None
 
     def _find_identity_collisions(self, channel: Channel) -> dict[IdentityCollision, str] | None:
         sends = _join_values(self._parts.sends, channel)

@@ -1,8 +1,8 @@
 """Tests of a cell that only a provider's webhook changes, after the call that the test admits.
 
-The model does not say which messages answer a call. A subscriber of a topic without publishers is
-taken for such a reply if the call has sent the key of its row. Another subscriber of the same
-message counts too.
+The model does not say which messages answer a call. A subscriber is taken for such a reply if the
+call has sent the key of its row. The publishers of its topic do not matter: one in the model may
+forward the webhook, and does not show that the topic has no other.
 """
 
 from collections.abc import Iterator
@@ -26,10 +26,6 @@ def iter_provider_replies(chains: Chains, name: str) -> Iterator[Hazard]:
         for table in tables
         for writer, _ in profile.table_writers.get(table, ())
         if profile.service.operations[writer].topic
-        and (
-            profile.footprints[writer].input_channel == footprint.input_channel
-            or not relations.feeders.get(profile.footprints[writer].input_channel)
-        )
     }
     if not webhooks:
         return

@@ -3,7 +3,7 @@
 Mappings merge across files, so a component could add `requires`, `accept` or a mark to any
 declaration. A scalar or a list can be defined only once, so the component that defines one of a
 declaration's *owning leaves* owns that declaration. A runtime fact belongs to the component that
-owns its subject.
+owns its subject. Without such an owner, no component may strengthen a fact that another reads.
 """
 
 from collections import defaultdict
@@ -15,12 +15,13 @@ from retrycheck.client.names import get_component_prefix
 from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime
 from retrycheck.model.errors import Diagnostic
+from retrycheck.model.facts import get_definition
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.linking.interfaces import ServiceInterface, get_export_key, get_text
 from retrycheck.model.syntax.nodes import Node, decode_fragment, get_entries
 from retrycheck.model.syntax.parsing import Part
 from retrycheck.model.syntax.reader import NodeReader
-from retrycheck.schema.facts import FactPath
+from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.requirements import Bounds, get_service_name
 
 _OWNING_LEAVES = {
@@ -57,6 +58,7 @@ def list_foreign_edits(
         *_list_extensions(own, set(map(_get_subject, others))),
         *_iter_foreign_services(usage, other_usage, head_usage),
         *_iter_foreign_facts(usage, other_usage, head_usage, _ALL_SECTIONS, _SHARED_SECTIONS),
+        *_iter_implied_orders(usage, other_usage, head_usage),
         *_iter_deleted_demands(own, others, head_parts),
         *_iter_lowered_bounds(usage),
         *_iter_changed_bounds(usage, other_usage, head_usage),
@@ -95,14 +97,19 @@ def _get_subject(part: Part) -> tuple[str, str]:
 
 
 class _Usage:
-    """What some components declare and use. `facts` includes their presets."""
+    """What some components declare and use.
+
+    `facts` has their presets expanded, and `fact_subjects` also covers a preset that implies
+    nothing. `topic_sources` is as `ServiceInterface.sources`.
+    """
 
     def __init__(self, parts: Iterable[Part]) -> None:
         self.services: dict[str, list[Part]] = {}
         self.runtimes: list[CompiledRuntime] = []
-        self.facts: dict[FactPath, object] = {}
+        self.facts: dict[FactPath, FactValue] = {}
+        self.topic_sources: dict[str, set[str]] = {}
         self.bounds: dict[str, tuple[int, Node]] = {}
-        self.exports, self.published_topics = set[tuple[str, str]](), set[str]()
+        self.exports, self.fact_subjects = set[tuple[str, str]](), set[tuple[str, str]]()
         self.references, self.pools = set[str](), set[str]()
         for part in parts:
             self._add_part(part)
@@ -130,23 +137,26 @@ class _Usage:
         )
 
     def uses_outbox(self, name: str) -> bool:
-        return any(
-            name in outboxes
-            for part in self.services.get(get_service_name(name), ())
-            if isinstance(part.compiled, ServiceInterface)
-            for outboxes in part.compiled.sources.values()
-        )
+        return any(name in outboxes for outboxes in self.topic_sources.values())
+
+    def find_ordered_outbox(self, topic: str) -> str | None:
+        """Return the only source of `topic`, if it is an outbox with `ordering: preserved`."""
+        outbox, *others = self.topic_sources.get(topic) or [""]
+        is_ordered = self.facts.get(("outboxes", outbox, "ordering")) == "preserved"
+        return outbox if is_ordered and not others else None
 
     def _add_part(self, part: Part) -> None:
         if isinstance(compiled := part.compiled, ServiceInterface):
             self.services.setdefault(part.fragment.name, []).append(part)
             self.references.update(compiled.references)
-            self.published_topics.update(compiled.sources)
+            for topic, outboxes in compiled.sources.items():
+                self.topic_sources.setdefault(topic, set()).update(outboxes)
         elif isinstance(compiled, CompiledRuntime):
             self.runtimes.append(compiled)
             self.pools.update(compiled.used_pools)
             for group in compiled.groups.values():
-                self.facts |= {**group.declared, **group.presets}
+                self.facts |= group.facts
+                self.fact_subjects.update(path[:2] for path in (*group.declared, *group.presets))
         elif part.fragment.section in ("topics", "externals"):
             self.exports.add(_get_subject(part))
         elif part.fragment.section == "bounds":
@@ -179,8 +189,9 @@ def _iter_foreign_facts(
     sections: Collection[str],
     unused_sections: Collection[str] = (),
 ) -> Iterator[Diagnostic]:
-    changed = {path[:2] for path, value in own.facts.items() if head.facts.get(path) != value}
-    declared, held = ({path[:2] for path in usage.facts} for usage in (own, head))
+    strengthened = {
+        path[:2] for path, value in own.facts.items() if not _is_implied(path, value, head)
+    }
     subjects = (
         (section, name, subject.location)
         for runtime in own.runtimes
@@ -196,32 +207,70 @@ def _iter_foreign_facts(
         ):
             continue
         # The first component that declared the facts of a shared subject keeps them.
-        is_holder = (section, name) in held and _keeps_stake(section, name, own, head)
-        is_frozen = (section, name) in changed and _is_owner(section, name, others, own)
-        if (section, name) in declared and (is_frozen or not is_holder):
+        is_holder = (section, name) in head.fact_subjects and _keeps_stake(section, name, own, head)
+        if section == "topics" and name in own.topic_sources and name not in others.topic_sources:
+            is_holder |= not _is_owner(section, name, others, own)
+        is_allowed = is_holder and (section, name) not in strengthened
+        if (section, name) in own.fact_subjects and not is_allowed:
             message = (
                 f"the checks of another component {'read' if is_read else 'may come to read'} "
-                f"`runtime.{section}.{name}`, and this token may not declare it"
+                f"`runtime.{section}.{name}`, and this token may not "
+                f"{'strengthen' if is_holder else 'declare'} it"
             )
-            hint = f"delete it, move it to the component that uses `{name}`, {_SCOPE_HINT}"
+            hint = f"{_describe_remedy(section, name, is_read)}, {_SCOPE_HINT}"
             yield Diagnostic("invalid-value", message, hint, location)
 
 
+def _describe_remedy(section: str, name: str, is_read: bool) -> str:
+    if is_read and section == "pools":
+        return "give the pool of this component a name that no other uses"
+    if is_read and section in ("topics", "externals"):
+        return f"declare `{section}.{name}` and its facts in only one component"
+    return f"delete it, move it to the component that uses `{name}`"
+
+
+def _is_implied(path: FactPath, value: FactValue, head: _Usage) -> bool:
+    """Return whether `value` proves nothing that the value of `path` in `head` does not prove."""
+    head_value, definition = head.facts.get(path), get_definition(path)
+    if isinstance(value, int) and isinstance(head_value, int):
+        return value >= head_value
+    return value in (head_value, definition.may_value) or head_value == "total"
+
+
+def _iter_implied_orders(own: _Usage, others: _Usage, head: _Usage) -> Iterator[Diagnostic]:
+    """An ordered outbox that is the only source of a topic implies `publish_order: preserved`."""
+    facts = others.facts | own.facts
+    for topic in sorted(own.topic_sources.keys() - others.topic_sources.keys()):
+        if (
+            (outbox := own.find_ordered_outbox(topic))
+            and not head.find_ordered_outbox(topic)
+            and others.reads_facts("topics", topic)
+            and not _is_owner("topics", topic, own, others)
+            and facts.get(("topics", topic, "ordering"), "none") != "none"
+            and ("topics", topic, "publish_order") not in facts
+        ):
+            message = (
+                f"this makes `{outbox}` the only source of `{topic}`, so the checks of another "
+                "component would trust its order, and this token may not strengthen that"
+            )
+            hint = f"let the owner of `{topic}` declare its `publish_order`, {_SCOPE_HINT}"
+            subjects = (runtime.subjects["outboxes"].get(outbox) for runtime in own.runtimes)
+            yield Diagnostic("invalid-value", message, hint, next(filter(None, subjects)).location)
+
+
 def _is_owner(section: str, name: str, own: _Usage, others: _Usage) -> bool:
-    """A topic belongs to its only publisher. It or an external also to its only declarer."""
+    """A topic or an external belongs to its only declarer. Any component can add a publisher."""
     if section == "operations":
         return own.declares_operation(name)
     if section == "outboxes":
         return own.uses_outbox(name) and not others.uses_outbox(name)
-    is_only_publisher = name in own.published_topics and name not in others.published_topics
-    is_only_declarer = (section, name) in own.exports and (section, name) not in others.exports
-    return is_only_declarer or (section == "topics" and is_only_publisher)
+    return (section, name) in own.exports and (section, name) not in others.exports
 
 
 def _keeps_stake(section: str, name: str, own: _Usage, head: _Usage) -> bool:
     """Return whether a component still uses or declares a subject, as it does in `head`."""
-    if section == "topics" and name in head.published_topics:
-        return name in own.published_topics
+    if section == "topics" and name in head.topic_sources:
+        return name in own.topic_sources
     return own.reads_facts(section, name) or (section, name) in own.exports
 
 
