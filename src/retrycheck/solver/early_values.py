@@ -12,8 +12,14 @@ from retrycheck.semantics.properties.early_inputs import (
     map_awaited_tables,
 )
 from retrycheck.semantics.properties.findings import get_step_target
-from retrycheck.solver.serial_losses import has_work_on, is_work_missing, list_work
-from retrycheck.solver.serial_runs import Output, SerialRuns, list_outputs
+from retrycheck.solver.serial_runs import (
+    Output,
+    SerialRuns,
+    has_work_on,
+    is_work_missing,
+    list_outputs,
+    list_work,
+)
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import EXISTENCE
 from retrycheck.symbolic.terms import FALSE, Term
@@ -64,30 +70,32 @@ class _BothOrders:
                 continue
             table, target = get_step_target(write.step), get_step_target(work.step)
             column = candidate.column
-            is_inserted, is_replaced = self._is_first_value(write, candidate)
+            was_missing, is_replaced = self._is_first_value(write, candidate)
             subject = f"a row of {table}" if column == EXISTENCE else f"{table}.{column}"
             prefix = f"An input may run before {self._other.name} has written {subject}, and then"
             runs.add_case(
                 f"{prefix} does its work on {target} with a missing or partial value.",
-                terms.disjoin(is_inserted, is_replaced),
+                terms.disjoin(was_missing, FALSE if candidate.is_status else is_replaced),
                 self._has_other_values(work),
                 -self._writes_column(self._early_outputs, table, {column}),
             )
-            if table in awaited:
-                steps = awaited[table].handling_steps
-                runs.add_case(
-                    f"{prefix} is acknowledged without its work on {target}.",
-                    is_replaced,
-                    work.is_work,
-                    -has_work_on(runs, work, self._early_outputs),
-                    *[-e.is_executed for e in self._early_outputs if e.step.index in steps],
-                )
+            steps = awaited[table].handling_steps if table in awaited else frozenset()
+            runs.add_case(
+                f"{prefix} is acknowledged without its work on {target}.",
+                is_replaced,
+                work.is_work,
+                *[
+                    -each.is_work
+                    for each in self._early_outputs
+                    if each.step.index in steps or get_step_target(each.step) == target
+                ],
+            )
         activities = (self._early, self._follower, self._leader, self._late)
         are_returned = (each.run.is_returned for each in activities)
         return runs.find_case(*are_returned, -self._is_handled(), -self._are_inputs_ordered())
 
     def _is_first_value(self, write: Output, candidate: UnsetColumn) -> tuple[Term, Term]:
-        """Return whether `write` inserts its row, and whether it replaces a placeholder.
+        """Return whether `write` finds no row or `null`, and whether it replaces a placeholder.
 
         An input that executes the same step does not wait for it.
         """
@@ -100,8 +108,9 @@ class _BothOrders:
         literals = (terms.create_literal(each.value) for each in candidate.placeholders)
         is_unset = terms.disjoin(*[terms.equate_values(initial, each) for each in literals])
         is_changed = -terms.equate_values(initial, write.values.get(column, NULL))
+        is_null = terms.conjoin(terms.equate_values(initial, NULL), is_unset, is_changed)
         return (
-            terms.conjoin(is_awaited, -existed),
+            terms.conjoin(is_awaited, terms.disjoin(-existed, is_null)),
             terms.conjoin(is_awaited, existed, is_unset, is_changed),
         )
 

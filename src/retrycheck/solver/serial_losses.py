@@ -1,7 +1,7 @@
 """Finds lost and surplus work that totals hide, by comparing serial runs (docs/serial-runs.md)."""
 
 from collections.abc import Iterator
-from itertools import product
+from itertools import chain, product
 from typing import Literal, NamedTuple
 
 from retrycheck.model.expressions import Fresh
@@ -27,7 +27,17 @@ from retrycheck.semantics.losses.shared_marks import Rival, erases_read
 from retrycheck.semantics.properties.findings import get_step_target
 from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.solver.activities import Activity, is_read_only
-from retrycheck.solver.serial_runs import Output, SerialRuns, list_outputs
+from retrycheck.solver.coarse_keys import describe_coarse_key
+from retrycheck.solver.repeated_reads import describe_repeated_read
+from retrycheck.solver.serial_runs import (
+    Output,
+    SerialRuns,
+    has_finished,
+    has_work_on,
+    is_work_missing,
+    list_outputs,
+    list_work,
+)
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 from retrycheck.symbolic.values import NULL, NamedValues
@@ -55,7 +65,11 @@ class _Meeting(NamedTuple):
 def describe_serial_loss(slice_: Slice, candidates: Candidates) -> str | None:
     """Return why `slice_` must not be proven, if one of its `candidates` is confirmed."""
     try:
-        return next(filter(None, _iter_reasons(create_serial_slice(slice_), candidates)), None)
+        reasons = chain(
+            _iter_reasons(create_serial_slice(slice_), candidates),
+            (describe_coarse_key(slice_, each) for each in candidates.coarse_keys),
+        )
+        return next(filter(None, reasons), None)
     except UndecidedError as error:
         return f"Its runs with and without a retry or a peer cannot be compared, as {error}."
 
@@ -71,16 +85,14 @@ def _iter_reasons(slice_: Slice, candidates: Candidates) -> Iterator[str | None]
         yield _describe_erasing_peer(slice_, name)
     for name in candidates.earlier_callers:
         yield _describe_loss_after_call(slice_, name)
+    for name, reads in candidates.repeated_reads:
+        yield describe_repeated_read(slice_, name, reads)
     for name, pairs in candidates.twin_steps:
         topics = {each.topic for each in slice_.peers if each.name == name}
         can_share_message = slice_.operation.topic in topics - {None}
         for message_index in (1, 0)[: 1 + can_share_message]:
             inputs = InputList((slice_.operation.name, name), (0, message_index))
             yield _describe_twin_work(slice_, inputs, pairs)
-
-
-def list_work(*activities: Activity) -> list[Output]:
-    return [each for one in activities for each in list_outputs(one) if not each.step.bookkeeping]
 
 
 def _list_work_with_queries(activity: Activity) -> list[Output]:
@@ -102,30 +114,6 @@ def _list_work_with_queries(activity: Activity) -> list[Output]:
     return outputs
 
 
-def _has_finished(activity: Activity, can_reject: bool = False) -> Term:
-    """Return whether the attempt returns without `abandoned`, and rejects only if it can."""
-    returns = (
-        each
-        for each in activity.run.returns
-        if not each.step.abandoned and (can_reject or not each.step.rejected)
-    )
-    return activity.run.terms.disjoin(*[each.condition for each in returns])
-
-
-def is_work_missing(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
-    """Return whether `work` is done, and none of `outputs` stands for it."""
-    terms = runs.terms
-    matches = [terms.conjoin(each.is_executed, runs.equate_outputs(work, each)) for each in outputs]
-    return terms.conjoin(work.is_work, -terms.disjoin(*matches))
-
-
-def has_work_on(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
-    target = get_qualified_target(work.step)
-    return runs.terms.disjoin(
-        *[each.is_executed for each in outputs if get_qualified_target(each.step) == target]
-    )
-
-
 def _describe_erased_value(slice_: Slice) -> str | None:
     """Compare one attempt with one that crashes and its retry."""
     runs = SerialRuns(slice_, InputList((slice_.operation.name,), (0,)))
@@ -143,7 +131,7 @@ def _describe_erased_value(slice_: Slice) -> str | None:
         for first, second in product(list_work(crashed), retried)
         if first.step is second.step and has_arithmetic(first.step)
     )
-    return runs.find_case(_has_finished(single), _has_finished(retry), -terms.disjoin(*repeats))
+    return runs.find_case(has_finished(single), has_finished(retry), -terms.disjoin(*repeats))
 
 
 def _describe_erased_job(slice_: Slice, sweeper: Sweeper) -> str | None:
@@ -163,7 +151,7 @@ def _describe_erased_job(slice_: Slice, sweeper: Sweeper) -> str | None:
         for each in list_outputs(crashed)
         if isinstance(each.step, Write) and each.step.table == selection.step.table
     )
-    return runs.find_case(_has_finished(single), _has_finished(poll), terms.disjoin(*is_own_row))
+    return runs.find_case(has_finished(single), has_finished(poll), terms.disjoin(*is_own_row))
 
 
 def _describe_erasing_peer(slice_: Slice, name: str) -> str | None:
@@ -188,7 +176,7 @@ def _describe_erasing_peer(slice_: Slice, name: str) -> str | None:
     else:
         (alone,) = runs.add_run([_OTHER])
         is_caused = -terms.disjoin(*[each.is_work for each in list_outputs(alone)])
-    finished = map(_has_finished, (single, peer, retry))
+    finished = map(has_finished, (single, peer, retry))
     return runs.find_case(*finished, is_caused, -_has_expired(peer))
 
 
@@ -204,7 +192,7 @@ def _describe_loss_after_call(slice_: Slice, name: str) -> str | None:
             f"{get_step_target(work.step)}. Write the mark that the retry tests after that work."
         )
         runs.add_case(reason, work.is_work, -has_work_on(runs, work, outputs))
-    return runs.find_case(*map(_has_finished, (peer, single, retry)))
+    return runs.find_case(*map(has_finished, (peer, single, retry)))
 
 
 def _has_expired(activity: Activity) -> Term:
@@ -250,7 +238,7 @@ def _describe_shared_mark(slice_: Slice, rival: Rival) -> str | None:
                 conditions.append(-has_work_on(runs, work, outputs))
             runs.add_case(_describe_mark(rival, mark, kind, work), *conditions)
     can_reject = rival.relation != "same key" or slice_.operation.topic is not None
-    finished = _has_finished(single), _has_finished(peer), _has_finished(second, can_reject)
+    finished = has_finished(single), has_finished(peer), has_finished(second, can_reject)
     return runs.find_case(*finished, _relate_inputs(runs, rival, single, peer))
 
 

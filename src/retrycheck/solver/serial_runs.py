@@ -147,6 +147,34 @@ def list_outputs(activity: Activity) -> list[Output]:
     return outputs
 
 
+def list_work(*activities: Activity) -> list[Output]:
+    return [each for one in activities for each in list_outputs(one) if not each.step.bookkeeping]
+
+
+def has_finished(activity: Activity, can_reject: bool = False) -> Term:
+    """Return whether the attempt returns without `abandoned`, and rejects only if it can."""
+    returns = (
+        each
+        for each in activity.run.returns
+        if not each.step.abandoned and (can_reject or not each.step.rejected)
+    )
+    return activity.run.terms.disjoin(*[each.condition for each in returns])
+
+
+def is_work_missing(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
+    """Return whether `work` is done, and none of `outputs` stands for it."""
+    terms = runs.terms
+    matches = [terms.conjoin(each.is_executed, runs.equate_outputs(work, each)) for each in outputs]
+    return terms.conjoin(work.is_work, -terms.disjoin(*matches))
+
+
+def has_work_on(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
+    target = get_qualified_target(work.step)
+    return runs.terms.disjoin(
+        *[each.is_executed for each in outputs if get_qualified_target(each.step) == target]
+    )
+
+
 def _create_row_output(write: Statement) -> Output:
     """A column that an upsert leaves as it is counts as `null`."""
     assert isinstance(write.step, Write)

@@ -34,7 +34,9 @@ from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, Cell, can_over
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import get_provider, list_working_steps
+from retrycheck.semantics.losses.coarse_keys import CoarseKey, iter_coarse_keys
 from retrycheck.semantics.losses.paths import simplify_expression
+from retrycheck.semantics.losses.repeated_reads import RepeatedRead, iter_repeated_reads
 from retrycheck.semantics.losses.serial_slices import convert_poller
 from retrycheck.semantics.losses.shared_marks import Rival, erases_read, iter_rivals
 from retrycheck.semantics.properties.checks import get_monitor_kind
@@ -58,6 +60,8 @@ class Candidates(NamedTuple):
     erasers: tuple[str, ...] = ()
     earlier_callers: tuple[str, ...] = ()
     twin_steps: tuple[tuple[str, tuple[tuple[int, int], ...]], ...] = ()
+    coarse_keys: tuple[CoarseKey, ...] = ()
+    repeated_reads: tuple[tuple[str, tuple[RepeatedRead, ...]], ...] = ()
 
 
 def find_candidates(slice_: Slice) -> Candidates:
@@ -72,6 +76,8 @@ def find_candidates(slice_: Slice) -> Candidates:
             tuple(iter_rivals(slice_)),
             tuple(_iter_erasers(slice_)),
             tuple(_iter_earlier_callers(slice_)),
+            coarse_keys=tuple(iter_coarse_keys(slice_)),
+            repeated_reads=tuple(iter_repeated_reads(slice_)),
         )
     if monitor == "idempotency" and slice_.peers:
         return Candidates(twin_steps=tuple(_iter_twin_steps(slice_)))

@@ -36,7 +36,7 @@ from retrycheck.plan.continuations import map_effect_times
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
-from retrycheck.semantics.execution.providers import list_working_steps
+from retrycheck.semantics.execution.providers import get_provider, list_working_steps
 from retrycheck.semantics.losses.paths import (
     NULL,
     TRUE,
@@ -56,7 +56,13 @@ def describe_loss_pattern(slice_: Slice) -> str | None:
     """Return why the recoverability of `slice_` must not be proven, if a pattern applies."""
     if slice_.goal.property != "recoverability" or slice_.goal.repeat_step is not None:
         return None
-    finders = (_iter_own_conflicts, _iter_merged_jobs, _iter_rejected_jobs, _iter_null_operands)
+    finders = (
+        _iter_own_conflicts,
+        _iter_merged_elements,
+        _iter_merged_jobs,
+        _iter_rejected_jobs,
+        _iter_null_operands,
+    )
     return next((reason for find_reasons in finders for reason in find_reasons(slice_)), None)
 
 
@@ -140,6 +146,32 @@ def _has_other_data(operation: Operation, first: Insert, second: Insert) -> bool
         for step in (first, second)
     )
     return any(value != stored.get(name) for name, value in ignored.items())
+
+
+def _iter_merged_elements(slice_: Slice) -> Iterator[str]:
+    """The only work for an element is a call whose key has the identity, but not the list's key."""
+    operation, message = slice_.operation, slice_.operation.input
+    iterations = map_iterations(operation.steps) if message.lists else {}
+    work = [step for step in list_working_steps(slice_, operation) if iterations.get(step.index)]
+    counts = Counter(iterations[step.index] for step in work)
+    for call in (s for s in work if isinstance(s, Call) and counts[iterations[s.index]] == 1):
+        iteration = iterations[call.index][-1]
+        field = message.lists[iteration.field]
+        members = field.elements[iteration.position]
+        used = DataFlow(operation).collect_fields(call.key)
+        is_distinct = used.issuperset(members[position] for position in field.key) or any(
+            message.fields[name].kind == "unique" for name in used.intersection(members)
+        )
+        is_keyed = get_provider(slice_, call).idempotency == "by_key"
+        is_fixed = all(
+            isinstance(part, Constant | InputField)
+            for part in _simplify_all(operation, call.key, {})
+        )
+        if is_keyed and is_fixed and used.issuperset(message.identity) and not is_distinct:
+            yield (
+                f"Two elements of {iteration.field} can give the call of {call.target} one key, so "
+                "the second one gets no work. Put the `key` of the list into that of the call."
+            )
 
 
 def _iter_merged_jobs(slice_: Slice) -> Iterator[str]:

@@ -45,7 +45,7 @@ from retrycheck.semantics.properties.findings import get_step_target
 
 # Such a field names one message or request, so that of another input is assumed to differ.
 _MESSAGE_IDENTIFIER = re.compile(
-    r"(.*(event|message|msg|request|delivery|command|notification|webhook|idempotency|dedup).*)?"
+    r"(.*(event|message|msg|request|command|notification|webhook|idempotency|dedup).*)?"
     r"(id|key|uuid|token)",
     re.IGNORECASE,
 )
@@ -71,6 +71,10 @@ class _Mark(NamedTuple):
     step: Write
     key: tuple[Expression, ...]
     values: dict[str, Expression]
+
+
+def is_message_identifier(field: str) -> bool:
+    return _MESSAGE_IDENTIFIER.fullmatch(field) is not None
 
 
 def iter_rivals(slice_: Slice) -> Iterator[Rival]:

@@ -56,7 +56,11 @@ def list_shared_values(slice_: Slice) -> list[SharedValue]:
     shared: list[SharedValue] = []
     for first, second in combinations(steps, 2):
         is_one_commit = commits.get(first.index, -1) == commits.get(second.index)
-        if is_one_commit or first.index in undone or not used[second.index]:
+        is_keyed = (
+            isinstance(first, syntax.Call) and get_provider(slice_, first).idempotency == "by_key"
+        )
+        can_restart = first.index in undone and not (is_keyed or first.index in second.compensates)
+        if is_one_commit or can_restart or not used[second.index]:
             continue
         held = used[first.index] | {
             v for v in used[second.index] if _is_lost_result(slice_, first, v)

@@ -1,0 +1,66 @@
+"""Finds an input that a key takes for the duplicate of another (docs/serial-runs.md)."""
+
+from msgspec.structs import replace
+
+from retrycheck.model.steps import Call
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.bounds.input_lists import InputList
+from retrycheck.semantics.losses.coarse_keys import CoarseKey
+from retrycheck.semantics.losses.serial_slices import create_serial_slice
+from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.solver.activities import Activity
+from retrycheck.solver.serial_runs import SerialRuns, has_finished, list_outputs, list_work
+from retrycheck.symbolic.terms import FALSE, Term
+
+_EARLIER, _OWN = 0, 1
+
+
+def describe_coarse_key(slice_: Slice, key: CoarseKey) -> str | None:
+    """Compare one attempt alone with one after another input, and with one after its own."""
+    # One row gives a poller several inputs, which differ in the columns of its `identity`.
+    request = replace(slice_.operation, poll=None)
+    inputs = InputList((request.name, request.name), (0, 1))
+    runs = SerialRuns(create_serial_slice(replace(slice_, operation=request)), inputs)
+    single, duplicate = runs.add_run([_OWN, _OWN])
+    earlier, second = runs.add_run([_EARLIER, _OWN])
+    terms = runs.terms
+    own_mark, mark, second_mark = (
+        next((each for each in list_outputs(activity) if each.step.index == key.step_index), None)
+        for activity in (single, earlier, second)
+    )
+    if own_mark is None or mark is None:
+        return None
+    premises = [own_mark.is_work, mark.is_work, terms.equate_keys(own_mark.key, mark.key)]
+    premises += [-second_mark.is_work] if second_mark else []
+    if isinstance(mark.step, Call):
+        sends = (each.is_delivered for each in second.run.sends if each.step is mark.step)
+        premises.append(terms.disjoin(*sends))
+    done = {each.step.index: each.is_work for each in list_work(second)}
+    is_idle = -terms.disjoin(*[each.is_executed for each in list_work(second)])
+    for work in list_work(single):
+        reason = (
+            f"The key of {get_step_target(mark.step)} lacks {', '.join(key.omitted_fields)}, so a "
+            f"second input passes for a duplicate, and its work on {get_step_target(work.step)} "
+            "is lost. Add that to the key, or declare a field of the key as `unique`. If only the "
+            "first input is meant to have that work, give `idempotency` that `key`, or guard the "
+            "work by an insert that stores the identity of the winner."
+        )
+        is_skipped = terms.conjoin(work.is_work, -done.get(work.step.index, FALSE))
+        if work.step.index in key.owed_indexes:
+            runs.add_case(reason, is_skipped)
+        elif work.step.index in key.idle_indexes:
+            runs.add_case(reason, is_skipped, is_idle)
+    finished = map(has_finished, (single, earlier, second))
+    return runs.find_case(*premises, *finished, _have_equal_status(second, duplicate))
+
+
+def _have_equal_status(first: Activity, second: Activity) -> Term:
+    terms = first.run.terms
+    return terms.disjoin(
+        *[
+            terms.conjoin(one.condition, other.condition)
+            for one in first.run.returns
+            for other in second.run.returns
+            if one.step.status == other.step.status
+        ]
+    )
