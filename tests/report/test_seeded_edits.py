@@ -124,14 +124,16 @@ def test_loss_is_reported_although_the_only_applied_work_has_a_known_atomic_find
         render_renamed(create_document(effects, bugs, "atomic"))
         for bugs in (known_bugs, known_bugs | {"stock": "lost"})
     )
-    assert get_exit_code(report_json, base_json) == 3
+    assert get_exit_code(report_json, base_json) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="Under `atomic`, work on a closed target counts as not done")
 def test_second_loss_under_atomic_is_a_finding():
     bugs = {"credit": "lost", "stock": "lost"}
-    report_json = render_renamed(create_document(["stock", "credit", "debit"], bugs, "atomic"))
-    assert {"accounts", "stocks"} <= {entry["target"] for entry in list_accept_entries(report_json)}
+    document = create_document(["stock", "credit", "debit"], bugs, "atomic")
+    entries = list_accept_entries(render_renamed(document))
+    assert [entry["target"] for entry in entries] == ["accounts", "stocks"]
+    accepting = edit_document(document, {f"{OPERATION}/accept": entries[:1]})
+    assert get_exit_code(render_renamed(accepting)) == 1
 
 
 def test_call_that_moves_behind_a_guard_is_reported_although_the_known_loss_is_fixed():

@@ -42,6 +42,19 @@ def find_shortfall(total: Total, complete_totals: Sequence[Total]) -> list[Total
     return None
 
 
+def find_partial_work(
+    count: int, complete_counts: Sequence[int], total: Total, complete_totals: Sequence[Total]
+) -> list[Total] | None:
+    """The second test for lost work, for a closed label that the totals omit.
+
+    It has `count` in `total`, and `complete_counts` in `complete_totals`.
+    """
+    pairs = list(zip(complete_counts, complete_totals, strict=True))
+    explained_count = max((each for each, complete in pairs if complete <= total), default=count)
+    differences = [complete - total for each, complete in pairs if each > explained_count]
+    return differences if differences and count > explained_count else None
+
+
 def find_orphans(
     labels: Collection[Label], total: Total, complete_totals: Sequence[Total]
 ) -> list[Total] | None:

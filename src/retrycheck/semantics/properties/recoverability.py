@@ -14,9 +14,11 @@ from retrycheck.semantics.execution.state import CallOwner, State, TotalEntry
 from retrycheck.semantics.execution.transition import StepDisabledError, Transition
 from retrycheck.semantics.execution.values import NamedData
 from retrycheck.semantics.properties.comparison import (
+    Total,
     add_fallbacks,
     find_difference,
     find_orphans,
+    find_partial_work,
     find_shortfall,
     select_labels,
 )
@@ -206,6 +208,26 @@ class RecoverabilityMonitor(ObservationCounter):
             )
             if loss := find_difference(test, total, complete_totals, self.masks, code):
                 return MonitorViolation(code, loss.target, index, labels=loss.labels)
+        is_atomic = self.context.slice.goal.level == "atomic"
+        return self._find_loss_beside_closed_work(total, code) if is_atomic else None
+
+    def _find_loss_beside_closed_work(
+        self, total: Total, code: ViolationCode
+    ) -> MonitorViolation | None:
+        """`atomic` admits a total without work, which work on a closed target still excludes."""
+
+        def is_open_work(label: Label) -> bool:
+            return label.is_work and not self.masks.is_label_closed(code, label)
+
+        complete_totals = self._baseline.list_complete_totals()
+        open_total, *open_totals = (
+            select_labels(t, is_open_work) for t in (total, *complete_totals)
+        )
+        for label in sorted((x for x in total if x.is_work and x not in open_total), key=repr):
+            counts = [complete[label] for complete in complete_totals]
+            test = functools.partial(find_partial_work, total[label], counts)
+            if loss := find_difference(test, open_total, open_totals, self.masks, code):
+                return MonitorViolation(code, loss.target, labels=loss.labels)
         return None
 
     def _list_fallbacks(self, entries: frozenset[TotalEntry]) -> list[dict[Label, bool]]:

@@ -20,6 +20,7 @@ from retrycheck.solver.queries import Queries, Witness
 from retrycheck.solver.reductions import Visibility
 from retrycheck.solver.refinement import ConcreteBaseline
 from retrycheck.solver.totals import (
+    Total,
     build_total,
     compare_counts,
     compare_totals,
@@ -45,15 +46,26 @@ def find_lost_work(known: KnownStrategies) -> Trace | None:
 def _find_loss(known: KnownStrategies, condition: Term, kind: ViolationCode) -> Trace | None:
     queries = known.queries
     terms, premise = queries.terms, is_total_judged(queries.executions)
+    has_closed_work = _has_closed_work(queries, kind)
     if queries.problem.allows_reduction(DELETION_FEATURES):
         visibility = Visibility(queries.executions)
         # The lemmas of a projection must hold for all executions, and not only for minimal ones.
-        if not known.baselines and _prove_by_projection(
+        if not (known.baselines or has_closed_work) and _prove_by_projection(
             queries, visibility, terms.conjoin(premise, condition), kind
         ):
             return None
         premise = terms.conjoin(premise, visibility.is_minimal())
-    return queries.find_trace(_LossComparison(known, premise, kind, condition).find_violation)
+    trace = queries.find_trace(_LossComparison(known, premise, kind, condition).find_violation)
+    if trace is None and has_closed_work:
+        comparison = _ClosedWorkComparison(known, premise, kind, condition)
+        return queries.find_trace(comparison.find_violation)
+    return trace
+
+
+def _has_closed_work(queries: Queries, kind: ViolationCode) -> bool:
+    goal = queries.problem.slice.goal
+    targets = {key.target for key in goal.closed_findings if key.kind == kind}
+    return goal.level == "atomic" and bool(targets - {goal.operation})
 
 
 def _prove_by_projection(
@@ -84,7 +96,7 @@ class _LossComparison(TotalComparison):
         self, known: KnownStrategies, premise: Term, kind: ViolationCode, condition: Term = TRUE
     ) -> None:
         super().__init__(known, premise, kind, condition)
-        work_labels = (label for label in self.total if label.is_work)
+        work_labels = filter(self._needs_explanation, self.total)
         self._selectors = {label: self.terms.create_variable("Bool") for label in work_labels}
         self._larger: FreeBaseline | None = None
         self._followers = self.executions.problem.checks.followers
@@ -96,6 +108,13 @@ class _LossComparison(TotalComparison):
         )
         self.roots += (*self._selectors.values(), *self._fallbacks.list_terms())
         self.roots += list_total_terms(self.total)
+
+    def _needs_explanation(self, label: Label) -> bool:
+        return label.is_work
+
+    def _select_needed_labels(self, complete_total: Total) -> Total:
+        """Return the part of `complete_total` that the total must contain."""
+        return self.select_open_labels(complete_total)
 
     def is_explained(self, baseline: StrategyBaseline) -> Term:
         terms = self.terms
@@ -112,7 +131,7 @@ class _LossComparison(TotalComparison):
             for label, selector in self._selectors.items()
         ]
         is_contained = terms.conjoin(
-            compare_totals(terms, self.select_open_labels(baseline.total), self.total),
+            compare_totals(terms, self._select_needed_labels(baseline.total), self.total),
             terms.disjoin(-terms.disjoin(*self._selectors.values()), *has_enough),
         )
         examples = [
@@ -162,7 +181,7 @@ class _LossComparison(TotalComparison):
             needed = min((list_conditions(each.get(label, {})) for each in totals), key=len)
             count = world.total.get(label, {})
             has_needed = compare_counts(terms, {None: dict(enumerate(needed))}, count)
-        open_total = self.select_open_labels(world.total)
+        open_total = self._select_needed_labels(world.total)
         is_contained = terms.conjoin(world.is_complete, compare_totals(terms, open_total, total))
         work = filter_total(total, lambda each: each.is_work)
         has_all_work = compare_totals(terms, work, world.total)
@@ -230,3 +249,22 @@ class _LossComparison(TotalComparison):
             )
             self.queries.solver.require(terms.imply(self._orphans[index], is_one_claim))
             self.roots += (self._orphans[index], *labels.values())
+
+
+class _ClosedWorkComparison(_LossComparison):
+    """Under `atomic`, work on a closed target needs a complete total whose open work is done."""
+
+    def __init__(
+        self, known: KnownStrategies, premise: Term, kind: ViolationCode, condition: Term
+    ) -> None:
+        super().__init__(known, premise, kind, condition)
+        self._followers = {}
+
+    def select_open_labels(self, total: Total) -> Total:
+        return filter_total(total, lambda label: label.is_work)
+
+    def _needs_explanation(self, label: Label) -> bool:
+        return self.executions.problem.masks.is_label_closed(self._kind, label)
+
+    def _select_needed_labels(self, complete_total: Total) -> Total:
+        return filter_total(complete_total, lambda x: x.is_work and not self._needs_explanation(x))

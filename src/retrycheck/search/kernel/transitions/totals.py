@@ -232,19 +232,25 @@ def _is_orphaned(machine: Machine, label: int) -> bool:
 
 @compiled
 def has_shortfall(machine: Machine, kind: Violation) -> bool:
-    """A component must explain all its work, since another's baseline could count more of it."""
+    """A component must explain all its work, since another's baseline could count more of it.
+
+    Under `atomic`, work on a closed target needs a complete total whose open work is contained.
+    """
     counts, totals = _count_total(machine, machine.scenario.active_inputs), machine.scenario.totals
     _add_fallbacks(machine, kind, counts)
     # Label -1 stands for the condition that some complete total is contained at all.
     for label in range(-1, machine.model.work_label_count):
-        if totals.count == 0 or (label >= 0 and not _is_open(machine, kind, label)):
+        is_open = label < 0 or _is_open(machine, kind, label)
+        if totals.count == 0 or not (is_open or machine.model.is_atomic):
             continue
+        compared_count = len(counts) if is_open else machine.model.work_label_count
         explained_count = largest_count = -1
         for index in range(totals.count):
             complete = get_elements(machine.terms, totals.words[index])
             count = complete[label] if label >= 0 else 0
             largest_count = max(largest_count, count)
-            if count > explained_count and _is_contained(machine, kind, complete, counts):
+            compared = get_slice(complete, 0, compared_count)
+            if count > explained_count and _is_contained(machine, kind, compared, counts):
                 explained_count = count
         if explained_count < 0:
             return True
@@ -254,7 +260,7 @@ def has_shortfall(machine: Machine, kind: Violation) -> bool:
             and (
                 largest_count > explained_count
                 or machine.scenario.is_component
-                or _is_orphaned(machine, label)
+                or (is_open and _is_orphaned(machine, label))
             )
         ):
             return True
