@@ -37,6 +37,7 @@ from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.reading import get_operation_name
 from retrycheck.report.references import get_input_key
+from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.report.step_relations import RelationFinder
 from retrycheck.report.step_signatures import iter_written_steps, list_signatures
 from retrycheck.schema.facts import KeyFields
@@ -61,6 +62,7 @@ class FindingStepLister:
     def __init__(self, slice_: Slice, locations: Mapping[str, OperationLocations]) -> None:
         self._slice, self._locations = slice_, locations
         self._finders: dict[str, ProtectionFinder] = {}
+        self._definition_finders: dict[str, DefinitionFinder] = {}
         self._relations = RelationFinder(slice_.operation)
 
     def attach_steps(
@@ -102,12 +104,14 @@ class FindingStepLister:
                 named.update(self._iter_key_facts())
                 tested_tables = set[str]().union(*(p.tables for p in protections if p.named))
                 named.update(self._iter_relations(step, finding, tested_tables, cited_indexes))
+                definitions = self._iter_definitions(step, finding, tested_tables, cited_indexes)
                 steps[location] = FindingStep(
                     location,
                     tuple(sorted(digests)),
                     is_cited,
                     tuple(sorted(named, key=astuple)),
                     step.index,
+                    () if is_cited else tuple(sorted(set(definitions), key=astuple)),
                 )
         for member, step in (
             self._iter_guard_writes(guard_tables, finding) if len(steps) > 1 else ()
@@ -121,6 +125,30 @@ class FindingStepLister:
         if operation.name not in self._finders:
             self._finders[operation.name] = ProtectionFinder(operation)
         return self._finders[operation.name]
+
+    def _get_definition_finder(self, operation: Operation) -> DefinitionFinder:
+        if operation.name not in self._definition_finders:
+            finder = DefinitionFinder(operation, self._get_finder(operation))
+            self._definition_finders[operation.name] = finder
+        return self._definition_finders[operation.name]
+
+    def _iter_definitions(
+        self, step: Step, finding: FindingReport, guard_tables: set[str], cited_indexes: set[int]
+    ) -> Iterator[NamedDigest]:
+        finder = self._get_definition_finder(self._slice.operation)
+        own_tables = {step.table} if isinstance(step, Write) else set()
+        tables = guard_tables - own_tables | finder.collect_read_tables(step)
+        if not (is_duplicate := finding.kind == "duplicate-work"):
+            tables |= own_tables
+        yield from finder.iter_step_digests(step)
+        yield from finder.iter_write_digests(tables, cited_indexes, is_duplicate)
+        lock_names = finder.collect_lock_names(step)
+        for peer in self._slice.peers:
+            yield from self._get_definition_finder(peer).iter_write_digests(
+                tables, (), is_duplicate
+            )
+            if any(isinstance(s, Lock) and s.name in lock_names for s in iter_steps(peer.steps)):
+                yield NamedDigest(compute_short_digest("lock"), ((f"operation {peer.name}", ""),))
 
     def _iter_relations(
         self, step: Step, finding: FindingReport, guard_tables: set[str], cited_indexes: set[int]

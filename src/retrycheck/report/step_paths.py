@@ -3,6 +3,7 @@
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import Unary
 from retrycheck.model.steps import Fail, If, Lock, Return, Step, Transaction, get_blocks
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.references import ReferenceResolver, get_declaration_key
@@ -30,8 +31,7 @@ def map_step_paths(operation: Operation) -> dict[int, StepPath]:
 
     def describe_branch(step: Step, position: int) -> NamedDigest:
         if isinstance(step, If):
-            digest = compute_short_digest((position, erase_identifiers(step.condition)))
-            return NamedDigest(digest, resolver.list_references(step, [step.condition]))
+            return describe_condition(step, position, resolver)
         key = get_declaration_key(get_service_name(operation.name), step)
         return NamedDigest(compute_short_digest(type(step).__name__), ((key, ""),) if key else ())
 
@@ -56,6 +56,15 @@ def map_step_paths(operation: Operation) -> dict[int, StepPath]:
 
     visit_block(operation.steps, StepPath())
     return paths
+
+
+def describe_condition(step: If, position: int, resolver: ReferenceResolver) -> NamedDigest:
+    """Describe the block of `step` at `position`. A leading `not` only exchanges the blocks."""
+    condition = step.condition
+    while isinstance(condition, Unary) and condition.operator == "not":
+        condition, position = condition.operand, 1 - position
+    digest = compute_short_digest((position, erase_identifiers(condition)))
+    return NamedDigest(digest, resolver.list_references(step, [condition]))
 
 
 def ends_attempt(steps: tuple[Step, ...]) -> bool:

@@ -44,7 +44,7 @@ def digest_field_uses(
         target_key = target_keys[step.index]
         if isinstance(step, Read):
             row_keys[step.binding] = target_key
-        for role, assigned_name, expression in _iter_roles(step):
+        for role, assigned_name, expression in iter_roles(step):
             nodes = list(iter_subexpressions(expression))
             use = f"{type(step).__name__} {role} {' '.join(map(erase_name, nodes))}"
             if assigned_name and target_key and not target_key.startswith("external "):
@@ -145,17 +145,17 @@ def _describe_reconciliation(
             parts = [NamedDigest(kind, target), *conditions]
             if has_work and step.index in handler_indexes:
                 signature = signatures[step.index]
-                digests.append(_join_digests([*parts, signature.values]))
+                digests.append(join_digests([*parts, signature.values]))
             else:
                 others += parts
-    return [_join_digests(others), *digests]
+    return [join_digests(others), *digests]
 
 
 def _mentions_timeout(condition: Expression) -> bool:
     return Constant("timeout") in iter_subexpressions(condition)
 
 
-def _join_digests(parts: list[NamedDigest]) -> NamedDigest:
+def join_digests(parts: list[NamedDigest]) -> NamedDigest:
     references = tuple(reference for part in parts for reference in part.references)
     return NamedDigest(compute_short_digest([part.digest for part in parts]), references)
 
@@ -194,7 +194,7 @@ def iter_written_steps(steps: Iterable[Step]) -> Iterator[Step]:
 def _build_signature(
     step: Step, context: NamedDigest, resolver: ReferenceResolver
 ) -> StepSignature:
-    roles = sorted(_iter_roles(step), key=lambda r: (r[0], erase_identifiers(r[2]), r[1]))
+    roles = sorted(iter_roles(step), key=lambda r: (r[0], erase_identifiers(r[2]), r[1]))
 
     def digest_roles(are_values: bool, suffix: str) -> NamedDigest:
         parts = [(role, each) for role, name, each in roles if bool(name) == are_values]
@@ -206,7 +206,7 @@ def _build_signature(
     return StepSignature(describe_subject(step), step.index, values, options, context)
 
 
-def _iter_roles(step: Step) -> Iterator[tuple[str, str, Expression]]:
+def iter_roles(step: Step) -> Iterator[tuple[str, str, Expression]]:
     """Yield the role of each expression of `step`, the field that it assigns, and itself."""
     others = list(get_expressions(step))
     for member in ("values", "assignments"):

@@ -66,6 +66,10 @@ def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> Operation
         for step in iter_written_steps(steps)
         if isinstance(step, Call) and not step.calls_operation
     )
+    reads, writes = (
+        Counter(named[step.index] for step in iter_written_steps(steps) if isinstance(step, kind))
+        for kind in (Read | PrefixRead, Write)
+    )
     return OperationSummary(
         uses=(),
         marks=(),
@@ -86,6 +90,7 @@ def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> Operation
         field_uses=digest_field_uses(steps, get_input_key(service, operation), named),
         step_signatures=list_flagged_signatures(operation, steps),
         repeated_externals=tuple(sorted((calls - Counter(set(calls))).elements())),
+        statement_counts=tuple((reads[key], writes[key]) for key in keys),
     )
 
 

@@ -52,6 +52,7 @@ class FindingStep(Record, frozen=True):
     `protections` holds digests of what may prevent that, such as its key and the conditions before
     it. `named_protections` adds the fields, columns and literals on which they rest. The finding's
     execution shows a violation of the step that `is_cited`. `index` is that of its signature.
+    `definitions` covers all of the step and of what it depends on.
     """
 
     location: Location
@@ -59,6 +60,7 @@ class FindingStep(Record, frozen=True):
     is_cited: bool
     named_protections: tuple[NamedDigest, ...] = ()
     index: int | None = None
+    definitions: tuple[NamedDigest, ...] = ()
 
 
 # By the declaration key of an input that a known duplicate reaches, the steps of each receiver.

@@ -57,7 +57,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     `step_signatures` covers each `return`, and each kind of step of which one has a flag.
     `merging_key` is the key of `idempotency`, if inputs of different identities can share it, and
     so a `required` step or a keyed call. `repeated_externals` has the declaration key of an
-    external once for each call to it but the first.
+    external once for each call to it but the first. `statement_counts` has the numbers of reads and
+    of writes for each of `targets`.
     """
 
     uses: tuple[str, ...]
@@ -83,6 +84,7 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     step_signatures: tuple[StepSignature, ...] = ()
     merging_key: tuple[str, ...] | None = None
     repeated_externals: tuple[str, ...] = ()
+    statement_counts: tuple[tuple[int, int], ...] = ()
 
 
 class ServiceSummary(Record, frozen=True):

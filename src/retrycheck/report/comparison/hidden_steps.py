@@ -35,13 +35,17 @@ def iter_hidden_steps(
                 f"{finding.kind} may be another one"
             )
         old_steps = [_rename_step(old_name, step, renames) for step in old.steps]
+        if len(old_steps) == 1 and not (old.segments and old.segments[0].violation.step):
+            # The finding cites no step, but only this one can have caused it.
+            old_steps = [replace(old_steps[0], definitions=())]
         steps = _list_uncovered_steps(old_steps, finding.steps) if len(finding.steps) > 1 else []
         partners = _map_partners(old_name, old, finding, renames)
         steps += _iter_exposed_steps(old_steps, finding.steps, partners)
         for location in dict.fromkeys(step.location for step in steps):
             yield (
-                f"the step at {location.file}:{location.line} is new or less protected, and the "
-                f"known {finding.kind} on {finding.target} would hide a second one that it causes"
+                f"the step at {location.file}:{location.line} is new, edited or less protected, "
+                f"and the known {finding.kind} on {finding.target} would hide a second one that it "
+                "causes"
             )
 
 
@@ -168,8 +172,11 @@ def _map_partners(
 
 
 def _rename_step(old_name: str, step: FindingStep, renames: Renames) -> FindingStep:
-    named = (renames.rename_references(old_name, each) for each in step.named_protections)
-    return replace(step, named_protections=tuple(named))
+    named, definitions = (
+        tuple(renames.rename_references(old_name, each) for each in digests)
+        for digests in (step.named_protections, step.definitions)
+    )
+    return replace(step, named_protections=named, definitions=definitions)
 
 
 def _covers_step(old: FindingStep, step: FindingStep) -> bool:
@@ -178,7 +185,7 @@ def _covers_step(old: FindingStep, step: FindingStep) -> bool:
 
 
 def _collect_protections(step: FindingStep) -> frozenset[object]:
-    return frozenset((*step.protections, *step.named_protections))
+    return frozenset((*step.protections, *step.named_protections, *step.definitions))
 
 
 def _iter_exposed_steps(

@@ -228,6 +228,9 @@ class Renames:
         # What is left over may have been merged into any new declaration.
         for key in new.targets[1:]:
             self.replaced_keys[key].update(k for k in dropped if self._can_replace(k, key))
+        for old_key, key in _iter_moved_statements(old, new):
+            if self._can_replace(old_key, key):
+                self.replaced_keys[key].add(old_key)
 
     def _can_replace(self, old_key: str, key: str) -> bool:
         kinds = {name.partition(" ")[0].replace("request", "topic") for name in (old_key, key)}
@@ -259,6 +262,17 @@ class Renames:
         operation = get_operation_name(goal)
         namespace = key.namespace or find_namespace(self._report, operation, key.target)
         return FindingKey(key.kind, key.target, namespace)
+
+
+def _iter_moved_statements(
+    old: OperationSummary, new: OperationSummary
+) -> Iterator[tuple[str, str]]:
+    """Pair each table that keeps only some of its reads or writes with each that has those."""
+    counts = dict(zip(new.targets, new.statement_counts, strict=False))
+    for old_key, old_counts in zip(old.targets, old.statement_counts, strict=False):
+        for kind, old_count in enumerate(old_counts):
+            if counts.get(old_key, old_counts)[kind] < old_count:
+                yield from ((old_key, key) for key, each in counts.items() if each[kind])
 
 
 def find_namespace(report: LazyReport, operation: str, target: str) -> str:

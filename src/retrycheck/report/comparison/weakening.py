@@ -76,6 +76,19 @@ class WeakeningFinder:
             yield f"`with` no longer includes {', '.join(dropped)}"
         if current.id.endswith("/recoverability"):
             yield from _iter_lost_required_steps(old_operation, operation, rename_subject)
+            if len(operation.rejections) > len(old_operation.rejections):
+                yield from self._iter_excused_losses(base, current)
+
+    def _iter_excused_losses(
+        self, base: ObligationReport, current: ObligationReport
+    ) -> Iterator[str]:
+        """A new rejection can replace the implicit `return` on the path of a known loss."""
+        keys = {self._renames.qualify_finding(current.id, each.key) for each in current.findings}
+        for key in dict.fromkeys(
+            self._renames.rename_finding(base.id, f.key) for f in base.findings
+        ):
+            if key.kind in ("required-step-skipped", "lost-work") and key not in keys:
+                yield f"a new `rejected` return may excuse the {key.kind} on {key.target}"
 
     def iter_operation_weakenings(self, name: str) -> Iterator[tuple[str, Location | None]]:
         """Yield a phrase and its position for all that the operation newly lets proofs trust."""

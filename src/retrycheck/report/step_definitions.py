@@ -1,0 +1,109 @@
+"""Describes a step and all that it rests on exactly, but for names.
+
+The protections of a step cover the usual ways to prevent a violation. Any other edit can cause one
+too, so a comparison also requires each of these digests of the base.
+"""
+
+from collections.abc import Collection, Iterator
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.steps import (
+    If,
+    Insert,
+    Lock,
+    PrefixRead,
+    Step,
+    TableStatement,
+    Write,
+    get_blocks,
+    get_expressions,
+)
+from retrycheck.plan.data_flows import DataFlow
+from retrycheck.report.digests import compute_short_digest, erase_identifiers
+from retrycheck.report.protections import ProtectionFinder
+from retrycheck.report.references import ReferenceResolver, get_declaration_key, get_input_key
+from retrycheck.report.step_paths import describe_condition, ends_attempt, map_step_paths
+from retrycheck.report.step_signatures import iter_roles, iter_written_steps, join_digests
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.steps import NamedDigest
+
+_OPTIONS = ("on_conflict", "lagging", "retry", "rollback", "status")
+
+
+class DefinitionFinder:
+    def __init__(self, operation: Operation, protections: ProtectionFinder) -> None:
+        self._operation, self._protections = operation, protections
+        self._service = get_service_name(operation.name)
+        self._flow, self._paths = DataFlow(operation), map_step_paths(operation)
+        self._parts: list[list[NamedDigest]] = []
+        self._branches: dict[int, set[NamedDigest]] = {}
+        resolver = ReferenceResolver(operation)
+        for step in self._flow.steps:
+            self._parts.append(list(self._iter_parts(step, resolver)))
+            if isinstance(step, If):
+                self._branches[step.index] = {describe_condition(step, i, resolver) for i in (0, 1)}
+            resolver.define_bindings(step)
+
+    def iter_step_digests(self, step: Step) -> Iterator[NamedDigest]:
+        """Yield the digests of `step`, of the types that it reads, and of its dependencies."""
+        for part in self._parts[step.index]:
+            yield join_digests([NamedDigest("step"), part])
+            for field in (name for key, name in part.references if not key):
+                digest = compute_short_digest(self._operation.input.fields[field])
+                yield NamedDigest(digest, (("", field),))
+        yield _count_expressions(step)
+        yield from (conditions := self._paths[step.index].conditions)
+        for other in self._flow.list_dependencies(step):
+            if not isinstance(other, If):
+                yield from self._parts[other.index]
+                for each in self._protections.collect_protections(other):
+                    protection = each.named or NamedDigest(each.digest)
+                    yield join_digests([self._parts[other.index][0], protection])
+            elif self._branches[other.index].isdisjoint(conditions):
+                # It has a nested exit, or rolls `step` back.
+                path = self._paths[other.index].conditions
+                yield join_digests([*self._parts[other.index], *path])
+
+    def iter_write_digests(
+        self, tables: Collection[str], ignored_indexes: Collection[int], can_gain_columns: bool
+    ) -> Iterator[NamedDigest]:
+        """Yield the digests of each write to `tables`, with the conditions under which it runs."""
+        input_key = get_input_key(self._service, self._operation)
+        for step in iter_written_steps(self._flow.steps):
+            if (
+                isinstance(step, Write)
+                and step.table in tables
+                and step.index not in ignored_indexes
+            ):
+                counts = [] if can_gain_columns else [_count_expressions(step)]
+                for part in (*self._parts[step.index], *counts):
+                    named = join_digests([part, *self._paths[step.index].conditions])
+                    references = tuple((key or input_key, name) for key, name in named.references)
+                    yield NamedDigest(named.digest, references)
+
+    def collect_read_tables(self, step: Step) -> set[str]:
+        """Return the tables whose rows decide whether `step` does work, or give it a binding."""
+        is_conditional = isinstance(step, Insert) or bool(getattr(step, "where", None))
+        steps = self._flow.list_dependencies(step) + [step] * is_conditional
+        return {each.table for each in steps if isinstance(each, TableStatement | PrefixRead)}
+
+    def collect_lock_names(self, step: Step) -> set[str]:
+        return {scope.name for scope in self._paths[step.index].scopes if isinstance(scope, Lock)}
+
+    def _iter_parts(self, step: Step, resolver: ReferenceResolver) -> Iterator[NamedDigest]:
+        """Yield a digest of the kind, the target and the options, and one of each expression."""
+        key = get_declaration_key(self._service, step)
+        options = [getattr(step, name, None) for name in _OPTIONS]
+        exits = [ends_attempt(block) and type(block[-1]).__name__ for block in get_blocks(step)]
+        has_where = getattr(step, "where", None) is not None
+        kind = type(step).__name__, options, has_where, isinstance(step, If) and exits
+        yield NamedDigest(compute_short_digest(kind), ((key, ""),) if key else ())
+        for role, name, expression in iter_roles(step):
+            field = "" if key.startswith("external ") else name
+            target = ((key.replace("operation ", "request ", 1), field),) if key else ()
+            digest = compute_short_digest((kind, role, erase_identifiers(expression)))
+            yield NamedDigest(digest, (*target, *resolver.list_references(step, [expression])))
+
+
+def _count_expressions(step: Step) -> NamedDigest:
+    return NamedDigest(f"{type(step).__name__} {len(get_expressions(step))}")

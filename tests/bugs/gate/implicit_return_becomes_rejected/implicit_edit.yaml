@@ -1,0 +1,20 @@
+# expect exit: 3
+# expect exit: 3
+topics:
+  orders: {fields: {event_id: string, order_id: string, amount: int, kind: [card, invoice, voucher]}, identity: event_id}
+  shipments: {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key}
+  mailer: {idempotency: none}
+services:
+  billing:
+    tables:
+      accounts: {key: order_id, columns: {balance: int}, initial: present}
+    operations:
+      charge:
+        subscribe: orders
+        steps:
+          - {if: input.kind == card, then: {call: psp, key: input.event_id, required: true}, else: {return: ok, rejected: true}}
+runtime:
+  operations:
+    billing.charge: {delivery: at_least_once, routing: round_robin}
