@@ -158,6 +158,17 @@ def test_job_of_one_repository(repository, job):
     repository.check_job(job, 1, "service0002.charge/idempotency")
 
 
+@pytest.mark.parametrize("job", REPOSITORY_JOBS.values(), ids=REPOSITORY_JOBS)
+def test_base_has_the_latest_content_of_a_linked_file(repository, job):
+    (repository.path / "models" / "a.yaml").symlink_to("../model.yaml")
+    for verdict in ("disproven", "proven", "disproven"):
+        (repository.path / "model.yaml").write_text(yaml.safe_dump(create_model(verdict)))
+        assert (
+            repository.run_script("git add . && git commit --no-gpg-sign -m Edit").returncode == 0
+        )
+    repository.check_job(job, 1, "service0000.charge/idempotency")
+
+
 @pytest.mark.parametrize("job", PROJECT_JOBS.values(), ids=PROJECT_JOBS)
 def test_jobs_of_a_project(repository, job):
     repository.commit_model(create_model("disproven", "proven"))

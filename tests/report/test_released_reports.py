@@ -12,6 +12,7 @@ from retrycheck.report.reading import decode_report
 from tests.support.fuzzing import list_containers
 from tests.support.reports import (
     FORMATS,
+    compare_reports,
     create_findings_document,
     get_exit_code,
     render_document,
@@ -111,3 +112,11 @@ def test_report_with_findings_of_an_earlier_release_matches_its_model(path):
     ):
         result = run_command(*arguments)
         assert result.returncode == 0, result.stdout + result.stderr
+
+
+def test_edited_operation_does_not_pass_against_a_base_without_steps():
+    path = DIRECTORY / "with_findings" / "two_calls_and_opt_out.yaml"
+    text = path.read_text().replace("steps: {call: psp}", "steps: [{call: psp}, {call: psp}]")
+    base_json = path.with_suffix(".json").read_bytes()
+    change = compare_reports(base_json, render_model_text(text))["the model", "weakened"]
+    assert "check the model of the base again" in change.causes[0]

@@ -88,6 +88,15 @@ def test_component_declares_no_facts_for_a_later_one(texts):
     assert is_refused([], [MAIL, *texts], [])
 
 
+@pytest.mark.parametrize("member", ["retention: 24h", "outcomes: [ok, declined]"])
+@pytest.mark.parametrize("copies", [[], ["externals: {psp: {idempotency: by_key}}"]])
+def test_component_deletes_no_member_that_it_holds_for_another(member, copies):
+    head_texts = [MAIL, f"externals: {{psp: {{{member}}}}}"]
+    for head_copies in ([], copies):
+        assert is_refused(head_texts + head_copies, [MAIL, *copies], [ORDERS, BILLING])
+    assert not is_refused([MAIL, *copies], [MAIL], [ORDERS, BILLING])
+
+
 def test_component_may_delete_an_opt_out_that_it_holds_for_another():
     assert not is_refused([MAIL, OPT_OUT], [MAIL], [ORDERS, BILLING])
 

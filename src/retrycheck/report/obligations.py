@@ -17,9 +17,12 @@ from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.digests import compute_short_digest
 from retrycheck.report.finding_steps import FindingStepLister
 from retrycheck.report.findings import build_findings, describe_chain, get_check_cause, locate_steps
+from retrycheck.report.protections import ProtectionFinder
+from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.schema.findings import MissingFact
 from retrycheck.schema.report import Dependency, ObligationReport
 from retrycheck.schema.requirements import Bounds, RequirementName
+from retrycheck.schema.steps import NamedDigest
 from retrycheck.schema.traces import Counterexample
 
 Locations = Mapping[str, OperationLocations]
@@ -51,7 +54,23 @@ def build_obligation_report(
         blockers=blockers,
         check_cause=get_check_cause(local_result),
         check_digest=compute_short_digest(slice_),
+        assuming_steps=_list_assuming_steps(status),
     )
+
+
+def _list_assuming_steps(status: ObligationStatus) -> tuple[NamedDigest, ...] | None:
+    slice_, fields, targets = status.outcome.check.task.slice, set[str](), set[str]()
+    for premise in (premise for premise, each in status.premises.items() if each.blocker):
+        if premise.concerns_senders:
+            fields.add(premise.subject if premise.kind == "keeps_unique" else premise.field)
+        elif premise.kind in ("returns_value", "result_replay"):
+            targets.add(premise.channel.name)
+        elif premise.kind == "invariants":
+            targets.update(name for name, table in slice_.tables.items() if table.invariant)
+    if not (fields or targets):
+        return None
+    finder = DefinitionFinder(slice_.operation, ProtectionFinder(slice_.operation))
+    return tuple(finder.iter_dependent_steps(fields, targets))
 
 
 def build_local_report(

@@ -17,8 +17,9 @@ from retrycheck.model.steps import (
     Write,
     get_blocks,
     get_expressions,
+    get_step_target,
 )
-from retrycheck.plan.data_flows import DataFlow
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import ReferenceResolver, get_declaration_key, get_input_key
@@ -80,6 +81,17 @@ class DefinitionFinder:
                     named = join_digests([part, *self._paths[step.index].conditions])
                     references = tuple((key or input_key, name) for key, name in named.references)
                     yield NamedDigest(named.digest, references)
+
+    def iter_dependent_steps(self, fields: set[str], targets: set[str]) -> Iterator[NamedDigest]:
+        """Identify each step with work, and each exit, that rests on `fields` or on `targets`."""
+        for step in iter_written_steps(self._flow.steps):
+            if not (is_marked_as_work(step) or ends_attempt((step,))):
+                continue
+            members = (step, *self._flow.list_dependencies(step))
+            read_fields = self._flow.collect_fields(e for s in members for e in get_expressions(s))
+            if fields & read_fields or not targets.isdisjoint(map(get_step_target, members)):
+                conditions = self._paths[step.index].conditions
+                yield from (join_digests([part, *conditions]) for part in self._parts[step.index])
 
     def collect_read_tables(self, step: Step) -> set[str]:
         """Return the tables whose rows decide whether `step` does work, or give it a binding."""

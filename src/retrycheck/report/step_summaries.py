@@ -68,7 +68,7 @@ def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> Operation
     )
     reads, writes = (
         Counter(named[step.index] for step in iter_written_steps(steps) if isinstance(step, kind))
-        for kind in (Read | PrefixRead, Write)
+        for kind in (Read | PrefixRead, Write | Publish | Call)
     )
     return OperationSummary(
         uses=(),

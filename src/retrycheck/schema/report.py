@@ -16,6 +16,7 @@ from retrycheck.schema.findings import (
 from retrycheck.schema.locations import Location
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.requirements import Bounds, Requirement
+from retrycheck.schema.steps import NamedDigest
 from retrycheck.schema.summaries import Declaration, ServiceSummary
 from retrycheck.schema.traces import Counterexample, Segment
 from retrycheck.schema.values import Record
@@ -53,7 +54,8 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     and of the may semantics. `step_locations` maps `<service>.<operation>#<index>` to the position
     of each cited step. `check_cause` is set if something other than a finding or a dependency
     keeps the obligation's own check from being proven or complete. `check_digest` identifies the
-    input of that check, and is empty for a proof.
+    input of that check, and is empty for a proof. If the check takes values for granted that a
+    failed dependency puts in doubt, `assuming_steps` identifies the steps that rest on them.
     """
 
     id: str
@@ -78,6 +80,7 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     assumptions: tuple[Assumption, ...] = ()
     check_cause: str | None = None
     check_digest: str = ""
+    assuming_steps: tuple[NamedDigest, ...] | None = None
 
     @property
     def effective_verdict(self) -> EffectiveVerdict:

@@ -58,7 +58,7 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     `merging_key` is the key of `idempotency`, if inputs of different identities can share it, and
     so a `required` step or a keyed call. `repeated_externals` has the declaration key of an
     external once for each call to it but the first. `statement_counts` has the numbers of reads and
-    of writes for each of `targets`.
+    of writes or sends for each of `targets`.
     """
 
     uses: tuple[str, ...]

@@ -125,9 +125,18 @@ class _Comparer:
                 # What a later release finds in the same model is no effect of an edit.
                 changes = [c for c in changes if c.kind != "weakened"]
                 changes = [replace(c, is_regression=False, is_disproof=False) for c in changes]
+        elif not is_same_model and self._has_undescribed_edit():
+            yield _create_weakening(MODEL_ID, [_OLD_BASE_CAUSE], _NO_LOCATION)
         yield from changes
         yield from self._iter_requirement_changes()
         yield from self._iter_declaration_weakenings()
+
+    def _has_undescribed_edit(self) -> bool:
+        """Return whether the base is too old to list the steps of an edited operation."""
+        return any(
+            not self._renames.old[old_name].statement_counts and self._causes.is_edited(name)
+            for name, old_name in self._renames.operations.items()
+        )
 
     def list_fact_changes(self) -> tuple[FactChange, ...]:
         if self._base.is_fault_report:

@@ -1,6 +1,6 @@
 """Finds the steps that an edit adds or exposes behind a finding that the base already has."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 
 from msgspec.structs import replace
@@ -70,6 +70,20 @@ def iter_widened_hazards(
                     f"a further step uses {key.target}, and the known {key.kind} on it would hide "
                     "a second one"
                 )
+
+
+def iter_new_assumptions(
+    base: ObligationReport, current: ObligationReport, renames: Renames
+) -> Iterator[str]:
+    """Yield a phrase if a new or edited step rests on a dependency that is known to fail."""
+    if base.assuming_steps is not None:
+        old_name = get_operation_name(base.id)
+        known = Counter(renames.rename_references(old_name, each) for each in base.assuming_steps)
+        if Counter(current.assuming_steps or ()) - known:
+            yield (
+                "a new or edited step relies on a dependency that is not proven, so the check "
+                "cannot show a bug that this causes"
+            )
 
 
 def iter_exposed_work(

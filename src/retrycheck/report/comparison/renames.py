@@ -229,7 +229,7 @@ class Renames:
         for key in new.targets[1:]:
             self.replaced_keys[key].update(k for k in dropped if self._can_replace(k, key))
         for old_key, key in _iter_moved_statements(old, new):
-            if self._can_replace(old_key, key):
+            if key.startswith("table ") and self._can_replace(old_key, key):
                 self.replaced_keys[key].add(old_key)
 
     def _can_replace(self, old_key: str, key: str) -> bool:

@@ -9,9 +9,14 @@ from functools import partial
 
 from msgspec.structs import asdict, replace
 
+from retrycheck.report.comparison.exempt_work import iter_exempt_work
 from retrycheck.report.comparison.field_renames import get_field_types, list_replaced_fields
 from retrycheck.report.comparison.fields import Members, list_predecessors
-from retrycheck.report.comparison.hidden_steps import iter_hidden_steps, iter_widened_hazards
+from retrycheck.report.comparison.hidden_steps import (
+    iter_hidden_steps,
+    iter_new_assumptions,
+    iter_widened_hazards,
+)
 from retrycheck.report.comparison.renames import (
     STEP_NAMESPACES,
     Renames,
@@ -53,6 +58,7 @@ class WeakeningFinder:
         if base.check_digest != current.check_digest:
             yield from self._iter_hidden_steps(base.id, base.findings, current.findings)
             yield from dict.fromkeys(iter_widened_hazards(base, current, self._renames))
+            yield from iter_new_assumptions(base, current, self._renames)
         if name not in self._renames.new and base.requirement == current.requirement:
             return
         old_operation = self._base.get_operation(old_name) or _NO_OPERATION
@@ -120,6 +126,7 @@ class WeakeningFinder:
         texts += self._iter_replaced_fields(old, new)
         if old_name:
             texts += dict.fromkeys(self._iter_hidden_blocking_steps(old_name, name))
+            texts += iter_exempt_work(self._report, self._renames, name)
         if old_name and new.merging_key is not None:
             obligation = self._base.find_obligations(old_name).get(f"{old_name}/idempotency")
             old_key = obligation.requirement.key if obligation else old.merging_key or old.identity

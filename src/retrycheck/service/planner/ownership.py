@@ -40,8 +40,8 @@ _SERVICE_SECTIONS = ("operations", "outboxes", "services")
 _ALL_SECTIONS = (*_SERVICE_SECTIONS, "pools", "topics", "externals")
 # An unknown operation is an error of the model.
 _SHARED_SECTIONS = _ALL_SECTIONS[1:]
-# An extension with one of these makes the checks of its owner stricter.
-_DEMANDING_MEMBERS = ("bounds", "invariant", "transitions", "final_state")
+# Deleting one of these from another's declaration cannot weaken its checks.
+_DELETABLE_MEMBERS = ("accept", "bookkeeping", "description", "initial", "on_mismatch")
 
 
 def list_foreign_edits(
@@ -172,7 +172,7 @@ def _iter_foreign_services(own: _Usage, others: _Usage, head: _Usage) -> Iterato
         known = {path for p in head.services.get(name, ()) for _, path, _ in _iter_declarations(p)}
         other = next((p for p in others.services[name] if any(_iter_declarations(p))), None)
         for section, path, node in (d for p in own.services[name] for d in _iter_declarations(p)):
-            is_whole = any(_has_leaf(node, leaf) for leaf in _OWNING_LEAVES[section])
+            is_whole = _is_whole(section, node)
             if other is not None and is_whole and path not in known:
                 message = (
                     f"the service `{name}` is declared in {other.fragment.file}, "
@@ -283,7 +283,7 @@ def _list_extensions(
     owned_paths = set()
     for part in parts:
         for section, path, node in _iter_declarations(part):
-            if any(_has_leaf(node, leaf) for leaf in _OWNING_LEAVES[section]):
+            if _is_whole(section, node):
                 owned_paths.add(path)
             elif section in ("topics", "externals") and _get_subject(part) in foreign_names:
                 # Any component may repeat the whole declaration, so that proves no ownership.
@@ -296,19 +296,22 @@ def _list_extensions(
 def _iter_deleted_demands(
     own: Sequence[Part], others: Sequence[Part], head_parts: Sequence[Part]
 ) -> Iterator[Diagnostic]:
-    """Yield the requirements on other components that `head_parts` have, and `own` lacks."""
+    """Yield what `head_parts` add to the declarations of `others`, if `own` must not delete it."""
     subjects = {_get_subject(p) for p in head_parts} & {_get_subject(p) for p in others}
-    own_paths, other_paths = (
-        {path for p in parts if _get_subject(p) in subjects for _, path, _ in _iter_declarations(p)}
-        for parts in (own, others)
+    held, kept, foreign = (
+        [d for part in parts if _get_subject(part) in subjects for d in _iter_declarations(part)]
+        for parts in (head_parts, own, others)
     )
-    held = [d for p in head_parts if _get_subject(p) in subjects for d in _iter_declarations(p)]
-    owned = {path for s, path, node in held if any(_has_leaf(node, x) for x in _OWNING_LEAVES[s])}
-    for _, path, node in held:
+    owned = {path for s, path, node in held if s in ("tables", "operations") and _is_whole(s, node)}
+    # `_list_extensions` reports an extension that stays.
+    extended = {path for section, path, node in kept if not _is_whole(section, node)}
+    paths = {path for _, path, _ in foreign} - owned - extended
+    for section, path, node in held:
         entries = get_entries(node)
         values = map(get_text, get_entries(entries.get("requires")).values())
-        is_demand = any(v.lower() != "false" for v in values) or entries.keys() & _DEMANDING_MEMBERS
-        if is_demand and path in other_paths - own_paths - owned:
+        members = entries.keys() - {"requires", *_DELETABLE_MEMBERS}
+        is_demand = members or any(value.lower() != "false" for value in values)
+        if is_demand and path in paths and not _is_whole(section, node):
             message = f"deleting this from the head weakens `{path}`, and this token may not do so"
             hint = "publish with a token that has the scope publish:PROJECT/*"
             yield Diagnostic("invalid-value", message, hint, node.get_key_location())
@@ -324,6 +327,10 @@ def _iter_declarations(part: Part) -> Iterator[tuple[str, str, Node]]:
         for member in ("tables", "operations"):
             for key, node in get_entries(entries.get(member)).items():
                 yield member, f"services.{name}.{member}.{key}", node
+
+
+def _is_whole(section: str, node: Node) -> bool:
+    return any(_has_leaf(node, leaf) for leaf in _OWNING_LEAVES[section])
 
 
 def _has_leaf(node: Node, leaf: str) -> bool:

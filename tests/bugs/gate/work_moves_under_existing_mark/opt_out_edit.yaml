@@ -1,0 +1,24 @@
+# expect exit: 3
+topics:
+  orders: {fields: {order_id: string, amount: int}, identity: order_id}
+externals:
+  psp: {idempotency: by_key}
+  mailer: {idempotency: by_key}
+  metrics: {idempotency: none}
+services:
+  billing:
+    operations:
+      charge:
+        subscribe: orders
+        steps:
+          - {call: mailer, key: input.order_id}
+      count:
+        subscribe: orders
+        requires: {idempotency: false}
+        steps:
+          - {call: metrics}
+          - {call: psp}
+runtime:
+  operations:
+    billing.charge: {delivery: at_least_once}
+    billing.count: {delivery: at_least_once}
