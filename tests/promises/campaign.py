@@ -52,6 +52,7 @@ def record_and_check(
         names = ("billing", "tracking")
         tokens = [cluster.token, *(cluster.create_token(n, "--scope=publish:*/*") for n in names)]
         defaults = {"search_bounds": SEARCH_BOUNDS, "company_scale": 0.01, "reread_rate": 5.0}
+        defaults["scenario_token"] = cluster.create_token("scenario")
         load = LoadSettings(cluster.urls, tokens, **defaults | settings)
         asyncio.run(generate_load(load, history_path, functools.partial(run_scenario, cluster)))
     result = check_history(history_path, job_count=2, has_single_faults=has_single_faults)

@@ -27,6 +27,7 @@ class LoadSettings:
     The flood consists of small uncached models, all of the first submitter.
 
     `tokens` are of distinct submitters. Unless `project_rate` is 0, they must be able to publish.
+    `scenario_token` is of a further submitter, whose runs compete with no refused run of a stream.
     """
 
     urls: list[str]
@@ -45,6 +46,7 @@ class LoadSettings:
     )
     search_gap_seconds: float = 1.0
     recovery_timeout_seconds: float = 300.0
+    scenario_token: str | None = None
 
 
 class _Run(NamedTuple):
@@ -68,7 +70,9 @@ class Load:
     def __init__(self, settings, history, session):
         self._settings = settings
         self._history = history
-        self.client = RecordingClient(session, history, settings.urls, settings.tokens)
+        tokens = [*settings.tokens, settings.scenario_token]
+        self.client = RecordingClient(session, history, settings.urls, tokens)
+        self.scenario_submitter = len(settings.tokens)
         self.workload = Workload(
             history,
             settings.seed,
@@ -188,9 +192,9 @@ class Load:
         self._runs += [_Run(run_id, submitter, key, digest) for run_id in run_ids]
         return self._runs[-1] if run_ids else None
 
-    async def complete_run(self, digest, is_cancelled=False):
+    async def complete_run(self, digest, is_cancelled=False, submitter=None):
         """Submit, wait for the report and an excerpt, and return the run."""
-        if (run := await self.submit_run(digest)) is None:
+        if (run := await self.submit_run(digest, submitter)) is None:
             return None
         if is_cancelled:
             await self.client.cancel_run(run.submitter, run.id)

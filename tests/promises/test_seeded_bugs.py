@@ -95,7 +95,7 @@ async def pause_run_owner(cluster, load):
     # Without workers, the run cannot end before its owner is paused.
     for pid in (worker_pids := injector.find_workers()):
         signal_process_tree(pid, signal.SIGSTOP)
-    run = await load.submit_run(*load.workload.create_fixed_series())
+    run = await load.submit_run(*load.workload.create_fixed_series(), load.scenario_submitter)
     while not has_checks(decode_body(await client.read_status(run.submitter, run.id))):
         await asyncio.sleep(0.05)
     owner_url = await asyncio.to_thread(injector.stop_run_owner, run.id)
@@ -119,9 +119,9 @@ def count_executions(cluster, run_id):
 
 async def submit_after_base(load, edits):
     """Return the runs of `edits`, each submitted when the results of its base are cached."""
-    base, *variants = load.workload.create_fixed_series(edits)
-    await load.complete_run(base)
-    return [(await load.complete_run(variant)).id for variant in variants]
+    digests = load.workload.create_fixed_series(edits)
+    runs = [await load.complete_run(each, submitter=load.scenario_submitter) for each in digests]
+    return [run.id for run in runs[1:]]
 
 
 async def remove_cached_facts(_, load):
