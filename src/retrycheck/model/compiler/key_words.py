@@ -10,7 +10,11 @@ from retrycheck.model.syntax.tokens import QUOTING_HINT
 
 KeyKind = Literal["table", "lock", "call", "identity"]
 
-_GENERATED_VALUES = frozenset({"uuid", "now", "random", "timestamp"})
+_GENERATED_VALUE_PATTERN = re.compile(
+    r"(?:(?:new|gen|generate|random|current|utc)[_-]?){0,2}"
+    r"(?:(?:uuid|guid|ulid|nanoid)(?:[_-]?v?\d)?|random(?:[_-]?id)?|nonce|now|timestamp)",
+    re.IGNORECASE,
+)
 _IDENTIFIER_PATTERN = re.compile(r"id|key|.*(?:_id|Id|ID|_key|Key)")
 
 
@@ -25,7 +29,7 @@ class KeyPart(NamedTuple):
 def check_key_words(reader: NodeReader, kind: KeyKind, parts: Sequence[KeyPart]) -> None:
     noun = "identity" if kind == "identity" else "key"
     for node, word, _ in parts:
-        if word is not None and word.lower() in _GENERATED_VALUES:
+        if word is not None and _GENERATED_VALUE_PATTERN.fullmatch(word):
             message = f"the bare word `{word}` is a literal, so this part of the {noun} is constant"
             hint = f"write `fresh()` for a value that each attempt generates, or {QUOTING_HINT}"
             reader.report(node, "ambiguous-word", message, hint)
