@@ -19,6 +19,7 @@ from retrycheck.service.storage import migrations
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.transactions import Mode
 from tests.support.api import Api
+from tests.support.cluster import run_command
 from tests.support.nodes import Deployment, get_causes
 from tests.support.stores import Store
 
@@ -73,3 +74,35 @@ def test_runs_of_the_release_open_whole_resume_and_serve_as_a_base(released_url,
         assert api.get_report(run["id"])[1]["model_hash"] == client.get_status(base_id).model_hash
         page = "/v1/runs/{run_id}/page"
         assert api.call("GET", page, run_id=run["id"], query=f"?base={base_id}")[0] == 200
+
+
+@pytest.mark.parametrize("schema_version", [1, 2])
+def test_admin_keeps_the_schema_of_an_earlier_release(released_url, schema_version, monkeypatch):
+    def run_action(*arguments):
+        result = run_command("admin", *arguments, f"--store={released_url}", text=True)
+        assert result.returncode == 0, result.stderr
+        return result.stdout
+
+    with contextlib.closing(Store(released_url)) as store:
+        monkeypatch.setattr(migrations, "MIGRATIONS", migrations.MIGRATIONS[:schema_version])
+        store.write(migrations.migrate_schema)
+        insertion = "INSERT INTO servers (id, name, checker_version, heartbeat_count) VALUES "
+        store.write(lambda transaction: transaction.query(insertion + "('a', 'old', 'v1', 0)"))
+        status_lines = run_action("status").splitlines()
+        assert status_lines[0] == f"schema version {schema_version}"
+        assert "server old, checker version v1" in status_lines
+        run_action("create-token", "bob")
+        assert run_action("revoke-token", "bob") == "revoked tokens: 1\n"
+        assert run_action("list-tokens").split()[-4:] == [
+            "revoked",
+            "expires=never",
+            "submit",
+            "bob",
+        ]
+        run_action("evict-cache", "--unused-days=0")
+        assert store.write(migrations.get_schema_version) == schema_version
+
+        run_action("create-token", "eve", "--scope=read")
+        assert run_action("list-tokens").split()[-2:] == ["read", "eve"]
+        is_migrated = store.write(migrations.get_schema_version) > schema_version
+        assert is_migrated == (schema_version == 1)

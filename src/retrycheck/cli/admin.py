@@ -15,7 +15,11 @@ from retrycheck.service.durable_files import replace_file
 from retrycheck.service.local_cluster.directory import DataDirectory
 from retrycheck.service.storage import backup, results, runs, servers, tokens
 from retrycheck.service.storage.database import TRANSACTION_TIMEOUT_SECONDS, Database
-from retrycheck.service.storage.migrations import get_schema_version, migrate_schema
+from retrycheck.service.storage.migrations import (
+    create_missing_schema,
+    get_schema_version,
+    migrate_schema,
+)
 from retrycheck.service.storage.transactions import Mode
 from retrycheck.service.storage.urls import SQLITE_PREFIX, open_database
 
@@ -85,7 +89,8 @@ async def _run_action(arguments: argparse.Namespace) -> None:
     timeout_seconds = None if is_long else TRANSACTION_TIMEOUT_SECONDS
     with contextlib.closing(open_database(url, timeout_seconds=timeout_seconds)) as database:
         if arguments.action in (_print_status, _create_token, _list_tokens, _revoke_tokens):
-            await database.run(Mode.WRITE, migrate_schema)
+            # An earlier release may still use the store, and cannot back up a later schema.
+            await database.run(Mode.WRITE, create_missing_schema)
         await arguments.action(database, arguments)
 
 
@@ -126,20 +131,26 @@ async def _print_status(database: Database, arguments: argparse.Namespace) -> No
     print(f"schema version {await database.run(Mode.READ, get_schema_version)}")
     for state, count in (await database.run(Mode.READ, runs.count_unfinished_runs)).items():
         print(f"{count} runs {state}")
-    for server, _, _ in await database.run(Mode.READ, servers.list_servers):
+    for server in await database.run(Mode.READ, servers.list_identities):
         print(f"server {server.name}, checker version {server.checker_version}")
 
 
 async def _create_token(database: Database, arguments: argparse.Namespace) -> None:
-    token = tokens.generate_token()
+    token, submitter = tokens.generate_token(), arguments.submitter
     scopes, days = arguments.scope or tokens.DEFAULT_SCOPES, arguments.expires_days
     expiry = None if days is None else time.time() + days * results.SECONDS_PER_DAY
-    await database.run(Mode.WRITE, tokens.insert_token, token, arguments.submitter, scopes, expiry)
+    if arguments.scope is None and expiry is None:
+        await database.run(Mode.WRITE, tokens.insert_default_token, token, submitter)
+    else:
+        if not await database.run(Mode.READ, tokens.has_scope_columns):
+            await database.run(Mode.WRITE, migrate_schema)
+        await database.run(Mode.WRITE, tokens.insert_token, token, submitter, scopes, expiry)
     print(token)
 
 
 async def _list_tokens(database: Database, _: argparse.Namespace) -> None:
-    for token in (await database.run(Mode.READ, tokens.list_tokens)).values():
+    has_scopes = await database.run(Mode.READ, tokens.has_scope_columns)
+    for token in (await database.run(Mode.READ, tokens.list_tokens, has_scopes)).values():
         state = "revoked" if token.revoked_at else "expired" if token.is_expired else "valid"
         expiry = "never" if token.expires_at is None else _format_time(token.expires_at)
         print(

@@ -155,16 +155,25 @@ MIGRATIONS: tuple[tuple[str | DialectStatement, ...], ...] = (
 
 def migrate_schema(transaction: Transaction) -> int:
     """Apply the missing migrations and return the schema version, which can be a later one."""
-    transaction.lock_schema()
-    transaction.define_schema(
-        "CREATE TABLE IF NOT EXISTS schema_migrations (version BIGINT PRIMARY KEY)"
-    )
-    applied_count = get_schema_version(transaction)
+    applied_count = _lock_schema_version(transaction)
     for version, statements in enumerate(MIGRATIONS[applied_count:], start=applied_count + 1):
         for statement in statements:
             transaction.define_schema(statement)
         transaction.query("INSERT INTO schema_migrations (version) VALUES (?)", version)
     return max(applied_count, len(MIGRATIONS))
+
+
+def create_missing_schema(transaction: Transaction) -> int:
+    """Return the schema version. Only a store without any schema is migrated."""
+    return _lock_schema_version(transaction) or migrate_schema(transaction)
+
+
+def _lock_schema_version(transaction: Transaction) -> int:
+    transaction.lock_schema()
+    transaction.define_schema(
+        "CREATE TABLE IF NOT EXISTS schema_migrations (version BIGINT PRIMARY KEY)"
+    )
+    return get_schema_version(transaction)
 
 
 def get_schema_version(transaction: Transaction) -> int:

@@ -105,3 +105,11 @@ def list_servers(transaction: Transaction) -> list[ServerRecord]:
         "FROM servers WHERE reserving_release IS NULL ORDER BY name"
     )
     return [ServerRecord(ServerIdentity(*r[:3]), r[3], ServerActivity(*r[4:])) for r in rows]
+
+
+def list_identities(transaction: Transaction) -> list[ServerIdentity]:
+    """Return the servers of `list_servers`, in any version of the schema."""
+    has_reservations = "reserving_release" in transaction.list_columns("servers")
+    condition = "WHERE reserving_release IS NULL" if has_reservations else ""
+    sql = f"SELECT id, name, checker_version FROM servers {condition} ORDER BY name"
+    return [ServerIdentity(*row) for row in transaction.query(sql)]

@@ -77,10 +77,25 @@ def insert_token(
     )
 
 
-def list_tokens(transaction: Transaction) -> dict[bytes, TokenRecord]:
-    """Return every token by its digest, the oldest first."""
+def insert_default_token(transaction: Transaction, token: str, submitter: str) -> None:
+    """Store a new `token` with `DEFAULT_SCOPES` and no expiry, in any version of the schema."""
+    transaction.query(
+        "INSERT INTO tokens (secret_digest, submitter, created_at) VALUES (?, ?, ?) "
+        "ON CONFLICT DO NOTHING",
+        *(compute_token_digest(token), submitter, time.time()),
+    )
+
+
+def has_scope_columns(transaction: Transaction) -> bool:
+    """Schema 1 lacks the columns `scopes` and `expires_at`."""
+    return "scopes" in transaction.list_columns("tokens")
+
+
+def list_tokens(transaction: Transaction, has_scopes: bool = True) -> dict[bytes, TokenRecord]:
+    """Return every token by its digest, the oldest first. See `has_scope_columns`."""
+    columns = "expires_at, scopes" if has_scopes else "NULL, NULL"
     rows = transaction.query(
-        "SELECT secret_digest, submitter, created_at, revoked_at, expires_at, scopes FROM tokens "
+        f"SELECT secret_digest, submitter, created_at, revoked_at, {columns} FROM tokens "
         "ORDER BY created_at"
     )
     return {
@@ -97,7 +112,7 @@ def revoke_tokens(transaction: Transaction, id_or_submitter: str) -> int:
     """Revoke one token by its identifier, or all tokens of a submitter. Return their number."""
     digests = [
         digest
-        for digest, token in list_tokens(transaction).items()
+        for digest, token in list_tokens(transaction, has_scope_columns(transaction)).items()
         if token.revoked_at is None and id_or_submitter in (token.id, token.submitter)
     ]
     transaction.query_keys(
