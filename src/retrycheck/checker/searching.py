@@ -14,6 +14,7 @@ from retrycheck.checker.verdicts import add_findings, join_proofs
 from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import list_narrow_bounds
+from retrycheck.semantics.losses.fixed_paths import close_lost_work
 
 
 def check_by_search(slice_: Slice, search: LayeredSearch) -> LocalResult:
@@ -34,7 +35,7 @@ def check_by_search(slice_: Slice, search: LayeredSearch) -> LocalResult:
 
 
 def _check_slice(slice_: Slice, search: LayeredSearch) -> LocalResult:
-    collector = FindingCollector(slice_, search)
+    collector = FindingCollector(close_lost_work(slice_), search)
     try:
         if slice_.goal.repeat_step is not None or slice_.goal.input_constraints:
             result = collector.find_segment()

@@ -1,9 +1,6 @@
 # A redirect and a webhook each capture one payment under the same provider key, and mark the order as paid. That is correct.
-# Both are disproven by a trace without a fault, in which the order becomes paid, under the headline that the
-# update "never happened".
 # expect shop.on_redirect/recoverability: proven
 # expect shop.on_webhook/recoverability: proven
-# expected failure: Two inputs that do the same work are disproven, under a headline that the trace contradicts
 topics:
   authorizations: {fields: {intent_id: string}, identity: intent_id}
 externals:

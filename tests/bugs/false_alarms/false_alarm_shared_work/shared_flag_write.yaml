@@ -1,7 +1,6 @@
 # A request stores a text and raises a flag, and then lowers the flag. Two requests overlap, without a fault. Every statement runs,
-# and the row ends as after a serial run. The report says that an update "happened for too few inputs".
+# and the row ends as after a serial run.
 # expect s.go/recoverability: proven
-# expected failure: Two inputs that do the same work are disproven, under a headline that the trace contradicts
 services:
   s:
     tables:
