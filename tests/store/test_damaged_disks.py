@@ -6,21 +6,23 @@ import os
 import random
 import signal
 
-import psycopg
 import pytest
 
-from retrycheck.service.replicated.database import DatabaseMonitor, build_tls_parameters
+from retrycheck.service.replicated.database import DatabaseMonitor
 from retrycheck.service.replicated.directory import NodeDirectory
-from retrycheck.service.replicated.identity import APPLICATION_DATABASE, SUPERUSER
+from retrycheck.service.replicated.identity import APPLICATION_DATABASE
 from tests.support.cluster import wait_until
-from tests.support.replicated_store import INDEXES, ReplicatedStore, run_query_until_available
+from tests.support.replicated_store import (
+    INDEXES,
+    ReplicatedStore,
+    connect_to_node,
+    find_file,
+    query_node,
+    run_query_until_available,
+)
 
 ROW_COUNT = 2000
 BLOCK_BYTES = 8192
-
-
-class LostRowsError(Exception):
-    pass
 
 
 def zero_block(content):
@@ -47,24 +49,6 @@ def overwrite_header(content):
     return random.Random(1).randbytes(512) + content[512:]
 
 
-def connect_to_node(store, index):
-    member, directory = store.members[index], NodeDirectory(store.get_path(index))
-    return psycopg.connect(
-        host=member.host,
-        port=member.first_port,
-        user=SUPERUSER,
-        dbname=APPLICATION_DATABASE,
-        autocommit=True,
-        **build_tls_parameters(directory),
-    )
-
-
-def query_node(store, index, statement):
-    with connect_to_node(store, index) as connection:
-        cursor = connection.execute(statement)
-        return cursor.fetchone()[0] if cursor.description else None
-
-
 @pytest.fixture
 def store():
     """A store whose rows are in the files of each node, and in no WAL that a start replays."""
@@ -84,14 +68,6 @@ def store():
             wait_until(lambda index=index: query_node(store, index, has_replayed))
             query_node(store, index, "CHECKPOINT")
         yield store
-
-
-def find_file(store, index, name):
-    """`name` is a relation, or a path in the data directory."""
-    relation_path = query_node(
-        store, index, f"SELECT pg_relation_filepath(to_regclass('\"{name}\"'))"
-    )
-    return store.get_path(index) / "state/postgres" / (relation_path or name)
 
 
 def assert_each_node_has_all_rows(store):
@@ -147,6 +123,16 @@ def test_store_restarts_with_a_damaged_file_on_its_newest_disk(store, name, dama
     assert path.read_bytes()[: 2 * BLOCK_BYTES] != damaged[: 2 * BLOCK_BYTES]
 
 
+def test_store_restarts_after_a_crash_while_a_table_is_locked(store):
+    leader = store.wait_until_caught_up()
+    with contextlib.closing(connect_to_node(store, leader)) as connection:
+        connection.execute("BEGIN; ALTER TABLE numbers ADD COLUMN square bigint")
+        run_query_until_available(store.url, "SELECT")
+        store.kill(*INDEXES)
+    store.start(*INDEXES)
+    assert_each_node_has_all_rows(store)
+
+
 def test_leader_that_is_damaged_while_it_runs_resigns(store):
     leader = store.wait_until_caught_up()
     path = find_file(store, leader, "numbers")
@@ -171,34 +157,6 @@ def test_verification_does_not_look_like_a_server(store):
     assert counts[1] == counts[3]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=LostRowsError, reason="an insert initializes a page of zeros on every node"
-)
-def test_zeros_on_a_running_leader_do_not_reach_the_standbys(store):
-    leader = store.wait_until_caught_up()
-    standby, count = (leader + 1) % len(INDEXES), "SELECT count(*) FROM events"
-    query_node(store, leader, "CREATE TABLE events (number bigint)")
-
-    def zero_page():
-        """`VACUUM FULL` writes past the buffers, so the next read is from the damaged file."""
-        query_node(store, leader, "TRUNCATE events")
-        query_node(store, leader, "INSERT INTO events SELECT generate_series(1, 10)")
-        query_node(store, leader, "VACUUM FULL events")
-        with find_file(store, leader, "events").open("r+b") as file:
-            file.write(bytes(BLOCK_BYTES))
-        return query_node(store, leader, count) == 0
-
-    wait_until(zero_page)
-    query_node(store, leader, "INSERT INTO events VALUES (11)")
-    position = query_node(store, leader, "SELECT pg_current_wal_lsn()::text")
-    wait_until(
-        lambda: query_node(store, standby, f"SELECT pg_last_wal_replay_lsn() >= '{position}'")
-    )
-    if query_node(store, standby, count) != 11:
-        raise LostRowsError
-
-
-@pytest.mark.xfail(strict=True, reason="the verification reads the buffers, and not the files")
 def test_flipped_bit_behind_a_buffer_is_detected(store):
     leader = store.wait_until_caught_up()
     query_node(store, leader, "SELECT count(ctid) FROM numbers")

@@ -1,6 +1,8 @@
 """A leader that still replies is replaced if it is slow, cut from the servers, or asked to go."""
 
 import contextlib
+import os
+import signal
 import sys
 from pathlib import Path
 
@@ -13,6 +15,7 @@ from tests.support.replicated_store import (
     INDEXES,
     ReplicatedStore,
     Writer,
+    query_node,
     run_query_until_available,
 )
 
@@ -78,6 +81,20 @@ def test_unfit_leaders_are_replaced_and_no_write_is_lost():
         address = store.members[store.wait_until_caught_up()].get_address()
         cut_url = store.url.replace(address, f"{HOST}:{reserve_port(resources, 0, False)}")
         assert run_query_until_available(cut_url, "SELECT 1") == [(1,)]
+        assert writer.find_lost_numbers() == set()
+
+
+def test_leader_with_stalled_wal_senders_is_replaced():
+    with ReplicatedStore() as store, Writer(store.url) as writer:
+        leader = store.wait_until_caught_up()
+        writer.wait_for_commits()
+        senders = "SELECT array_agg(pid) FROM pg_stat_replication WHERE state = 'streaming'"
+        for pid in wait_until(
+            lambda: query_node(store, leader, f"SELECT ({senders} HAVING count(*) = 2)")
+        ):
+            os.kill(pid, signal.SIGSTOP)
+        wait_for_other_leader(store, leader)
+        writer.wait_for_commits()
         assert writer.find_lost_numbers() == set()
 
 

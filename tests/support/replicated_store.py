@@ -19,9 +19,17 @@ import time
 from pathlib import Path
 
 import psutil
+import psycopg
 
 from retrycheck.cluster.credentials import generate_secret
-from retrycheck.service.replicated.identity import STORE_SECRET_VARIABLE, build_store_url
+from retrycheck.service.replicated.database import build_tls_parameters
+from retrycheck.service.replicated.directory import NodeDirectory
+from retrycheck.service.replicated.identity import (
+    APPLICATION_DATABASE,
+    STORE_SECRET_VARIABLE,
+    SUPERUSER,
+    build_store_url,
+)
 from retrycheck.service.replicated.local import reserve_members
 from retrycheck.service.replicated.members import format_members
 from retrycheck.service.replicated.peers import connect_to_nodes
@@ -171,6 +179,32 @@ class ReplicatedStore:
             print(f"exit codes: {exit_codes}")
             for path in sorted(self.path.glob("*.log")):
                 print(f"--- {path.name}\n{path.read_text(errors='replace')[-20_000:]}")
+
+
+def connect_to_node(store, index, database=APPLICATION_DATABASE):
+    member, directory = store.members[index], NodeDirectory(store.get_path(index))
+    return psycopg.connect(
+        host=member.host,
+        port=member.first_port,
+        user=SUPERUSER,
+        dbname=database,
+        autocommit=True,
+        **build_tls_parameters(directory),
+    )
+
+
+def query_node(store, index, statement):
+    with connect_to_node(store, index) as connection:
+        cursor = connection.execute(statement)
+        return cursor.fetchone()[0] if cursor.description else None
+
+
+def find_file(store, index, name):
+    """`name` is a relation, or a path in the data directory."""
+    relation_path = query_node(
+        store, index, f"SELECT pg_relation_filepath(to_regclass('\"{name}\"'))"
+    )
+    return store.get_path(index) / "state/postgres" / (relation_path or name)
 
 
 def run_query(url, sql, *parameters):

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, TypeVar
 
@@ -11,15 +11,18 @@ from psycopg import sql
 from psycopg.conninfo import conninfo_to_dict
 
 from retrycheck.cluster.addresses import join_address
+from retrycheck.service.replicated import repairs
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.gate import DatabaseState, Position
 from retrycheck.service.replicated.identity import (
     APPLICATION_DATABASE,
     APPLICATION_ROLE,
     SUPERUSER,
+    build_store_url,
 )
 from retrycheck.service.replicated.integrity import verify_data
 from retrycheck.service.replicated.members import Member
+from retrycheck.service.replicated.row_copies import Connection
 
 # A standby needs at least the limits of its primary, so all nodes share these.
 SHARED_PARAMETERS = {
@@ -39,6 +42,7 @@ ACCESS_RULES = (
     f"hostssl {APPLICATION_DATABASE} {APPLICATION_ROLE} all scram-sha-256",
 )
 _CONNECT_TIMEOUT_SECONDS = 2
+_REPAIR_APPLICATION = "retrycheck repair"
 # The startup process waits for these events only after it has replayed all local WAL.
 _STATE_QUERY = f"""
     SELECT NOT pg_is_in_recovery(),
@@ -46,13 +50,12 @@ _STATE_QUERY = f"""
             AND wait_event IN ('RecoveryWalStream', 'RecoveryRetrieveRetryInterval')),
         (SELECT sessions FROM pg_stat_database WHERE datname = '{APPLICATION_DATABASE}'),
         (SELECT date_part('epoch', max(state_change)) FROM pg_stat_activity
-            WHERE usename = '{APPLICATION_ROLE}'),
+            WHERE usename = '{APPLICATION_ROLE}' AND application_name <> '{_REPAIR_APPLICATION}'),
         current_setting('primary_conninfo'),
         (SELECT format('host=''%s'' port=''%s''', sender_host, sender_port)
             FROM pg_stat_wal_receiver)
 """
 
-_Connection = psycopg.Connection[tuple[Any, ...]]
 _Result = TypeVar("_Result")
 
 
@@ -83,49 +86,20 @@ def build_tls_parameters(directory: NodeDirectory) -> dict[str, str]:
     }
 
 
-class DatabaseMonitor:
-    """A superuser connection to `member`. Each method returns None if PostgreSQL fails."""
+class _ThreadedConnection:
+    """A connection with its own thread, which connects again after an error."""
 
-    def __init__(self, member: Member, directory: NodeDirectory, is_local: bool = False) -> None:
-        self._local_directory = directory if is_local else None
-        self._conninfo = psycopg.conninfo.make_conninfo(
-            host=member.host,
-            port=member.first_port,
-            user=SUPERUSER,
-            dbname="postgres",
-            # Such a connection accepts both SQL and IDENTIFY_SYSTEM.
-            replication="database",
-            options="-c synchronous_commit=local",
-            connect_timeout=_CONNECT_TIMEOUT_SECONDS,
-            tcp_user_timeout=_CONNECT_TIMEOUT_SECONDS * 1000,
-            **build_tls_parameters(directory),
-        )
-        self._connection: _Connection | None = None
-        self._verification_connections: dict[str, _Connection] = {}
+    def __init__(self, conninfo: str, local_directory: NodeDirectory | None) -> None:
+        self._conninfo = conninfo
+        self._local_directory = local_directory
+        self._connection: Connection | None = None
         self._executor = ThreadPoolExecutor(1)
-
-    async def read_state(self) -> DatabaseState | None:
-        return await self._run_in_thread(_read_state)
-
-    async def set_up_application(self, password: str) -> bool | None:
-        """Create the servers' role and database if they are absent, and set the password."""
-        return await self._run_in_thread(lambda connection: _set_up(connection, password))
-
-    async def verify_data(self) -> bool | None:
-        """Return whether the data is intact. This has its own thread and connections."""
-        return await asyncio.to_thread(verify_data, self._conninfo, self._verification_connections)
-
-    async def disconnect(self) -> None:
-        """Close all connections. No verification may be running."""
-        while self._verification_connections:
-            self._verification_connections.popitem()[1].close()
-        await asyncio.get_running_loop().run_in_executor(self._executor, self._disconnect)
 
     def close(self) -> None:
         self._executor.submit(self._disconnect)
         self._executor.shutdown(wait=False)
 
-    async def _run_in_thread(self, function: Callable[[_Connection], _Result]) -> _Result | None:
+    async def _run_in_thread(self, function: Callable[[Connection], _Result]) -> _Result | None:
         def run_function() -> _Result | None:
             directory = self._local_directory
             # PostgreSQL would log FATAL for the attempt.
@@ -147,7 +121,73 @@ class DatabaseMonitor:
         self._connection = None
 
 
-def _read_state(connection: _Connection) -> DatabaseState:
+class DatabaseMonitor(_ThreadedConnection):
+    """A superuser connection to `member`. Each method returns None if PostgreSQL fails."""
+
+    def __init__(self, member: Member, directory: NodeDirectory, is_local: bool = False) -> None:
+        conninfo = psycopg.conninfo.make_conninfo(
+            host=member.host,
+            port=member.first_port,
+            user=SUPERUSER,
+            dbname="postgres",
+            # Such a connection accepts both SQL and IDENTIFY_SYSTEM.
+            replication="database",
+            options="-c synchronous_commit=local",
+            connect_timeout=_CONNECT_TIMEOUT_SECONDS,
+            tcp_user_timeout=_CONNECT_TIMEOUT_SECONDS * 1000,
+            **build_tls_parameters(directory),
+        )
+        super().__init__(conninfo, directory if is_local else None)
+        self._verification_connections: dict[str, Connection] = {}
+        # From the last `Verification` that finished.
+        self.repairable_tables: dict[str, int] = {}
+
+    async def read_state(self) -> DatabaseState | None:
+        return await self._run_in_thread(_read_state)
+
+    async def set_up_application(self, password: str) -> bool | None:
+        """Create the servers' role and database if they are absent, and set the password."""
+        return await self._run_in_thread(lambda connection: _set_up(connection, password))
+
+    async def verify_data(self) -> bool | None:
+        """Return whether the data is intact. This has its own thread and connections."""
+        connections = self._verification_connections
+        is_intact, tables = await asyncio.to_thread(verify_data, self._conninfo, connections)
+        if is_intact is not None:
+            self.repairable_tables = tables
+        return is_intact
+
+    async def disconnect(self) -> None:
+        """Close all connections. No verification may be running."""
+        while self._verification_connections:
+            self._verification_connections.popitem()[1].close()
+        await asyncio.get_running_loop().run_in_executor(self._executor, self._disconnect)
+
+
+class TableRepairer(_ThreadedConnection):
+    """Runs `repairs` on `member`. It keeps its connection, since a new one counts as a server's."""
+
+    def __init__(self, member: Member, secret: str) -> None:
+        conninfo = psycopg.conninfo.make_conninfo(
+            build_store_url((member,), secret),
+            application_name=_REPAIR_APPLICATION,
+            options=repairs.SESSION_OPTIONS,
+            connect_timeout=_CONNECT_TIMEOUT_SECONDS,
+        )
+        super().__init__(conninfo, None)
+
+    async def find_tables_to_repair(self) -> set[str] | None:
+        return await self._run_in_thread(repairs.find_tables_to_repair)
+
+    async def repair_tables(
+        self, names: Collection[str], copy_oids: Collection[int]
+    ) -> bool | None:
+        return await self._run_in_thread(
+            lambda connection: repairs.repair_tables(connection, names, copy_oids)
+        )
+
+
+def _read_state(connection: Connection) -> DatabaseState:
     # A vote relies on this order: the position is read after the upstreams.
     row = _fetch_row(connection, _STATE_QUERY)
     is_primary, is_replay_idle, session_count, statement_time, *conninfos = row
@@ -167,7 +207,7 @@ def _read_state(connection: _Connection) -> DatabaseState:
     )
 
 
-def _set_up(connection: _Connection, password: str) -> bool:
+def _set_up(connection: Connection, password: str) -> bool:
     role, database = APPLICATION_ROLE, APPLICATION_DATABASE
     if not connection.execute(f"SELECT 1 FROM pg_roles WHERE rolname = '{role}'").rowcount:
         connection.execute(f"CREATE ROLE {role} LOGIN")
@@ -182,5 +222,5 @@ def _set_up(connection: _Connection, password: str) -> bool:
     return True
 
 
-def _fetch_row(connection: _Connection, query: str) -> tuple[Any, ...]:
+def _fetch_row(connection: Connection, query: str) -> tuple[Any, ...]:
     return connection.execute(query).fetchall()[0]

@@ -1,8 +1,8 @@
 """A standby's judgement of a leader that replies, but serves badly. There is no I/O here.
 
 The leader is *unfit* if a commit through it takes much longer than one through the two standbys
-would, or if servers reach the standbys but not the leader. A server that looks for the leader
-connects to every node in turn, so a standby sees it.
+would, if it sends them no WAL, or if servers reach the standbys but not the leader. A server that
+looks for the leader connects to every node in turn, so a standby sees it.
 """
 
 import math
@@ -10,7 +10,7 @@ import statistics
 from collections import deque
 from collections.abc import Mapping
 
-from retrycheck.service.replicated.gate import NodeStatus
+from retrycheck.service.replicated.gate import NodeStatus, Position
 
 _MIN_SLOW_SECONDS = 0.15
 _SLOWNESS_FACTOR = 4
@@ -21,6 +21,8 @@ _MAX_ATTEMPT_INTERVAL_SECONDS = 8.0
 _CONNECT_SECONDS = 1.0
 # The first verification of a node's data opens one session, while a server tries again.
 _MIN_ATTEMPT_COUNT = 2
+# A standby connects again after 15 s of silence, and discards its data after a stall of 30 s.
+_MAX_STALL_SECONDS = 20.0
 
 
 class LeaderAssessment:
@@ -32,6 +34,8 @@ class LeaderAssessment:
         self._activity_times: dict[int, float] = {}
         # How often this node has had new sessions since the last activity of the leader.
         self._attempt_count = 0
+        # This node's position, and since when it has been behind the leader at that position.
+        self._stall: tuple[Position, float] | None = None
 
     def find_problem(
         self,
@@ -45,6 +49,7 @@ class LeaderAssessment:
         if leader.index != self._leader_index:
             self._leader_index = leader.index
             self._samples.clear()
+            self._stall = None
             self._activity_times = {leader.index: now}
             self._attempt_count = 0
         self._attempt_count += self._record_activity(own, now)
@@ -59,6 +64,8 @@ class LeaderAssessment:
         seconds, standby_seconds = map(statistics.median, zip(*self._samples, strict=True))
         if seconds > max(_MIN_SLOW_SECONDS, _SLOWNESS_FACTOR * standby_seconds):
             return f"needs {seconds:.2f} s for a commit, and the standbys {standby_seconds:.2f} s"
+        if (stall_seconds := self._measure_stall(own, leader, now)) > _MAX_STALL_SECONDS:
+            return f"has not sent its new WAL for {stall_seconds:.0f} s"
         attempt_time = self._activity_times.get(own.index, -math.inf)
         if (
             self._counters.get(leader.index)
@@ -68,6 +75,15 @@ class LeaderAssessment:
         ):
             return "is not reached by the servers that reach this node"
         return None
+
+    def _measure_stall(self, own: NodeStatus, leader: NodeStatus, now: float) -> float:
+        if not (own.database and leader.database):
+            self._stall = None
+            return 0.0
+        position = own.database.position
+        if not self._stall or self._stall[0] != position or position >= leader.database.position:
+            self._stall = (position, now)
+        return now - self._stall[1]
 
     def _record_activity(self, status: NodeStatus, now: float) -> bool:
         """Return whether a counter of the node has grown."""

@@ -59,7 +59,7 @@ class NodeStatus(msgspec.Struct):
 
     `disk` is the state at the start, and is None for an empty or unusable disk. `sync_seconds` is
     how long the disk now takes to flush a write. A node that `is_damaged` does not catch up, and
-    bootstraps only as the sole copy.
+    bootstraps only as the sole copy. The leader repairs the `repairable_tables` of every node.
     """
 
     index: int
@@ -74,6 +74,7 @@ class NodeStatus(msgspec.Struct):
     suspected_leader: str | None = None
     sync_seconds: float = 0.0
     is_damaged: bool = False
+    repairable_tables: dict[str, int] = {}
 
     @property
     def is_primary(self) -> bool:

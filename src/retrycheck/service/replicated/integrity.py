@@ -7,10 +7,12 @@ indexes in both directions. That needs the extensions `amcheck` and `pageinspect
 import contextlib
 import logging
 import re
-from typing import Any
+from typing import NamedTuple
 
 import psycopg
 from psycopg import sql
+
+from retrycheck.service.replicated.row_copies import COPY_SCHEMA, Connection
 
 # Each extension with one of its functions.
 _EXTENSIONS = {"amcheck": "bt_index_check", "pageinspect": "page_header"}
@@ -22,12 +24,27 @@ _DAMAGED_CATALOG = re.compile(
     r"(FATAL|PANIC): .*"
     r"(block|page|index|catalog|cache lookup|tuple|relation|checksum|not exist|data directory)"
 )
+# Without a primary, a standby keeps the locks of an unfinished transaction for ever.
 _RELATIONS_QUERY = """
     SELECT oid::regclass::text, indrelid::regclass::text
     FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
     WHERE relpersistence = 'p' AND (relkind IN ('r', 't')
         OR relkind = 'i' AND indisvalid AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree'))
+        AND NOT EXISTS (
+            SELECT FROM pg_locks WHERE relation IN (pg_class.oid, indrelid)
+            AND mode = 'AccessExclusiveLock' AND pg_is_in_recovery()
+            AND current_setting('primary_conninfo') = '')
 """
+# The indexes that a repair builds again, with the name of their table and the OID of its copy.
+_REPAIRABLE_INDEXES_QUERY = f"""
+    SELECT indexrelid::regclass::text, copy.relname, copy.oid
+    FROM pg_class AS copy JOIN pg_class AS either USING (relname)
+        JOIN pg_index ON indrelid IN (either.oid, either.reltoastrelid)
+    WHERE copy.relnamespace = to_regnamespace('{COPY_SCHEMA}')
+        AND either.relnamespace IN (copy.relnamespace, to_regnamespace('public'))
+"""
+# WAL carries only valid pages, so these errors come from the node's own disk.
+_INVALID_PAGE = re.compile(r"zero page|invalid page|could not (read|open)|lacks a main relation")
 _BLOCK_COUNT = "pg_relation_size(%({})s::text) / current_setting('block_size')::int"
 # An entry is written after its row, and removed before its page. The first item of a leaf that has
 # a right sibling is no entry.
@@ -59,17 +76,42 @@ _LOST_COMMIT_QUERY = f"""
         THEN pg_xact_status((next_id - age)::text::xid8) = 'aborted' END
     LIMIT 1
 """
+# Every other query reads a page from the buffers if it is there. The file may hold a torn page or
+# zeros until a checkpoint has followed the last change of that page, which is read last.
+_INVALID_FILE_QUERY = f"""
+    SELECT number FROM (
+        SELECT number, redo_lsn, pg_read_binary_file(
+            concat(pg_relation_filepath(%(name)s::text), '.' || nullif(number / segment_blocks, 0)),
+            mod(number, segment_blocks) * block_bytes, block_bytes) AS page
+        FROM pg_control_checkpoint(),
+            (SELECT blocks_per_segment, database_block_size FROM pg_control_init())
+                AS sizes (segment_blocks, block_bytes),
+            generate_series(0, {_BLOCK_COUNT.format("name")} - 1) AS number OFFSET 0
+    ) AS pages
+    WHERE CASE WHEN page_checksum(page, number) = (page_header(page)).checksum THEN false
+        ELSE nullif((page_header(get_raw_page(%(name)s::text, number))).lsn, '0/0') < redo_lsn END
+    LIMIT 1
+"""
 _LOGGER = logging.getLogger(__name__)
 
-_Connection = psycopg.Connection[tuple[Any, ...]]
+
+class Verification(NamedTuple):
+    """`is_intact` is None if PostgreSQL did not let the check finish.
+
+    `repairable_tables` has the OID of the copy of each table with an index whose pages are valid,
+    but wrong. That can come from the leader's WAL, so it does not count against `is_intact`.
+    """
+
+    is_intact: bool | None
+    repairable_tables: dict[str, int]
 
 
 class _DamageError(Exception):
     pass
 
 
-def verify_data(conninfo: str, connections: dict[str, _Connection]) -> bool | None:
-    """Return whether the data is intact, or None if PostgreSQL did not let the check finish.
+def verify_data(conninfo: str, connections: dict[str, Connection]) -> Verification:
+    """Read all databases.
 
     `connections` keeps one connection to each database between calls, because a standby takes a
     new session for a server that looks for the leader. The caller closes them.
@@ -77,26 +119,24 @@ def verify_data(conninfo: str, connections: dict[str, _Connection]) -> bool | No
     # A concurrent change of the schema can fail one attempt.
     for _ in range(2):
         try:
-            _verify_databases(conninfo, connections)
+            return Verification(True, _verify_databases(conninfo, connections))
         except (_DamageError, psycopg.Error) as error:
-            if isinstance(error, psycopg.Error) and not _is_damage(error):
+            if isinstance(error, psycopg.Error) and not is_damage(error):
                 _LOGGER.info("cannot verify the data: %s", error)
-                return None
+                return Verification(None, {})
             reason = str(error)
-        else:
-            return True
     _LOGGER.error("the data is damaged: %s", reason)
-    return False
+    return Verification(False, {})
 
 
-def _is_damage(error: psycopg.Error) -> bool:
+def is_damage(error: psycopg.Error) -> bool:
     if error.sqlstate is None:
         return _DAMAGED_CATALOG.search(str(error)) is not None
     return not error.sqlstate.startswith(_TRANSIENT_STATE_CLASSES)
 
 
-def _verify_databases(conninfo: str, connections: dict[str, _Connection]) -> None:
-    def connect(name: str) -> _Connection:
+def _verify_databases(conninfo: str, connections: dict[str, Connection]) -> dict[str, int]:
+    def connect(name: str) -> Connection:
         options = "-c synchronous_commit=local -c search_path=pg_catalog -c jit=off"
         return psycopg.connect(
             conninfo,
@@ -110,44 +150,62 @@ def _verify_databases(conninfo: str, connections: dict[str, _Connection]) -> Non
     with connect("postgres") as connection:
         query = "SELECT datname FROM pg_database WHERE datallowconn AND NOT datistemplate"
         names = connection.execute(query).fetchall()
+    repairable_tables: dict[str, int] = {}
     for (name,) in names:
         kept = connections.pop(name, None)
         connection = kept if kept is not None and _is_open(kept) else connect(name)
         connections[name] = connection
-        _verify_relations(connection)
+        repairable_tables |= _verify_relations(connection)
+    return repairable_tables
 
 
-def _is_open(connection: _Connection) -> bool:
+def _is_open(connection: Connection) -> bool:
     """PostgreSQL may have restarted since the last statement."""
     with contextlib.suppress(psycopg.Error):
         connection.execute("SELECT")
     return not connection.closed
 
 
-def _verify_relations(connection: _Connection) -> None:
+def _verify_relations(connection: Connection) -> dict[str, int]:
     has_extensions = _create_extensions(connection)
     has_timestamps = connection.execute("SHOW track_commit_timestamp").fetchone() == ("on",)
+    copies = {row[0]: {row[1]: row[2]} for row in connection.execute(_REPAIRABLE_INDEXES_QUERY)}
+    repairable_tables: dict[str, int] = {}
     for name, table in connection.execute(_RELATIONS_QUERY).fetchall():
+        if has_extensions:
+            _verify_file(connection, name)
         if table is None:
             # This verifies the checksum of each page. `name` is quoted already.
             connection.execute(sql.SQL("SELECT count(ctid) FROM {}").format(sql.SQL(name)))
             if has_extensions and has_timestamps:
                 _verify_commits(connection, name)
         elif has_extensions:
-            connection.execute("SELECT bt_index_check(%s::text::regclass, true)", [name])
+            try:
+                connection.execute("SELECT bt_index_check(%s::text::regclass, true)", [name])
+            except psycopg.InternalError as error:
+                if name not in copies or not is_damage(error) or _INVALID_PAGE.search(str(error)):
+                    raise
+                _LOGGER.warning("the leader must build the index %s again: %s", name, error)
+                repairable_tables |= copies[name]
             parameters = {"index": name, "table": table}
             if row := connection.execute(_LOST_PAGE_QUERY, parameters).fetchone():
                 raise _DamageError(f"block {row[0]} of {table} is empty, but {name} refers to it")
+    return repairable_tables
 
 
-def _verify_commits(connection: _Connection, table: str) -> None:
+def _verify_file(connection: Connection, name: str) -> None:
+    if row := connection.execute(_INVALID_FILE_QUERY, {"name": name}).fetchone():
+        raise _DamageError(f"block {row[0]} in the file of {name} is invalid")
+
+
+def _verify_commits(connection: Connection, table: str) -> None:
     # A store of an earlier release has no timestamps until all its nodes restart together.
     with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
         if row := connection.execute(_LOST_COMMIT_QUERY, {"table": table}).fetchone():
             raise _DamageError(f"the commit log lacks transaction {row[0]}, which changed {table}")
 
 
-def _create_extensions(connection: _Connection) -> bool:
+def _create_extensions(connection: Connection) -> bool:
     """Return whether the extensions exist. A standby gets them from its primary."""
     rows = connection.execute(
         "SELECT name, installed_version IS NOT NULL FROM pg_available_extensions "

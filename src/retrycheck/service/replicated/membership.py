@@ -7,13 +7,14 @@ import logging
 import secrets
 import subprocess
 import time
+from collections import deque
 
 import aiohttp
 import msgspec
 
 from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated import gate
-from retrycheck.service.replicated.database import DatabaseMonitor
+from retrycheck.service.replicated.database import DatabaseMonitor, TableRepairer
 from retrycheck.service.replicated.disk import DiskProbe, Inspection
 from retrycheck.service.replicated.etcd import EtcdClient, EtcdUnavailableError, start_etcd
 from retrycheck.service.replicated.fitness import LeaderAssessment
@@ -96,6 +97,10 @@ class Membership:
         self._settings = settings
         self._session = session
         self._monitor = monitor
+        self._repairer = TableRepairer(settings.local_member, settings.secret)
+        # The OIDs in the `repairable_tables` of the peers, or None unless this node is the primary.
+        self._repair_requests: set[int] | None = None
+        self._repair_event = asyncio.Event()
         self._probe = probe
         self._assessment = LeaderAssessment()
         self._is_switching_over = False
@@ -110,7 +115,7 @@ class Membership:
             is_damaged=inspection.is_intact is False,
             is_sole_copy=settings.directory.sole_copy_marker.exists(),
         )
-        self._is_verified = inspection.is_intact is True
+        self._is_verified = inspection.is_intact is True and not monitor.repairable_tables
         self._has_started = False
         self._failed_connection_count = 0
         self._catch_up_target: Position | None = None
@@ -131,6 +136,7 @@ class Membership:
         finally:
             verification.cancel()
             alignment.cancel()
+            self._repairer.close()
 
     async def _align_etcd_forever(self) -> None:
         """Keep the leadership of etcd on the leader, which then needs only one of its two links."""
@@ -142,18 +148,51 @@ class Membership:
                         await self._etcd.transfer_leadership(self._settings.members[peer.index])
 
     async def _verify_data_forever(self) -> None:
+        durations = deque([0.0], maxlen=2)
         while not self._status.is_damaged:
             await asyncio.sleep(_POLL_SECONDS)
             if self._status.is_bootstrapping or (await self.read_status()).database is None:
                 continue
             start_time = time.monotonic()
-            if (is_intact := await self._monitor.verify_data()) is not None:
-                self._is_verified, self._status.is_damaged = is_intact, not is_intact
+            self._repair_event.clear()
+            is_primary = self._repair_requests is not None
+            names = await self._repairer.find_tables_to_repair() if is_primary else set()
+            is_intact = await self._verify_data()
             # A hung postmaster accepts no connection, while the existing ones go on.
             is_open = is_intact is not None or await self._can_connect(self._settings.local_member)
             self._failed_connection_count = 0 if is_open else self._failed_connection_count + 1
-            seconds = _VERIFICATION_PAUSE_FACTOR * (time.monotonic() - start_time)
-            await asyncio.sleep(max(seconds * bool(is_intact), _MIN_VERIFICATION_PAUSE_SECONDS))
+            durations.append(time.monotonic() - start_time)
+            # One pass can include a pause of this node, or a wait for a lock.
+            seconds = _VERIFICATION_PAUSE_FACTOR * min(durations)
+            has_repaired = is_primary and is_intact and await self._repair_tables(names)
+            if has_repaired or names is None or not (is_intact and self._is_verified):
+                seconds = 0
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(max(seconds, _MIN_VERIFICATION_PAUSE_SECONDS)):
+                    await self._repair_event.wait()
+
+    async def _verify_data(self) -> bool | None:
+        if (is_intact := await self._monitor.verify_data()) is None:
+            return None
+        previous, tables = self._status.repairable_tables, self._monitor.repairable_tables
+        # If a repair has not helped, this node's table differs from the leader's.
+        is_intact &= all(previous.get(name, oid) == oid for name, oid in tables.items())
+        self._is_verified = is_intact and not tables
+        self._status.is_damaged, self._status.repairable_tables = not is_intact, tables
+        return is_intact
+
+    async def _repair_tables(self, names: set[str] | None) -> bool:
+        """Return False if no table needed a repair."""
+        copy_oids = {*self._monitor.repairable_tables.values(), *(self._repair_requests or ())}
+        return await self._repairer.repair_tables(names or (), copy_oids) is not False
+
+    def _collect_repair_requests(self, own: NodeStatus, peers: list[NodeStatus]) -> None:
+        """A new leader starts a pass at once, because the WAL of the old one may have done harm."""
+        previous = self._repair_requests
+        requests = {oid for peer in peers for oid in peer.repairable_tables.values()}
+        self._repair_requests = requests if own.is_primary else None
+        if own.is_primary and (previous is None or requests - previous):
+            self._repair_event.set()
 
     async def _serve_generation(self, etcd_process: subprocess.Popen[bytes]) -> None:
         while True:
@@ -284,6 +323,7 @@ class Membership:
             self._settings.directory.sole_copy_marker.unlink(missing_ok=True)
             self._status.is_sole_copy = False
         self._detect_failed_bootstrap(own)
+        self._collect_repair_requests(own, peers)
         await self._replace_damaged_data(own, leader, peers)
         if leader is not None and leader is not own:
             self._follow_leader(own, leader)
@@ -299,6 +339,8 @@ class Membership:
 
     async def _finish_bootstrap(self) -> None:
         if await self._monitor.set_up_application(derive_password(self._settings.secret)):
+            # No standby follows yet, so nothing is confirmed before this repair.
+            await self._repair_tables(await self._repairer.find_tables_to_repair())
             self._status.is_bootstrapping, self._status.is_caught_up = False, True
             _LOGGER.info("this node is the leader of a new generation")
 

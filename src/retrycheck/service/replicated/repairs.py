@@ -1,0 +1,107 @@
+"""Repairs, on the leader, the damage that WAL has carried to every node, so no clone can help.
+
+A repair restores the lost rows of a table from `row_copies`, and builds its indexes and its copy
+again. It also removes the evidence of an empty page, whose rows the standbys still have, so the
+caller first verifies the leader's own files. The connection has the servers' unprivileged role,
+because the owner of a table can attach code to it.
+"""
+
+import logging
+from collections.abc import Collection
+
+import psycopg
+from psycopg import sql
+
+from retrycheck.service.replicated.integrity import is_damage
+from retrycheck.service.replicated.row_copies import Connection, Table, create_copy, list_tables
+
+# Each scan reads the table itself, and a sorted one goes through an index. The timeout is above
+# the second after which PostgreSQL cancels an autovacuum that holds the lock.
+SESSION_OPTIONS = (
+    "-c synchronous_commit=local -c jit=off -c lock_timeout=1500ms -c enable_indexonlyscan=off "
+    "-c enable_sort=off -c enable_incremental_sort=off -c max_parallel_workers_per_gather=0"
+)
+
+_CHECKSUM = "SELECT sum(hash_record_extended(ROW({copied_columns}), 0))"
+_COMPARE_COPY = f"SELECT ({_CHECKSUM} FROM {{table}}) IS DISTINCT FROM ({_CHECKSUM} FROM {{copy}})"
+_INDEXES_QUERY = """
+    SELECT coalesce(pg_get_expr(indpred, indrelid), 'true'),
+        (SELECT string_agg(pg_get_indexdef(indexrelid, number, false), ', ' ORDER BY number)
+            FROM generate_series(1, indnkeyatts) AS number)
+    FROM pg_index WHERE indrelid = ('public.' || quote_ident(%s))::regclass
+"""
+# `amcheck` does not find a surplus entry, which refers to a row with another key.
+_COMPARE_INDEX = """
+    SELECT (SELECT count(*) FILTER (WHERE {predicate}) FROM {table})
+        <> (SELECT count(*) FROM (SELECT FROM {table} WHERE {predicate} ORDER BY {key}) AS entries)
+"""
+# A long value is stored in a TOAST table, and can be lost without its row.
+_DELETE_UNREADABLE_ROWS = """
+    DROP TRIGGER copy_row ON {table};
+    REINDEX TABLE {table};
+    DO $$
+    DECLARE
+        row_tid tid;
+    BEGIN
+        FOR row_tid IN SELECT ctid FROM {table} LOOP
+            BEGIN
+                PERFORM hash_record(original) FROM {table} AS original WHERE ctid = row_tid;
+            EXCEPTION WHEN data_corrupted THEN
+                DELETE FROM {table} WHERE ctid = row_tid;
+            END;
+        END LOOP;
+    END $$;
+    REINDEX TABLE {copy}
+"""
+_INSERT_LOST_ROWS = """
+    INSERT INTO {table} ({copied_columns}) SELECT {copied_columns} FROM {copy} AS copy
+    WHERE NOT EXISTS (SELECT FROM {table} AS original WHERE ({original_key}) = ({copy_key}))
+"""
+_LOGGER = logging.getLogger(__name__)
+
+
+def find_tables_to_repair(connection: Connection) -> set[str]:
+    """Return the tables that have no complete copy, or differ from it or from an index."""
+    return {table.name for table in list_tables(connection) if _needs_repair(connection, table)}
+
+
+def repair_tables(
+    connection: Connection, names: Collection[str], copy_oids: Collection[int]
+) -> bool:
+    """Repair the tables with one of `names` or `copy_oids`, and return whether there were any."""
+    tables = [t for t in list_tables(connection) if t.name in names or t.copy_oid in copy_oids]
+    for table in tables:
+        try:
+            _repair_table(connection, table)
+        except psycopg.Error as error:
+            _LOGGER.warning("cannot copy or repair the table %s yet: %s", table.name, error)
+    return bool(tables)
+
+
+def _needs_repair(connection: Connection, table: Table) -> bool:
+    if table.copied_columns != table.columns:
+        return True
+    comparisons = [table.build_statement(_COMPARE_COPY)] + [
+        table.build_statement(_COMPARE_INDEX, predicate=sql.SQL(predicate), key=sql.SQL(key))
+        for predicate, key in connection.execute(_INDEXES_QUERY, [table.name])
+    ]
+    try:
+        return any(connection.execute(query).fetchone() == (True,) for query in comparisons)
+    except psycopg.Error as error:
+        if is_damage(error):
+            return True
+        raise
+
+
+def _repair_table(connection: Connection, table: Table) -> None:
+    with connection.transaction():
+        if table.copy_oid is None:
+            connection.execute(table.build_statement("LOCK {table} IN EXCLUSIVE MODE"))
+            create_copy(connection, table)
+            return
+        connection.execute(table.build_statement(_DELETE_UNREADABLE_ROWS))
+        row_count = connection.execute(table.build_statement(_INSERT_LOST_ROWS)).rowcount
+        create_copy(connection, table)
+    _LOGGER.warning("rebuilt the table %s, and restored %d rows", table.name, row_count)
+    # The visibility map still describes the former content of an emptied page.
+    connection.execute(table.build_statement("VACUUM (DISABLE_PAGE_SKIPPING) {table}"))

@@ -1,0 +1,214 @@
+"""The leader keeps writing to damaged files, so its WAL carries the damage to the standbys."""
+
+import contextlib
+import random
+
+import psycopg
+import pytest
+
+from retrycheck.service.storage import projects, runs, tokens
+from retrycheck.service.storage.migrations import MIGRATIONS, migrate_schema
+from retrycheck.service.storage.transactions import StoreError, StoreUnavailableError
+from tests.support.cluster import wait_until
+from tests.support.replicated_store import (
+    INDEXES,
+    ReplicatedStore,
+    connect_to_node,
+    query_node,
+    run_query_until_available,
+)
+from tests.support.stores import Store, create_run
+
+BLOCK_BYTES = 8192
+TABLES = (
+    *("runs", "run_labels", "blobs", "report_pages", "tokens"),
+    *("projects", "components", "publications"),
+)
+ORIGINALS = "relkind = 'r' AND relnamespace = 'public'::regnamespace"
+COPIES = "relkind = 'r' AND relnamespace = to_regnamespace('row_copies')"
+TOAST_TABLES = f"oid IN (SELECT reltoastrelid FROM pg_class WHERE {ORIGINALS})"
+
+
+@pytest.fixture
+def nodes():
+    """The buffers are smaller than the catalogs, as they are smaller than a large store."""
+    with ReplicatedStore(is_started=False) as nodes:
+        assert nodes.run_action("init", f"--data-dir={nodes.get_path(0)}").returncode == 0
+        path = nodes.get_path(0) / "state/postgres/postgresql.auto.conf"
+        path.write_text("shared_buffers = 2MB\n")
+        nodes.start(*INDEXES)
+        nodes.wait_until_caught_up()
+        run_query_until_available(nodes.url, "SELECT")
+        yield nodes
+        print(*(nodes.read_log(index)[-20_000:] for index in INDEXES), sep="\n---\n")
+
+
+@pytest.fixture
+def store(nodes):
+    with contextlib.closing(Store(nodes.url)) as store:
+        yield store
+
+
+def wait_for_copies(store):
+    count = "SELECT sum(relnatts + {}) FROM pg_class WHERE {}"
+    query = f"SELECT ({count.format(1, ORIGINALS)}) = ({count.format(0, COPIES)})"
+    wait_until(lambda: store.query(query) == [(True,)])
+
+
+def publish_project(store, name):
+    run = create_run(project=name, details=runs.RunDetails(labels={"project": name}))
+    request = projects.PublicationRequest("alice", run.idempotency_key, b"", name, "a", run.files)
+    change = projects.HeadChange(projects.Head(), {"a": None}, run)
+    assert store.write(projects.save_publication, request, change)
+
+
+def finish_runs(store):
+    for lease in store.claim_runs():
+        long_chunk = random.Random(lease.fence.run_id).randbytes(3000)
+        store.end_run(lease, store.build_outcome([long_chunk]))
+
+
+def write_rows(store, name):
+    """Add rows to each of `TABLES`."""
+    store.write(tokens.insert_token, tokens.generate_token(), name)
+    publish_project(store, name)
+    finish_runs(store)
+
+
+def read_rows(nodes, index):
+    """Return the rows of `TABLES` that a scan and the primary key both find, or none on damage."""
+    rows = set()
+    with contextlib.suppress(psycopg.Error), connect_to_node(nodes, index) as connection:
+        connection.execute("SET enable_sort = off; SET enable_indexonlyscan = off")
+        for table in TABLES:
+            scanned, indexed = (
+                sorted(connection.execute(f"SELECT * FROM {table} {order}"), key=repr)
+                for order in ("", "ORDER BY 1")
+            )
+            rows.update(scanned if scanned == indexed else ())
+        return rows
+    return set()
+
+
+@contextlib.contextmanager
+def delay_verification(nodes, leader):
+    """Hold the verification at a locked table, and evict the servers' tables from the buffers."""
+    with connect_to_node(nodes, leader, "postgres") as connection:
+        connection.execute("CREATE TABLE barrier ()")
+        with connection.transaction():
+            connection.execute("LOCK barrier")
+            waiters = "SELECT FROM pg_locks WHERE relation = 'barrier'::regclass AND NOT granted"
+            wait_until(lambda: connection.execute(waiters).rowcount)
+            connection.execute("CHECKPOINT")
+            for _ in range(10):
+                connection.execute(
+                    "SELECT count(get_raw_page(oid::regclass::text, number)) "
+                    "FROM pg_class, generate_series(0, relpages - 1) AS number"
+                )
+            yield
+
+
+def damage_files(nodes, index, condition, damage):
+    query = f"SELECT array_agg(pg_relation_filepath(oid)) FROM pg_class WHERE {condition}"
+    for name in query_node(nodes, index, query):
+        path = nodes.get_path(index) / "state/postgres" / name
+        path.write_bytes(damage(path.read_bytes()))
+
+
+def zero_file(content):
+    return bytes(len(content))
+
+
+def empty_file(content):
+    return b""
+
+
+def keep_two_blocks(content):
+    return content[: 2 * BLOCK_BYTES]
+
+
+def wait_for_rows(nodes, expected_rows):
+    assert expected_rows
+    wait_until(lambda: all(read_rows(nodes, index) >= expected_rows for index in INDEXES), 240)
+    nodes.wait_for_statuses(
+        lambda found: not any(s.is_damaged or s.repairable_tables for s in found.values())
+    )
+    nodes.wait_until_caught_up()
+
+
+@pytest.mark.parametrize(
+    ("condition", "damage"),
+    [
+        pytest.param(ORIGINALS, zero_file, id="zeros in tables"),
+        pytest.param(ORIGINALS, empty_file, id="truncated tables"),
+        pytest.param(TOAST_TABLES, zero_file, id="zeros in long values"),
+        pytest.param(COPIES, zero_file, id="zeros in copies"),
+        pytest.param(ORIGINALS.replace("'r'", "'i'"), keep_two_blocks, id="truncated indexes"),
+    ],
+)
+def test_writes_to_damaged_files_of_the_leader_lose_no_row(nodes, store, condition, damage):
+    store.write(migrate_schema)
+    wait_for_copies(store)
+    for number in range(60):
+        write_rows(store, f"old{number}")
+    leader = nodes.wait_until_caught_up()
+    expected_rows = read_rows(nodes, leader)
+    with delay_verification(nodes, leader):
+        damage_files(nodes, leader, condition, damage)
+        # A read marks the index entries of lost rows as dead, and that reaches the standbys too.
+        assert read_rows(nodes, leader) != expected_rows or condition == COPIES
+        for number in range(3):
+            for function, *arguments in (
+                (Store.write, tokens.insert_token, tokens.generate_token(), "new"),
+                (publish_project, f"new{number}"),
+                (finish_runs,),
+            ):
+                with contextlib.suppress(StoreError):
+                    function(store, *arguments)
+        with contextlib.suppress(psycopg.InternalError):
+            query_node(nodes, leader, f"VACUUM {', '.join(TABLES)}")
+    wait_for_rows(nodes, expected_rows)
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_page_that_is_empty_on_every_node_is_restored(nodes, store, is_restarted):
+    store.write(migrate_schema)
+    write_rows(store, "old")
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    expected_rows = read_rows(nodes, leader)
+    with contextlib.suppress(psycopg.OperationalError), delay_verification(nodes, leader):
+        damage_files(nodes, leader, "oid = 'projects'::regclass", zero_file)
+        # The first would take the lost row's index entry, and the second would replace its head.
+        for name in ("new", "old"):
+            with pytest.raises(StoreUnavailableError, match="projects is damaged"):
+                publish_project(store, name)
+        count = "SELECT count(ctid) FROM projects"
+        wait_until(lambda: not any(query_node(nodes, index, count) for index in INDEXES))
+        if is_restarted:
+            nodes.kill(*INDEXES)
+            nodes.start(*INDEXES)
+    if is_restarted:
+        assert run_query_until_available(nodes.url, "SELECT name FROM projects") == [("old",)]
+    wait_for_rows(nodes, expected_rows)
+    write_rows(store, "new")
+
+
+@pytest.mark.parametrize("version", [1, 2])
+def test_rows_of_a_released_schema_get_copies_that_follow_a_migration(
+    nodes, store, monkeypatch, version
+):
+    with monkeypatch.context() as patch:
+        patch.setattr("retrycheck.service.storage.migrations.MIGRATIONS", MIGRATIONS[:version])
+        store.write(migrate_schema)
+    store.query("INSERT INTO tokens (secret_digest, submitter, created_at) VALUES ('', 'old', 1)")
+    wait_for_copies(store)
+    store.write(migrate_schema)
+    store.write(tokens.insert_token, tokens.generate_token(), "new", ["read"], 2.0)
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    expected_rows = read_rows(nodes, leader)
+    with delay_verification(nodes, leader), pytest.raises(StoreUnavailableError):
+        damage_files(nodes, leader, "oid = 'tokens'::regclass", zero_file)
+        store.write(tokens.insert_token, tokens.generate_token(), "refused")
+    wait_for_rows(nodes, expected_rows)
