@@ -141,6 +141,29 @@ def test_leader_that_is_damaged_while_it_runs_resigns(store):
     assert_each_node_has_all_rows(store)
 
 
+@pytest.mark.parametrize("pattern", ["pg_wal/*.history", "base/?????/pg_filenode.map"])
+def test_running_standby_replaces_a_damaged_file_that_it_has_read_before(store, pattern):
+    index = (store.wait_until_caught_up() + 1) % len(INDEXES)
+    path = max((store.get_path(index) / "state/postgres").glob(pattern))
+    content = path.read_bytes()
+    nonce = store.wait_for_statuses(lambda nodes: index in nodes)[index].nonce
+    path.write_bytes(bytes([content[0] ^ 64]) + content[1:])
+    store.wait_for_statuses(lambda nodes: index in nodes and nodes[index].nonce != nonce)
+    assert_each_node_has_all_rows(store)
+    assert path.read_bytes() == content
+
+
+def test_flipped_bit_in_a_template_does_not_stop_a_clone(store):
+    leader = store.wait_until_caught_up()
+    index = (leader + 1) % len(INDEXES)
+    path = find_file(store, leader, "base/1/1259")
+    path.write_bytes(flip_bit(path.read_bytes()))
+    store.kill(index)
+    store.empty_disk(index)
+    store.start(index)
+    assert_each_node_has_all_rows(store)
+
+
 def test_verification_does_not_look_like_a_server(store):
     """A standby counts new sessions, and deposes a leader that has none at the same time."""
     index = (store.wait_until_caught_up() + 1) % len(INDEXES)

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from retrycheck.service.replicated import gate
 from retrycheck.service.replicated.gate import DatabaseState, Generation, NodeStatus, Position
+from retrycheck.service.replicated.positions import can_discard_data
 
 GENERATION = Generation(("n0", "n1", "n2"), bootstrap_index=0)
 
@@ -103,3 +104,27 @@ def test_election_needs_two_caught_up_nodes_or_a_bootstrap_node():
     bootstrap_node = create_running_node(0, is_caught_up=False, is_bootstrapping=True)
     assert gate.can_elect_leader(bootstrap_node, [gated, restarted])
     assert not gate.can_elect_leader(bootstrap_node, [NodeStatus(1, "", "restarted"), restarted])
+
+
+@pytest.mark.parametrize(
+    ("third", "is_allowed"),
+    [
+        (create_running_node(2, database=create_state(2, 99)), False),
+        (create_running_node(2, database=create_state(3, 90)), True),
+        (create_running_node(2, database=create_state(3, 90), is_damaged=True), False),
+        (create_running_node(2, database=None), False),
+        (create_running_node(2, database=None, disk=create_state(2, 101)), True),
+        (None, True),
+    ],
+    ids=["lagging", "new timeline", "damaged", "empty", "stopped", "seen by the leader"],
+)
+def test_data_is_discarded_only_if_the_third_node_is_ahead(third, is_allowed):
+    leader = create_running_node(0, known_positions={2: Position(3, 90)})
+    peers = [leader, third] if third else [leader]
+    assert can_discard_data(create_running_node(1), leader, peers) == is_allowed
+
+
+def test_one_of_two_equal_nodes_may_discard_its_data():
+    leader, *standbys = map(create_running_node, range(3))
+    pairs = itertools.permutations(standbys)
+    assert sum(can_discard_data(own, leader, [leader, other]) for own, other in pairs) == 1

@@ -11,6 +11,7 @@ import pytest
 from retrycheck.service.local_cluster.ports import HOST, reserve_port
 from retrycheck.service.replicated.fitness import LeaderAssessment
 from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
+from tests.support.cluster import wait_until
 from tests.support.replicated_store import (
     INDEXES,
     ReplicatedStore,

@@ -60,6 +60,12 @@ class NodeDirectory:
             return re.search(rb"\n(ready|standby|stopping)", self.pid_path.read_bytes()) is None
         return False
 
+    def read_history(self, timeline: int) -> bytes | None:
+        """Return the content of the history file of `timeline`, or None if it is unreadable."""
+        with contextlib.suppress(OSError):
+            return (self.data_path / f"pg_wal/{timeline:08X}.history").read_bytes()
+        return None
+
     def discard_data(self) -> None:
         create_marker(self.incomplete_marker)
         self.programs.transfer_ownership(self.incomplete_marker)

@@ -60,6 +60,7 @@ class NodeStatus(msgspec.Struct):
     `disk` is the state at the start, and is None for an empty or unusable disk. `sync_seconds` is
     how long the disk now takes to flush a write. A node that `is_damaged` does not catch up, and
     bootstraps only as the sole copy. The leader repairs the `repairable_tables` of every node.
+    `known_positions` is what this node last saw of each node; see `positions`.
     """
 
     index: int
@@ -75,6 +76,7 @@ class NodeStatus(msgspec.Struct):
     sync_seconds: float = 0.0
     is_damaged: bool = False
     repairable_tables: dict[str, int] = {}
+    known_positions: dict[int, Position | None] = {}
 
     @property
     def is_primary(self) -> bool:

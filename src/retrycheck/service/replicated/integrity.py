@@ -22,7 +22,8 @@ _TRANSIENT_STATE_CLASSES = ("08", "25", "40", "53", "55", "57")
 # A connection fails without an SQLSTATE.
 _DAMAGED_CATALOG = re.compile(
     r"(FATAL|PANIC): .*"
-    r"(block|page|index|catalog|cache lookup|tuple|relation|checksum|not exist|data directory)"
+    r"(block|page|index|catalog|cache lookup|tuple|relation|checksum|not exist|data directory"
+    r"|incompatible)"
 )
 # Without a primary, a standby keeps the locks of an unfinished transaction for ever.
 _RELATIONS_QUERY = """
@@ -136,12 +137,12 @@ def is_damage(error: psycopg.Error) -> bool:
 
 
 def _verify_databases(conninfo: str, connections: dict[str, Connection]) -> dict[str, int]:
-    def connect(name: str) -> Connection:
+    def connect(name: str, replication: str = "false") -> Connection:
         options = "-c synchronous_commit=local -c search_path=pg_catalog -c jit=off"
         return psycopg.connect(
             conninfo,
             dbname=name,
-            replication="false",
+            replication=replication,
             options=options,
             autocommit=True,
             prepare_threshold=None,
@@ -152,6 +153,8 @@ def _verify_databases(conninfo: str, connections: dict[str, Connection]) -> dict
         names = connection.execute(query).fetchall()
     repairable_tables: dict[str, int] = {}
     for (name,) in names:
+        # Only a new backend reads `pg_filenode.map`. A WAL sender does not count as a session.
+        connect(name, replication="database").close()
         kept = connections.pop(name, None)
         connection = kept if kept is not None and _is_open(kept) else connect(name)
         connections[name] = connection

@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 
 from retrycheck.service.errors import ConfigurationError
-from retrycheck.service.replicated import gate
+from retrycheck.service.replicated import gate, positions
 from retrycheck.service.replicated.database import DatabaseMonitor, TableRepairer
 from retrycheck.service.replicated.disk import DiskProbe, Inspection
 from retrycheck.service.replicated.etcd import EtcdClient, EtcdUnavailableError, start_etcd
@@ -94,6 +94,9 @@ class Membership:
         stall_timeout_seconds: float,
     ) -> None:
         self.patroni: subprocess.Popen[bytes] | None = None
+        # It is set while two other nodes have every confirmed commit of this one.
+        self.discardable_event = asyncio.Event()
+        self._histories: dict[int, bytes | None] = {}
         self._settings = settings
         self._session = session
         self._monitor = monitor
@@ -177,6 +180,7 @@ class Membership:
         previous, tables = self._status.repairable_tables, self._monitor.repairable_tables
         # If a repair has not helped, this node's table differs from the leader's.
         is_intact &= all(previous.get(name, oid) == oid for name, oid in tables.items())
+        is_intact &= not self._status.is_damaged
         self._is_verified = is_intact and not tables
         self._status.is_damaged, self._status.repairable_tables = not is_intact, tables
         return is_intact
@@ -324,6 +328,8 @@ class Membership:
             self._status.is_sole_copy = False
         self._detect_failed_bootstrap(own)
         self._collect_repair_requests(own, peers)
+        self._record_positions(own, leader, peers)
+        await self._verify_history(own)
         await self._replace_damaged_data(own, leader, peers)
         if leader is not None and leader is not own:
             self._follow_leader(own, leader)
@@ -356,6 +362,26 @@ class Membership:
             self._catch_up_target, self._status.is_caught_up = None, True
             _LOGGER.info("this node has caught up, and may vote")
 
+    def _record_positions(
+        self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]
+    ) -> None:
+        self._status.known_positions = positions.record_positions(own, peers)
+        if leader and leader is not own and positions.can_discard_data(own, leader, peers):
+            self.discardable_event.set()
+        else:
+            self.discardable_event.clear()
+
+    async def _verify_history(self, own: NodeStatus) -> None:
+        """That file has no checksum and never changes, and a promotion copies it to every node."""
+        if own.database is None:
+            return
+        timeline = own.database.position.timeline
+        content = await asyncio.to_thread(self._settings.directory.read_history, timeline)
+        if self._histories.get(timeline) not in (None, content):
+            _LOGGER.error("the data is damaged: the history of timeline %d has changed", timeline)
+            self._status.is_damaged = True
+        self._histories[timeline] = content
+
     async def _detect_stall(
         self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]
     ) -> None:
@@ -368,6 +394,7 @@ class Membership:
             and position == previous_position
             and (position is None or position < leader.database.position)
             and self._settings.directory.has_data()
+            and self.discardable_event.is_set()
             # A copy that counts is given up only while the other standby keeps up.
             and (not own.is_caught_up or all(_is_ahead(peer, position) for peer in peers))
         )

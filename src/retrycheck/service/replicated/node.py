@@ -31,7 +31,7 @@ from retrycheck.service.replicated.processes import (
     WATCHDOG_DEATH_SIGNAL,
     kill_descendants,
 )
-from retrycheck.service.replicated.promotion_hook import PROMOTION_ROUTE
+from retrycheck.service.replicated.promotion_hook import PROMOTION_ROUTE, REWIND_ROUTE
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.signals import cancel_on_stop_signal
 
@@ -142,6 +142,7 @@ class _Supervisor:
         application = web.Application()
         application.router.add_get(STATUS_ROUTE, self._handle_status)
         application.router.add_post(PROMOTION_ROUTE, self._handle_promotion)
+        application.router.add_post(REWIND_ROUTE, self._handle_rewind)
         application.router.add_post(SWITCHOVER_ROUTE, self._handle_switchover)
         runner = web.AppRunner(
             application, access_log=None, handler_cancellation=True, shutdown_timeout=0.1
@@ -162,6 +163,12 @@ class _Supervisor:
     async def _handle_promotion(self, _: web.Request) -> web.Response:
         is_allowed = self._membership is not None and await self._membership.authorize_promotion()
         return web.Response(status=HTTPStatus.OK if is_allowed else HTTPStatus.CONFLICT)
+
+    async def _handle_rewind(self, _: web.Request) -> web.Response:
+        if self._membership is None:
+            return web.Response(status=HTTPStatus.CONFLICT)
+        await self._membership.discardable_event.wait()
+        return web.Response()
 
     async def _handle_switchover(self, _: web.Request) -> web.Response:
         is_started = self._membership is not None and await self._membership.start_switchover()

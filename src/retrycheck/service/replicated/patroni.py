@@ -16,7 +16,6 @@ from retrycheck.service.replicated.database import (
     build_local_parameters,
     build_tls_parameters,
 )
-from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.etcd import SCOPE
 from retrycheck.service.replicated.identity import SUPERUSER
 from retrycheck.service.replicated.members import Port
@@ -43,6 +42,7 @@ DYNAMIC_CONFIGURATION = json.dumps(
 # and killing Patroni makes the supervisor discard that data.
 _REBUILD_SCRIPT = """#!/bin/sh
 [ "$1" = --help ] && exec {program} "$@"
+{hook} || exit 1
 touch {marker} && sync {parent} && {program} "$@" && rm {marker} && sync {parent} && exit
 kill -KILL $PPID
 exit 1
@@ -101,30 +101,38 @@ def _build_postgres_section(settings: NodeSettings) -> dict[str, object]:
     directory = settings.directory
     superuser = {"username": SUPERUSER, **build_tls_parameters(directory)}
     standby_names = ", ".join(peer.name for peer in settings.peers)
-    hook_command = [
-        *(sys.executable, "-I", "-S", promotion_hook.__file__),
-        *(settings.local_member.host, settings.member.get_port(Port.STATUS)),
-        *(directory.authority_path, directory.identity_path),
-    ]
     return {
         "listen": settings.get_bind_address(Port.POSTGRES),
         "connect_address": settings.member.get_address(Port.POSTGRES),
         "data_dir": str(directory.data_path),
         "pgpass": str(directory.state_path / "pgpass"),
         "bin_dir": str(directory.programs.postgres_directory),
-        "bin_name": _write_wrappers(directory),
+        "bin_name": _write_wrappers(settings),
         "authentication": {"superuser": superuser, "replication": dict(superuser)},
         "parameters": {
             **build_local_parameters(directory),
             "synchronous_standby_names": f"ANY 1 ({standby_names})",
         },
         "pg_hba": list(ACCESS_RULES),
-        "basebackup": {"checkpoint": "fast"},
-        "pre_promote": shlex.join(map(str, hook_command)),
+        # A flipped bit in a file that nothing reads, such as one of `template0`, would fail every
+        # clone. The new standby verifies its data itself.
+        "basebackup": [{"checkpoint": "fast"}, "no-verify-checksums"],
+        "pre_promote": _build_hook_command(settings, promotion_hook.PROMOTION_ROUTE),
     }
 
 
-def _write_wrappers(directory: NodeDirectory) -> dict[str, str]:
+def _build_hook_command(settings: NodeSettings, route: str) -> str:
+    directory = settings.directory
+    hook_command = [
+        *(sys.executable, "-I", "-S", promotion_hook.__file__),
+        *(settings.local_member.host, settings.member.get_port(Port.STATUS)),
+        *(directory.authority_path, directory.identity_path, route),
+    ]
+    return shlex.join(map(str, hook_command))
+
+
+def _write_wrappers(settings: NodeSettings) -> dict[str, str]:
+    directory = settings.directory
     programs = directory.programs
     postgres_command = programs.build_restricted_command(programs.postgres_directory / "postgres")
     scripts = {"postgres": f'#!/bin/sh\nexec {shlex.join(postgres_command)} "$@"\n'}
@@ -133,8 +141,10 @@ def _write_wrappers(directory: NodeDirectory) -> dict[str, str]:
         pid_file=shlex.quote(str(directory.pid_path)),
         identity=shlex.quote(str(directory.identity_path)),
     )
-    for name in ("pg_rewind", "pg_basebackup"):
+    rewind_hook = _build_hook_command(settings, promotion_hook.REWIND_ROUTE)
+    for name, hook in (("pg_rewind", rewind_hook), ("pg_basebackup", "true")):
         scripts[name] = _REBUILD_SCRIPT.format(
+            hook=hook,
             program=shlex.quote(str(programs.postgres_directory / name)),
             marker=shlex.quote(str(directory.incomplete_marker)),
             parent=shlex.quote(str(directory.state_path)),
