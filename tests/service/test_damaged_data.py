@@ -189,18 +189,7 @@ def test_head_of_an_earlier_release_gets_copies_and_a_publication_repairs_it(sql
     assert "run" in project.publish("labels", TEXTS[2])
 
 
-@pytest.mark.parametrize(
-    "part",
-    [
-        "row",
-        pytest.param(
-            "page header",
-            marks=pytest.mark.xfail(
-                strict=True, reason="SQLite cannot read a table with a damaged page structure"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("part", ["row", "page header"])
 def test_flipped_bit_in_the_file_of_sqlite_does_not_stop_the_queue(tmp_path, part):
     path = tmp_path / "store"
     with contextlib.closing(Store(f"sqlite:{path}")) as store:

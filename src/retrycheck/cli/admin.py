@@ -4,6 +4,9 @@ import argparse
 import asyncio
 import contextlib
 import datetime
+import shutil
+import signal
+import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
@@ -35,8 +38,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     def add_action(name: str, action: _Action, summary: str) -> argparse.ArgumentParser:
         subparser = actions.add_parser(name, help=summary, description=summary)
         subparser.set_defaults(action=action)
-        add_store_argument(subparser, is_required=False)
-        subparser.add_argument(
+        stores = subparser.add_mutually_exclusive_group()
+        add_store_argument(stores, is_required=False)
+        stores.add_argument(
             "--data-dir", type=Path, metavar="DIR", help="use the store of this local cluster"
         )
         return subparser
@@ -78,6 +82,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    if arguments.action is _write_backup:
+        # SIGTERM acts as Ctrl-C, so that the temporary file is removed.
+        signal.signal(signal.SIGTERM, signal.default_int_handler)
     with convert_errors():
         asyncio.run(_run_action(arguments))
     return 0
@@ -180,6 +187,11 @@ async def _write_backup(database: Database, arguments: argparse.Namespace) -> No
 
 
 async def _restore_backup(database: Database, arguments: argparse.Namespace) -> None:
-    with arguments.file.open("rb") as file:
+    with contextlib.ExitStack() as files:
+        file = files.enter_context(arguments.file.open("rb"))
+        if not file.seekable():
+            # The backup is read twice.
+            pipe, file = file, files.enter_context(tempfile.TemporaryFile())
+            shutil.copyfileobj(pipe, file)
         row_count = await database.run(Mode.WRITE, backup.restore_backup, file)
     print(f"restored {row_count:,} rows")

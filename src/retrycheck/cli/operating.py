@@ -19,7 +19,7 @@ _MEMORY_BYTES_PER_PLANNER = 2**32
 _MAX_DEFAULT_PLANNER_COUNT = 8
 
 
-def add_store_argument(parser: argparse.ArgumentParser, is_required: bool) -> None:
+def add_store_argument(parser: argparse._ActionsContainer, is_required: bool) -> None:
     default = os.environ.get(STORE_VARIABLE) or None
     parser.add_argument(
         "--store",

@@ -64,7 +64,7 @@ class SqlResultCache:
 @contextlib.asynccontextmanager
 async def open_local_cache(path: Path) -> AsyncIterator[SqlResultCache]:
     """Open or create a cache in the SQLite file `path`. Its methods raise `StoreError`."""
-    with contextlib.closing(open_database(f"{SQLITE_PREFIX}{path}")) as database:
+    with contextlib.closing(open_database(f"{SQLITE_PREFIX}{path}", is_cache=True)) as database:
         await database.run(Mode.WRITE, migrate_schema)
         await evict_entries(database, DEFAULT_RETENTION_DAYS)
         yield SqlResultCache(database, should_wait=False)

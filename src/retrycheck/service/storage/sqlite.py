@@ -22,6 +22,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from retrycheck.batching import iter_batches
+from retrycheck.service.storage.sqlite_copies import create_copies, rebuild_file
 from retrycheck.service.storage.transactions import (
     DialectStatement,
     Mode,
@@ -34,6 +35,8 @@ from retrycheck.service.storage.transactions import (
 _ROW_BATCH_SIZE = 200
 _KEY_BATCH_SIZE = 4096
 _LOCK_POLL_SECONDS = 0.001
+# An attempt reads the whole file, and blocks the writers meanwhile.
+_REBUILD_RETRY_SECONDS = 60.0
 _PRAGMAS = (
     "journal_mode = WAL",
     "synchronous = FULL",
@@ -99,8 +102,11 @@ class SqliteTransaction:
 
 
 class SqliteSession:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, has_copies: bool = True) -> None:
         self._path = path
+        self._has_copies = has_copies
+        self._copied_schema_version: list[Row] = []
+        self._next_rebuild_time = 0.0
         self._connection: sqlite3.Connection | None = None
         self._is_interrupted = False
 
@@ -141,19 +147,43 @@ class SqliteSession:
         try:
             return self._run_statements(connection, mode, function)
         except sqlite3.DatabaseError as error:
-            if getattr(error, "sqlite_errorname", "") != "SQLITE_CORRUPT_INDEX":
+            error_name = getattr(error, "sqlite_errorname", "")
+            if error_name == "SQLITE_CORRUPT_INDEX":
+                self._rebuild_indexes(connection)
+            elif error_name != "SQLITE_CORRUPT" or not self._rebuild_file(connection):
                 raise
+        return self._run_statements(connection, mode, function)
+
+    def _rebuild_indexes(self, connection: sqlite3.Connection) -> None:
         # One row that differs from its index entry would fail every transaction that changes it.
         _LOGGER.error("an index of %s does not match its table, and is built again", self._path)
-        self._run_statements(
-            connection, Mode.WRITE, lambda transaction: transaction.query("REINDEX")
-        )
-        return self._run_statements(connection, mode, function)
+        if not self._rebuild_file(connection):
+            self._run_statements(
+                connection, Mode.WRITE, lambda transaction: transaction.query("REINDEX")
+            )
+
+    def _rebuild_file(self, connection: sqlite3.Connection) -> bool:
+        if not self._has_copies or time.monotonic() < self._next_rebuild_time:
+            return False
+        with lock_writers(self._path):
+            self._next_rebuild_time = time.monotonic() + _REBUILD_RETRY_SECONDS
+            if is_rebuilt := rebuild_file(connection):
+                self._next_rebuild_time = 0.0
+                _LOGGER.error("%s was malformed, and is restored from its copies", self._path)
+        return is_rebuilt
+
+    def _copy_new_tables(self, connection: sqlite3.Connection) -> None:
+        version = connection.execute("PRAGMA schema_version").fetchall()
+        if version != self._copied_schema_version:
+            create_copies(connection)
+            self._copied_schema_version = version
 
     def _run_statements(
         self, connection: sqlite3.Connection, mode: Mode, function: Callable[[Transaction], _Result]
     ) -> _Result:
         with lock_writers(self._path) if mode is Mode.WRITE else contextlib.nullcontext():
+            if mode is Mode.WRITE and self._has_copies:
+                self._copy_new_tables(connection)
             connection.execute("BEGIN IMMEDIATE" if mode is Mode.WRITE else "BEGIN")
             with connection:
                 return function(SqliteTransaction(connection))

@@ -1,0 +1,108 @@
+"""A second copy of each table in a SQLite file, from which a malformed file is built again.
+
+SQLite can neither read past a damaged page nor drop its table, and skipping the page would lose
+confirmed rows. Triggers maintain the copies, so servers of earlier releases do too. The caller of
+each function holds the lock of the writers, and has no open transaction.
+"""
+
+import contextlib
+import logging
+import sqlite3
+
+_COPY_PREFIX = "copy_of_"
+_RECOMPUTABLE_TABLE = "cached_results"
+# A value that the statement leaves unchanged may be damaged, and must not replace its copy.
+_ASSIGNMENT = "{0} = CASE WHEN NEW.{0} IS OLD.{0} THEN {0} ELSE NEW.{0} END"
+_CREATE_COPY = """
+    BEGIN IMMEDIATE;
+    DROP TRIGGER IF EXISTS insert_{copy};
+    DROP TRIGGER IF EXISTS update_{copy};
+    DROP TRIGGER IF EXISTS delete_{copy};
+    DROP TABLE IF EXISTS {copy};
+    CREATE TABLE {copy} ({columns}, PRIMARY KEY ({key}));
+    INSERT OR REPLACE INTO {copy} SELECT * FROM {table};
+    CREATE TRIGGER insert_{copy} AFTER INSERT ON {table}
+        BEGIN INSERT OR REPLACE INTO {copy} VALUES ({new_values}); END;
+    CREATE TRIGGER update_{copy} AFTER UPDATE ON {table}
+        BEGIN UPDATE {copy} SET {assignments} WHERE ({key}) = ({old_key}); END;
+    CREATE TRIGGER delete_{copy} AFTER DELETE ON {table}
+        BEGIN DELETE FROM {copy} WHERE ({key}) = ({old_key}); END;
+"""
+_LOGGER = logging.getLogger(__name__)
+
+
+def create_copies(connection: sqlite3.Connection) -> None:
+    """Copy each table that has no copy, or other columns than its copy."""
+    for table in _list_tables(connection):
+        columns = _list_columns(connection, table)
+        key = _list_columns(connection, table, "pk > 0 ORDER BY pk")
+        if table == _RECOMPUTABLE_TABLE or not key or _has_copy(connection, table):
+            continue
+        if not _is_intact(connection, table):
+            _LOGGER.error("the table %s is damaged, and has no copy", table)
+            continue
+        script = _CREATE_COPY.format(
+            table=table,
+            copy=_COPY_PREFIX + table,
+            columns=", ".join(columns),
+            key=", ".join(key),
+            old_key=", ".join(f"OLD.{name}" for name in key),
+            new_values=", ".join(f"NEW.{name}" for name in columns),
+            assignments=", ".join(map(_ASSIGNMENT.format, columns)),
+        )
+        with connection:
+            connection.executescript(script)
+
+
+def rebuild_file(connection: sqlite3.Connection) -> bool:
+    """Replace all pages in one transaction. Return False instead if that could lose a row."""
+    if _is_intact(connection, None):
+        return True
+    sources = {}
+    for table in set(_list_tables(connection)) - {_RECOMPUTABLE_TABLE}:
+        pair = [table, _COPY_PREFIX + table] if _has_copy(connection, table) else [table]
+        if not (source := next((name for name in pair if _is_intact(connection, name)), None)):
+            return False
+        sources[table] = source
+    if _is_intact(connection, _RECOMPUTABLE_TABLE):
+        sources[_RECOMPUTABLE_TABLE] = _RECOMPUTABLE_TABLE
+    # SQLite deletes the file of a database without a name, even after a crash.
+    with contextlib.closing(sqlite3.connect("")) as rebuilt:
+        ((page_bytes,),) = connection.execute("PRAGMA page_size")
+        rebuilt.execute(f"PRAGMA page_size = {page_bytes}")
+        schema = "SELECT name, sql FROM sqlite_master WHERE name NOT GLOB 'sqlite_*'"
+        for name, statement in connection.execute(schema).fetchall():
+            if _COPY_PREFIX not in name:
+                rebuilt.execute(statement)
+        with rebuilt:
+            for table, source in sources.items():
+                placeholders = ",".join("?" * len(_list_columns(connection, table)))
+                rows = connection.execute(f"SELECT * FROM {source}")
+                rebuilt.executemany(f"INSERT INTO {table} VALUES ({placeholders})", rows)
+        create_copies(rebuilt)
+        rebuilt.backup(connection)
+    return True
+
+
+def _list_tables(connection: sqlite3.Connection) -> list[str]:
+    rows = connection.execute("SELECT name FROM sqlite_master WHERE type = 'table'")
+    return [name for (name,) in rows if not name.startswith((_COPY_PREFIX, "sqlite_"))]
+
+
+def _list_columns(connection: sqlite3.Connection, table: str, clause: str = "true") -> list[str]:
+    rows = connection.execute(f"SELECT name FROM pragma_table_info(?) WHERE {clause}", [table])
+    return [name for (name,) in rows]
+
+
+def _has_copy(connection: sqlite3.Connection, table: str) -> bool:
+    return _list_columns(connection, table) == _list_columns(connection, _COPY_PREFIX + table)
+
+
+def _is_intact(connection: sqlite3.Connection, table: str | None) -> bool:
+    """Check `table` with its indexes, or the whole file."""
+    try:
+        return connection.execute(f"PRAGMA integrity_check({table or 1})").fetchall() == [("ok",)]
+    except sqlite3.OperationalError:
+        raise
+    except sqlite3.DatabaseError:
+        return False

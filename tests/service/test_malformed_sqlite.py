@@ -1,0 +1,97 @@
+"""A SQLite file with a damaged page is built again from the copies of its tables."""
+
+import asyncio
+import contextlib
+import io
+import shutil
+import sqlite3
+from pathlib import Path
+
+import pytest
+
+from retrycheck.service.storage import tokens
+from retrycheck.service.storage.backup import write_backup
+from retrycheck.service.storage.migrations import migrate_schema
+from retrycheck.service.storage.transactions import Mode, StoreError
+from tests.support.stores import Store
+
+TABLES = ("runs", "blobs", "report_pages", "tokens", "servers", "schema_migrations")
+
+
+def open_store(path):
+    return contextlib.closing(Store(f"sqlite:{path}"))
+
+
+@pytest.fixture
+def path(tmp_path):
+    """A store of release 0.1.0, with later inserts, updates and deletes."""
+    shutil.copy(Path(__file__).with_name("released_store") / "store.sqlite3", tmp_path / "store")
+    with open_store(tmp_path / "store") as store:
+        store.write(migrate_schema)
+        store.claim_runs()
+        store.finish_run([b"report"])
+        store.write(tokens.insert_token, "token", "revoked")
+        store.write(tokens.revoke_tokens, "revoked")
+        store.query("DELETE FROM tokens WHERE revoked_at IS NULL")
+        store.query("DELETE FROM servers")
+    return tmp_path / "store"
+
+
+def find_root_offsets(path):
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        query = "SELECT name, (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size"
+        return dict(connection.execute(f"{query} WHERE rootpage > 0"))
+
+
+def flip_bits(path, *offsets):
+    content = bytearray(path.read_bytes())
+    for offset in offsets:
+        content[offset] ^= 1
+    path.write_bytes(content)
+
+
+def read_rows(store):
+    return {row for table in TABLES for row in store.query(f"SELECT * FROM {table}")}
+
+
+def test_damaged_root_of_any_table_or_index_loses_no_row(path):
+    with open_store(path) as store:
+        expected_rows = read_rows(store)
+    content = path.read_bytes()
+    for name, offset in find_root_offsets(path).items():
+        path.write_bytes(content)
+        flip_bits(path, offset)
+        with open_store(path) as store:
+            assert asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, io.BytesIO())), name
+            assert read_rows(store) == expected_rows, name
+            assert store.read_report(store.finish_run([b"new"])) == b"new", name
+
+
+def test_open_connection_of_another_server_sees_the_rebuilt_file(path):
+    flip_bits(path, find_root_offsets(path)["runs"])
+    with open_store(path) as first, open_store(path) as second:
+        assert second.count_rows("tokens") == 1
+        run_ids = [store.finish_run([b"new"]) for store in (first, second)]
+        assert [first.read_report(run_id) for run_id in run_ids] == [b"new", b"new"]
+        assert second.query("PRAGMA integrity_check") == [("ok",)]
+        assert second.query("PRAGMA journal_mode") == [("wal",)]
+
+
+def test_file_is_left_alone_if_a_table_and_its_copy_are_damaged(path):
+    offsets = find_root_offsets(path)
+    flip_bits(path, offsets["runs"], offsets["copy_of_runs"])
+    content = path.read_bytes()
+    with open_store(path) as store:
+        with pytest.raises(StoreError, match="malformed"):
+            store.query("SELECT * FROM runs")
+        assert store.count_rows("tokens") == 1
+    assert path.read_bytes() == content
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StoreError, reason="SQLite reads no table without its schema"
+)
+def test_damaged_schema_page_loses_no_row(path):
+    flip_bits(path, 100)
+    with open_store(path) as store:
+        assert store.count_rows("tokens") == 1
