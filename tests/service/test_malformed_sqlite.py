@@ -1,8 +1,6 @@
 """A SQLite file with a damaged page is built again from the copies of its tables."""
 
-import asyncio
 import contextlib
-import io
 import shutil
 import sqlite3
 from pathlib import Path
@@ -10,10 +8,9 @@ from pathlib import Path
 import pytest
 
 from retrycheck.service.storage import tokens
-from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import migrate_schema
-from retrycheck.service.storage.transactions import Mode, StoreError
-from tests.support.stores import Store
+from retrycheck.service.storage.transactions import StoreError
+from tests.support.stores import Store, count_backup_rows
 
 TABLES = ("runs", "blobs", "report_pages", "tokens", "servers", "schema_migrations")
 
@@ -62,9 +59,21 @@ def test_damaged_root_of_any_table_or_index_loses_no_row(path):
         path.write_bytes(content)
         flip_bits(path, offset)
         with open_store(path) as store:
-            assert asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, io.BytesIO())), name
+            assert count_backup_rows(store), name
             assert read_rows(store) == expected_rows, name
             assert store.read_report(store.finish_run([b"new"])) == b"new", name
+
+
+@pytest.mark.parametrize("name", ["runs", "blobs", "report_pages"])
+def test_row_that_a_cell_count_hides_is_read_and_backed_up(tmp_path, name):
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        run_id = store.finish_run([b"report"])
+        row_count = count_backup_rows(store)
+    offsets = find_root_offsets(path)
+    flip_bits(path, offsets[name] + 4, offsets[f"sqlite_autoindex_{name}_1"] + 4)
+    with open_store(path) as store:
+        assert (count_backup_rows(store), store.read_report(run_id)) == (row_count, b"report")
 
 
 def test_open_connection_of_another_server_sees_the_rebuilt_file(path):

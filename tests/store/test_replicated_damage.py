@@ -17,7 +17,7 @@ from tests.support.replicated_store import (
     query_node,
     run_query_until_available,
 )
-from tests.support.stores import Store, create_run
+from tests.support.stores import Store, count_backup_rows, create_run
 
 BLOCK_BYTES = 8192
 TABLES = (
@@ -27,6 +27,10 @@ TABLES = (
 ORIGINALS = "relkind = 'r' AND relnamespace = 'public'::regnamespace"
 COPIES = "relkind = 'r' AND relnamespace = to_regnamespace('row_copies')"
 TOAST_TABLES = f"oid IN (SELECT reltoastrelid FROM pg_class WHERE {ORIGINALS})"
+
+
+class SpreadError(Exception):
+    pass
 
 
 @pytest.fixture
@@ -127,6 +131,17 @@ def keep_two_blocks(content):
     return content[: 2 * BLOCK_BYTES]
 
 
+def wait_for_standby(nodes, leader):
+    """Return a standby, once it has replayed all WAL."""
+    with connect_to_node(nodes, leader, "postgres") as connection:
+        (position,) = connection.execute("SELECT pg_logical_emit_message(true, '', '')").fetchone()
+    standby = (leader + 1) % len(INDEXES)
+    wait_until(
+        lambda: query_node(nodes, standby, f"SELECT pg_last_wal_replay_lsn() >= '{position}'")
+    )
+    return standby
+
+
 def wait_for_rows(nodes, expected_rows):
     assert expected_rows
     wait_until(lambda: all(read_rows(nodes, index) >= expected_rows for index in INDEXES), 240)
@@ -194,6 +209,22 @@ def test_page_that_is_empty_on_every_node_is_restored(nodes, store, is_restarted
     write_rows(store, "new")
 
 
+def test_lost_rows_are_read_and_backed_up_before_the_repair(nodes, store):
+    store.write(migrate_schema)
+    write_rows(store, "old")
+    wait_for_copies(store)
+
+    def read_project():
+        head = store.read(projects.get_heads, ["old"])["old"]
+        return head.manifest, store.read_report(head.run_id), count_backup_rows(store)
+
+    leader, expected = nodes.wait_until_caught_up(), read_project()
+    with delay_verification(nodes, leader):
+        damage_files(nodes, leader, f"{ORIGINALS} AND relname <> 'schema_migrations'", zero_file)
+        assert query_node(nodes, leader, "SELECT count(ctid) FROM runs") == 0
+        assert read_project() == expected
+
+
 @pytest.mark.parametrize("version", [1, 2])
 def test_rows_of_a_released_schema_get_copies_that_follow_a_migration(
     nodes, store, monkeypatch, version
@@ -212,3 +243,34 @@ def test_rows_of_a_released_schema_get_copies_that_follow_a_migration(
         damage_files(nodes, leader, "oid = 'tokens'::regclass", zero_file)
         store.write(tokens.insert_token, tokens.generate_token(), "refused")
     wait_for_rows(nodes, expected_rows)
+
+
+@pytest.mark.xfail(strict=True, raises=SpreadError, reason="one insert empties both pages")
+def test_zeros_in_a_row_and_in_its_copy_do_not_reach_the_standbys(nodes, store):
+    store.write(migrate_schema)
+    store.write(tokens.insert_token, tokens.generate_token(), "old")
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    with delay_verification(nodes, leader):
+        damage_files(nodes, leader, "relname = 'tokens'", zero_file)
+        with contextlib.suppress(StoreError):
+            store.write(tokens.insert_token, tokens.generate_token(), "new")
+        count = "SELECT count(*) FROM row_copies.tokens WHERE submitter = 'old'"
+        if not query_node(nodes, wait_for_standby(nodes, leader), count):
+            raise SpreadError
+
+
+@pytest.mark.xfail(strict=True, raises=SpreadError, reason="a catalog has no copy")
+def test_zeros_in_a_catalog_do_not_reach_the_standbys(nodes, store):
+    store.write(migrate_schema)
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    with delay_verification(nodes, leader):
+        damage_files(nodes, leader, "relname = 'pg_trigger'", zero_file)
+        with contextlib.suppress(psycopg.Error):
+            query_node(nodes, leader, "SELECT count(*) FROM tokens")
+        check = "SELECT bt_index_check('pg_trigger_tgrelid_tgname_index', true)"
+        try:
+            query_node(nodes, wait_for_standby(nodes, leader), check)
+        except psycopg.errors.DataCorrupted as error:
+            raise SpreadError from error

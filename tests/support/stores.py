@@ -2,6 +2,7 @@
 
 import asyncio
 import hashlib
+import io
 import uuid
 
 from retrycheck.client.compression import decompress_frames
@@ -9,6 +10,7 @@ from retrycheck.client.manifest import build_manifest
 from retrycheck.client.names import generate_run_id
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage.admission import ADMIT_RUN, NewRun
+from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.blobs import compress_blobs, read_frames
 from retrycheck.service.storage.leases import CLAIM_RUNS, END_RUN, Claim, Completion, Outcome
 from retrycheck.service.storage.manifests import VerifiedFiles
@@ -120,3 +122,7 @@ class Store:
         chunk_digests = [chunk for digest in digests for chunk in pages[digest]]
         frames = asyncio.run(read_frames(self.database, set(chunk_digests)))
         return b"".join(decompress_frames(frames[digest]) for digest in chunk_digests)
+
+
+def count_backup_rows(store):
+    return asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, io.BytesIO()))

@@ -12,7 +12,8 @@ from typing import NamedTuple
 import psycopg
 from psycopg import sql
 
-from retrycheck.service.replicated.row_copies import COPY_SCHEMA, Connection
+from retrycheck.service.replicated.row_copies import Connection
+from retrycheck.service.storage.postgres import COPY_SCHEMA
 
 # Each extension with one of its functions.
 _EXTENSIONS = {"amcheck": "bt_index_check", "pageinspect": "page_header"}

@@ -15,7 +15,7 @@ from typing import Any, NamedTuple
 import psycopg
 from psycopg import sql
 
-COPY_SCHEMA = "row_copies"
+from retrycheck.service.storage.postgres import COPY_SCHEMA
 
 _COLUMNS = """ARRAY(SELECT attname::text FROM pg_attribute
     WHERE attrelid = {} AND attnum > 0 AND NOT attisdropped AND {} ORDER BY attnum)"""

@@ -130,8 +130,16 @@ def _iter_batches(transaction: Transaction, table: str) -> Iterator[_Rows]:
     columns = transaction.list_columns(table)
     # Paging by the primary key would skip or repeat the rows after a damaged key.
     sql = f"SELECT {', '.join(columns)} FROM {table}"
+    row_count = 0
     for rows in transaction.iter_row_batches(sql, _BATCH_ROW_COUNT):
+        row_count += len(rows)
         yield _Rows(table, columns, rows)
+    # A damaged page can hide rows without an error.
+    copy = transaction.find_copy(table)
+    if copy and transaction.query(f"SELECT count(*) FROM {copy}")[0][0] > row_count:
+        sql = f"SELECT {', '.join(columns)} FROM {copy} EXCEPT {sql}"
+        for rows in transaction.iter_row_batches(sql, _BATCH_ROW_COUNT):
+            yield _Rows(table, columns, rows)
 
 
 def _verify_frame(file: IO[bytes]) -> None:

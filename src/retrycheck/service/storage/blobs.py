@@ -16,6 +16,7 @@ from typing import NamedTuple
 import zstandard
 
 from retrycheck.service.storage.database import Database
+from retrycheck.service.storage.table_copies import query_table_or_copy
 from retrycheck.service.storage.transactions import DamagedDataError, Mode, Transaction
 
 DIGEST_BYTES = 32
@@ -130,8 +131,10 @@ def get_intact_frames(transaction: Transaction, digests: Sequence[bytes]) -> dic
             return False
         return stream.eof and not stream.unused_data and hashlib.sha256(content).digest() == digest
 
-    rows = transaction.query_keys("SELECT digest, frame FROM blobs WHERE digest IN {keys}", digests)
-    return {digest: frame for digest, frame in rows if is_intact(digest, frame)}
+    sql = "SELECT digest, frame FROM blobs WHERE digest IN {keys}"
+    return dict(
+        query_table_or_copy(transaction, "blobs", sql, digests, lambda row: is_intact(*row))
+    )
 
 
 def _mark_damaged(transaction: Transaction, digests: Sequence[bytes]) -> None:

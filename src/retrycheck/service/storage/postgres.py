@@ -30,6 +30,8 @@ from retrycheck.service.storage.transactions import (
     Transaction,
 )
 
+COPY_SCHEMA = "row_copies"
+
 _SCHEMA_LOCK_ID = 0x7265747279
 _DEFAULT_PARAMETERS = {
     "application_name": "retrycheck",
@@ -53,6 +55,12 @@ _TERMINATE_STALLED_SESSIONS = """
     WHERE datname = current_database() AND usename = current_user
     AND application_name = current_setting('application_name')
     AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - interval '5s'
+"""
+# The nodes of the replicated store create the copies, each with one more column.
+_HAS_COPY = """
+    SELECT 1 FROM pg_class AS original, pg_class AS copy
+    WHERE original.oid = to_regclass(?) AND copy.oid = to_regclass(?)
+    AND copy.relnatts > original.relnatts
 """
 _WRITE_WAL = "SELECT pg_logical_emit_message(true, 'retrycheck', '')"
 _SET_IDLE_TIMEOUT = "SET LOCAL idle_in_transaction_session_timeout ="
@@ -113,6 +121,10 @@ class PostgresTransaction:
     def list_columns(self, table: str) -> list[str]:
         self.query(f"SELECT * FROM {table} LIMIT 0")
         return [column.name for column in self._cursor.description or ()]
+
+    def find_copy(self, table: str) -> str | None:
+        copy = f"{COPY_SCHEMA}.{table}"
+        return copy if self.query(_HAS_COPY, table, copy) else None
 
     def get_time(self) -> float:
         return float(self.query("SELECT date_part('epoch', clock_timestamp())")[0][0])

@@ -10,6 +10,7 @@ from retrycheck.service.storage.admission import NewRun, admit_runs
 from retrycheck.service.storage.copies import copy_pages
 from retrycheck.service.storage.manifests import VerifiedFiles, pin_files
 from retrycheck.service.storage.runs import get_intact_manifests, get_run
+from retrycheck.service.storage.table_copies import query_table_or_copy
 from retrycheck.service.storage.tokens import list_tokens
 from retrycheck.service.storage.transactions import RolledBackError, Transaction
 
@@ -52,7 +53,9 @@ class HeadChange(NamedTuple):
 
 
 def get_heads(transaction: Transaction, projects: Sequence[str]) -> dict[str, Head]:
-    rows = transaction.query_keys(
+    rows = query_table_or_copy(
+        transaction,
+        "projects",
         "SELECT projects.name, version, manifest, run_id, components.name, pending_manifest, "
         "project_scope_at = published_at "
         "FROM projects LEFT JOIN components ON project = projects.name AND error IS NOT NULL "

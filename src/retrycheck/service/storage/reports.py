@@ -16,7 +16,14 @@ from retrycheck.service.storage.blobs import (
     stop_report_reuse,
 )
 from retrycheck.service.storage.database import Database
-from retrycheck.service.storage.transactions import DamagedDataError, Mode, StoreError, Transaction
+from retrycheck.service.storage.table_copies import query_table_or_copy
+from retrycheck.service.storage.transactions import (
+    DamagedDataError,
+    Mode,
+    Row,
+    StoreError,
+    Transaction,
+)
 
 _MEAN_PAGE_CHUNK_COUNT = 32
 
@@ -80,10 +87,11 @@ async def read_chunk_digests(
 
 
 def _get_intact_pages(transaction: Transaction, digests: Sequence[bytes]) -> dict[bytes, bytes]:
-    rows = transaction.query_keys(
-        "SELECT digest, chunk_digests FROM report_pages WHERE digest IN {keys}", digests
-    )
-    return {digest: page for digest, page in rows if hashlib.sha256(page).digest() == digest}
+    def is_intact(row: Row) -> bool:
+        return bool(hashlib.sha256(row[1]).digest() == row[0])
+
+    sql = "SELECT digest, chunk_digests FROM report_pages WHERE digest IN {keys}"
+    return dict(query_table_or_copy(transaction, "report_pages", sql, digests, is_intact))
 
 
 def _delete_damaged_pages(transaction: Transaction, digests: Sequence[bytes]) -> None:

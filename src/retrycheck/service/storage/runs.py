@@ -10,6 +10,7 @@ import msgspec
 from retrycheck.client.protocol import RunProgress, RunState, RunStatus
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage.blobs import split_digests
+from retrycheck.service.storage.table_copies import query_table_or_copy
 from retrycheck.service.storage.transactions import Row, Transaction
 
 _STATUS_COLUMNS = (
@@ -130,8 +131,13 @@ def decode_options(column: str) -> RunOptions | None:
         return None
 
 
+def _read_columns(transaction: Transaction, columns: str, run_ids: Sequence[str]) -> list[Row]:
+    sql = f"SELECT {columns} FROM runs WHERE id IN {{keys}}"
+    return query_table_or_copy(transaction, "runs", sql, run_ids)
+
+
 def get_runs(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, StoredRun]:
-    rows = transaction.query_keys(f"SELECT {RUN_COLUMNS} FROM runs WHERE id IN {{keys}}", run_ids)
+    rows = _read_columns(transaction, RUN_COLUMNS, run_ids)
     return {row[0]: decode_run(name_columns(row)) for row in rows}
 
 
@@ -141,15 +147,13 @@ def get_run(transaction: Transaction, run_id: str) -> StoredRun | None:
 
 def get_models(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, StoredModel]:
     """Leave out the runs whose options are damaged."""
-    sql = "SELECT id, manifest, options FROM runs WHERE id IN {keys}"
-    rows = (
-        (row[0], row[1], decode_options(row[2])) for row in transaction.query_keys(sql, run_ids)
-    )
+    stored = _read_columns(transaction, "id, manifest, options", run_ids)
+    rows = ((row[0], row[1], decode_options(row[2])) for row in stored)
     return {key: StoredModel(manifest, options) for key, manifest, options in rows if options}
 
 
 def get_manifests(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, bytes]:
-    return dict(transaction.query_keys("SELECT id, manifest FROM runs WHERE id IN {keys}", run_ids))
+    return dict(_read_columns(transaction, "id, manifest", run_ids))
 
 
 def get_intact_manifests(transaction: Transaction, run_ids: Sequence[str]) -> dict[str, bytes]:

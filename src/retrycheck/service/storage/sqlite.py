@@ -22,7 +22,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from retrycheck.batching import iter_batches
-from retrycheck.service.storage.sqlite_copies import create_copies, rebuild_file
+from retrycheck.service.storage.sqlite_copies import create_copies, find_copy, rebuild_file
 from retrycheck.service.storage.transactions import (
     DialectStatement,
     Mode,
@@ -84,6 +84,9 @@ class SqliteTransaction:
 
     def list_columns(self, table: str) -> list[str]:
         return [name for (name,) in self.query("SELECT name FROM pragma_table_info(?)", table)]
+
+    def find_copy(self, table: str) -> str | None:
+        return find_copy(self._connection, table)
 
     def get_time(self) -> float:
         return time.time()

@@ -2,7 +2,7 @@
 
 SQLite can neither read past a damaged page nor drop its table, and skipping the page would lose
 confirmed rows. Triggers maintain the copies, so servers of earlier releases do too. The caller of
-each function holds the lock of the writers, and has no open transaction.
+a function that writes holds the lock of the writers, and has no open transaction.
 """
 
 import contextlib
@@ -31,12 +31,17 @@ _CREATE_COPY = """
 _LOGGER = logging.getLogger(__name__)
 
 
+def find_copy(connection: sqlite3.Connection, table: str) -> str | None:
+    copy = _COPY_PREFIX + table
+    return copy if _list_columns(connection, table) == _list_columns(connection, copy) else None
+
+
 def create_copies(connection: sqlite3.Connection) -> None:
     """Copy each table that has no copy, or other columns than its copy."""
     for table in _list_tables(connection):
         columns = _list_columns(connection, table)
         key = _list_columns(connection, table, "pk > 0 ORDER BY pk")
-        if table == _RECOMPUTABLE_TABLE or not key or _has_copy(connection, table):
+        if table == _RECOMPUTABLE_TABLE or not key or find_copy(connection, table):
             continue
         if not _is_intact(connection, table):
             _LOGGER.error("the table %s is damaged, and has no copy", table)
@@ -60,7 +65,7 @@ def rebuild_file(connection: sqlite3.Connection) -> bool:
         return True
     sources = {}
     for table in set(_list_tables(connection)) - {_RECOMPUTABLE_TABLE}:
-        pair = [table, _COPY_PREFIX + table] if _has_copy(connection, table) else [table]
+        pair = filter(None, (table, find_copy(connection, table)))
         if not (source := next((name for name in pair if _is_intact(connection, name)), None)):
             return False
         sources[table] = source
@@ -92,10 +97,6 @@ def _list_tables(connection: sqlite3.Connection) -> list[str]:
 def _list_columns(connection: sqlite3.Connection, table: str, clause: str = "true") -> list[str]:
     rows = connection.execute(f"SELECT name FROM pragma_table_info(?) WHERE {clause}", [table])
     return [name for (name,) in rows]
-
-
-def _has_copy(connection: sqlite3.Connection, table: str) -> bool:
-    return _list_columns(connection, table) == _list_columns(connection, _COPY_PREFIX + table)
 
 
 def _is_intact(connection: sqlite3.Connection, table: str | None) -> bool:

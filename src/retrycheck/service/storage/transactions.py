@@ -65,6 +65,9 @@ class Transaction(Protocol):
 
     def list_columns(self, table: str) -> list[str]: ...
 
+    def find_copy(self, table: str) -> str | None:
+        """Return the name of the copy of `table`, if the store has one with all its columns."""
+
     def get_time(self) -> float:
         """Return the seconds since the Unix epoch, by the clock of the store."""
 
