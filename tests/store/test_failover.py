@@ -1,22 +1,17 @@
 """The loss of one node, under writes."""
 
-import contextlib
 import shutil
 
 import psutil
 
 from tests.support.cluster import is_running, wait_until
-from tests.support.replicated_store import INDEXES, ReplicatedStore, Writer, find_file, query_node
-
-
-def limit_file_size(store, index, byte_count):
-    """A standby writes no WAL beyond `byte_count` of a segment, but still votes."""
-    postmaster = int(find_file(store, index, "postmaster.pid").read_text().split()[0])
-    limit = (byte_count, psutil.RLIM_INFINITY)
-    psutil.Process(postmaster).rlimit(psutil.RLIMIT_FSIZE, limit)
-    if receiver := store.find_process(index, "walreceiver"):
-        with contextlib.suppress(psutil.NoSuchProcess):
-            receiver.rlimit(psutil.RLIMIT_FSIZE, limit)
+from tests.support.replicated_store import (
+    INDEXES,
+    ReplicatedStore,
+    Writer,
+    pause_wal_sender,
+    query_node,
+)
 
 
 def test_killed_leader_is_replaced_and_returns_as_a_standby():
@@ -91,15 +86,17 @@ def test_old_leader_keeps_its_data_until_the_third_node_has_its_commits():
         old_leader = store.wait_until_caught_up()
         new_leader, lagging = set(INDEXES) - {old_leader}
         store.save_disk(new_leader)
-        limit_file_size(store, lagging, 2**20)
-        query_node(
-            store, old_leader, "SELECT pg_logical_emit_message(false, '', repeat(' ', 1100000))"
-        )
         writer.wait_for_commits()
-        limit_file_size(store, new_leader, 2**20)
+        pause_wal_sender(store, old_leader, lagging)
+        writer.wait_for_commits()
+        # Without its startup process, a standby still votes, but follows no new leader.
+        store.wait_for_statuses(
+            lambda nodes: lagging in nodes and nodes[lagging].database.is_replay_idle
+        )
+        store.find_process(lagging, "startup").suspend()
+        pause_wal_sender(store, old_leader, new_leader)
         query_node(store, old_leader, "CHECKPOINT")
         store.kill(old_leader)
-        limit_file_size(store, new_leader, psutil.RLIM_INFINITY)
         store.start(old_leader)
         marker = store.get_path(old_leader) / "state/incomplete"
         wait_until(lambda: marker.exists() or store.find_process(old_leader, " /rewind"))

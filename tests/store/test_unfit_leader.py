@@ -1,8 +1,6 @@
 """A leader that still replies is replaced if it is slow, cut from the servers, or asked to go."""
 
 import contextlib
-import os
-import signal
 import sys
 from pathlib import Path
 
@@ -11,12 +9,11 @@ import pytest
 from retrycheck.service.local_cluster.ports import HOST, reserve_port
 from retrycheck.service.replicated.fitness import LeaderAssessment
 from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
-from tests.support.cluster import wait_until
 from tests.support.replicated_store import (
     INDEXES,
     ReplicatedStore,
     Writer,
-    query_node,
+    pause_wal_sender,
     run_query_until_available,
 )
 
@@ -89,11 +86,8 @@ def test_leader_with_stalled_wal_senders_is_replaced():
     with ReplicatedStore() as store, Writer(store.url) as writer:
         leader = store.wait_until_caught_up()
         writer.wait_for_commits()
-        senders = "SELECT array_agg(pid) FROM pg_stat_replication WHERE state = 'streaming'"
-        for pid in wait_until(
-            lambda: query_node(store, leader, f"SELECT ({senders} HAVING count(*) = 2)")
-        ):
-            os.kill(pid, signal.SIGSTOP)
+        for standby in set(INDEXES) - {leader}:
+            pause_wal_sender(store, leader, standby)
         wait_for_other_leader(store, leader)
         writer.wait_for_commits()
         assert writer.find_lost_numbers() == set()

@@ -207,6 +207,23 @@ def find_file(store, index, name):
     return store.get_path(index) / "state/postgres" / (relation_path or name)
 
 
+def pause_wal_sender(store, leader, standby):
+    """Pause it while it waits, so that it holds no lock in shared memory."""
+    source = f"FROM pg_stat_activity WHERE application_name = '{store.members[standby].name}'"
+    sender = psutil.Process(
+        wait_until(lambda: query_node(store, leader, f"SELECT max(pid) {source}"))
+    )
+
+    def try_to_pause():
+        sender.resume()
+        time.sleep(_STATUS_POLL_SECONDS)
+        sender.suspend()
+        wait_until(lambda: sender.status() == psutil.STATUS_STOPPED)
+        return query_node(store, leader, f"SELECT wait_event = 'WalSenderMain' {source}")
+
+    wait_until(try_to_pause)
+
+
 def run_query(url, sql, *parameters):
     """Run one confirmed transaction as a server does. Raises `StoreError` on failure."""
     with contextlib.closing(open_database(url)) as database:
