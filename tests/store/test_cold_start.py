@@ -8,7 +8,7 @@ import pytest
 
 from retrycheck.service.storage.transactions import StoreError
 from tests.support.cluster import wait_until
-from tests.support.replicated_store import INDEXES, ReplicatedStore, Writer, run_query
+from tests.support.replicated_store import INDEXES, ReplicatedStore, Writer, query_node, run_query
 
 # Longer than any timeout after which a node acts without the leader, Patroni's `ttl` included.
 OBSERVATION_SECONDS = 25
@@ -104,6 +104,48 @@ def test_all_nodes_restart_after_sigkill_with_an_old_disk_on_the_leader():
         store.start(*INDEXES)
         store.wait_until_caught_up()
         writer.wait_for_commits()
+        assert writer.find_lost_numbers() == set()
+
+
+def start_until_message(store, index, message):
+    """Start all nodes, and return once node `index` logs `message`."""
+    count = store.read_log(index).count(message)
+    store.start(*INDEXES)
+    wait_until(lambda: store.read_log(index).count(message) > count)
+
+
+def test_disk_on_an_abandoned_timeline_is_not_the_newest():
+    with ReplicatedStore() as store:
+        _, a, b, _ = write_without_node_c(store)
+        store.kill(b)
+        query_node(store, a, "CHECKPOINT")
+        store.kill(a)
+        for _ in range(2):
+            start_until_message(store, a, "leader of a new generation")
+            store.kill(*INDEXES)
+        store.get_path(a).rename(store.path / f"old{a}")
+        store.start(*INDEXES)
+        store.wait_until_caught_up()
+        with Writer(store.url) as writer:
+            run_query(store.url, "INSERT INTO numbers VALUES (-1)")
+            writer.confirmed.append(-1)
+        store.kill(*INDEXES)
+        store.restore_disk(a)
+        store.start(*INDEXES)
+        assert writer.find_lost_numbers() == set()
+        assert store.wait_until_caught_up() != a
+
+
+def test_node_that_dies_in_a_cold_start_stops_neither_of_the_others():
+    with ReplicatedStore() as store:
+        writer, a, b, c = write_without_node_c(store)
+        store.kill(a, b)
+        store.restore_disk(b)
+        start_until_message(store, a, "has the newest disk")
+        store.kill(c)
+        assert store.wait_until_caught_up() == a
+        store.start(c)
+        store.wait_until_caught_up()
         assert writer.find_lost_numbers() == set()
 
 

@@ -164,6 +164,24 @@ def test_flipped_bit_in_a_template_does_not_stop_a_clone(store):
     assert_each_node_has_all_rows(store)
 
 
+def test_vacuum_does_not_cancel_a_long_statement_on_a_standby(store):
+    leader = store.wait_until_caught_up()
+    standby = (leader + 1) % len(INDEXES)
+    with connect_to_node(store, standby) as connection:
+        connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM numbers")
+        horizons = "SELECT count(xmin) FROM pg_replication_slots"
+        wait_until(lambda: query_node(store, leader, horizons) == 2)
+        for statement in (
+            "DELETE FROM numbers",
+            "VACUUM numbers",
+            "INSERT INTO numbers VALUES (0)",
+        ):
+            query_node(store, leader, statement)
+        count = "SELECT count(*) FROM numbers"
+        wait_until(lambda: query_node(store, standby, count) == 1)
+        assert connection.execute(count).fetchone() == (ROW_COUNT,)
+
+
 def test_verification_does_not_look_like_a_server(store):
     """A standby counts new sessions, and deposes a leader that has none at the same time."""
     index = (store.wait_until_caught_up() + 1) % len(INDEXES)

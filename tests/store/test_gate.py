@@ -128,3 +128,19 @@ def test_one_of_two_equal_nodes_may_discard_its_data():
     leader, *standbys = map(create_running_node, range(3))
     pairs = itertools.permutations(standbys)
     assert sum(can_discard_data(own, leader, [leader, other]) for own, other in pairs) == 1
+
+
+@pytest.mark.parametrize(
+    ("other_disk", "other_generation", "bootstrap_index"),
+    [
+        (create_state(2, 900), None, 0),
+        (create_state(3, 100), None, 1),
+        (create_state(3, 100), GENERATION, 0),
+    ],
+    ids=["old leader", "reused timeline", "shared timeline"],
+)
+def test_promotion_counts_once_a_second_disk_has_it(other_disk, other_generation, bootstrap_index):
+    nodes = create_waiting_nodes(create_state(3, 200), other_disk, create_state(2, 50))
+    nodes[0].lineage = gate.Lineage(GENERATION, base_timeline=2)
+    nodes[1].lineage = gate.Lineage(other_generation)
+    assert gate.find_generation(nodes[0], nodes[1:]).bootstrap_index == bootstrap_index

@@ -72,6 +72,8 @@ def build_local_parameters(directory: NodeDirectory) -> dict[str, str]:
         "wal_retrieve_retry_interval": "500ms",
         "wal_receiver_timeout": "15s",
         "wal_sender_timeout": "15s",
+        # The replay of a vacuum would otherwise cancel each long statement of a verification.
+        "hot_standby_feedback": "on",
         "log_checkpoints": "off",
     }
 

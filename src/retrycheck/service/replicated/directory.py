@@ -9,8 +9,11 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import msgspec
+
 from retrycheck.service.durable_files import replace_file
 from retrycheck.service.errors import ConfigurationError
+from retrycheck.service.replicated.gate import Lineage
 from retrycheck.service.replicated.programs import Programs
 
 # The supervisor of a killed node holds the lock until it has killed the other processes.
@@ -19,12 +22,13 @@ _LOCK_POLL_SECONDS = 0.05
 
 
 class NodeDirectory:
-    """Only `data_path` and the two markers outlive a start. The rest is generated again."""
+    """Only `data_path`, `lineage_path` and the two markers outlive a start."""
 
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
         # The operator has declared that this disk may start the store while the others are empty.
         self.sole_copy_marker = self.path / "sole-copy"
+        self.lineage_path = self.path / "lineage.json"
         self.run_path = self.path / "run"
         self.authority_path = self.run_path / "authority.pem"
         self.identity_path = self.run_path / "identity.pem"
@@ -60,6 +64,16 @@ class NodeDirectory:
             return re.search(rb"\n(ready|standby|stopping)", self.pid_path.read_bytes()) is None
         return False
 
+    def read_lineage(self) -> Lineage:
+        """Earlier releases wrote no such file."""
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            return msgspec.json.decode(self.lineage_path.read_bytes(), type=Lineage)
+        return Lineage()
+
+    def write_lineage(self, lineage: Lineage) -> None:
+        with replace_file(self.lineage_path) as file:
+            file.write(msgspec.json.encode(lineage))
+
     def read_history(self, timeline: int) -> bytes | None:
         """Return the content of the history file of `timeline`, or None if it is unreadable."""
         with contextlib.suppress(OSError):
@@ -70,6 +84,7 @@ class NodeDirectory:
         create_marker(self.incomplete_marker)
         self.programs.transfer_ownership(self.incomplete_marker)
         self.sole_copy_marker.unlink(missing_ok=True)
+        self.lineage_path.unlink(missing_ok=True)
         remove_directory(self.data_path)
 
     def write_run_file(self, name: str, content: bytes, mode: int = 0o600) -> Path:

@@ -68,7 +68,12 @@ class EtcdClient:
 
     def __init__(self, session: aiohttp.ClientSession, member: Member) -> None:
         self._session = session
-        self._url = f"{member.get_url(Port.ETCD_CLIENT)}/v3"
+        self._url = member.get_url(Port.ETCD_CLIENT)
+
+    async def has_cluster_version(self) -> bool:
+        """A new cluster claims version 3.0 until all members have replied. Patroni then exits."""
+        version = (await self._send_request("GET", "version"))["etcdcluster"]
+        return version not in ("not_decided", "3.0.0")
 
     async def get_leader_name(self) -> str | None:
         entries = (await self._post("kv/range", _select_key("leader"))).get("kvs")
@@ -86,11 +91,13 @@ class EtcdClient:
 
     async def replace_member(self, member: Member) -> None:
         """Remove the previous member at the address of `member`, and add a new one there."""
-        urls = [member.get_url(Port.ETCD_PEER)]
+        await self.remove_member(member)
+        await self._post("cluster/member/add", {"peerURLs": [member.get_url(Port.ETCD_PEER)]})
+
+    async def remove_member(self, member: Member) -> None:
         for entry in (await self._post("cluster/member/list", {}))["members"]:
-            if entry["peerURLs"] == urls:
+            if entry["peerURLs"] == [member.get_url(Port.ETCD_PEER)]:
                 await self._post("cluster/member/remove", {"ID": entry["ID"]})
-        await self._post("cluster/member/add", {"peerURLs": urls})
 
     async def transfer_leadership(self, member: Member) -> None:
         """If this client's etcd leads the cluster, make that of `member` lead it."""
@@ -107,8 +114,11 @@ class EtcdClient:
         return bool(reply.get("succeeded"))
 
     async def _post(self, route: str, body: Mapping[str, object]) -> dict[str, Any]:
+        return await self._send_request("POST", f"v3/{route}", body)
+
+    async def _send_request(self, method: str, route: str, body: object = None) -> dict[str, Any]:
         try:
-            async with self._session.post(f"{self._url}/{route}", json=body) as response:
+            async with self._session.request(method, f"{self._url}/{route}", json=body) as response:
                 response.raise_for_status()
                 return dict(await response.json())
         except (aiohttp.ClientError, TimeoutError) as error:

@@ -12,8 +12,11 @@ trusts nothing from before its start:
 - Otherwise all three nodes stop and compare their disks. While at most one disk is old or empty,
   the newest has each confirmed commit. That node *bootstraps* a new *generation*: an empty etcd
   cluster in which it is promoted without a vote.
+- A timeline that only one disk has seen may be abandoned, and its number used again while that disk
+  is away. Such a disk therefore ranks as the end of the timeline from which it was promoted.
 """
 
+import sys
 from collections.abc import Sequence
 
 import msgspec
@@ -54,10 +57,20 @@ class Generation(msgspec.Struct, frozen=True):
     bootstrap_index: int
 
 
+class Lineage(msgspec.Struct, frozen=True):
+    """What a disk records before its timeline can change. No `generation` reuses a timeline.
+
+    `base_timeline` is the one before a promotion, until a second node has the new one.
+    """
+
+    generation: Generation | None = None
+    base_timeline: int | None = None
+
+
 class NodeStatus(msgspec.Struct):
     """What a node tells the others. Without a `generation`, it waits and its disk does not change.
 
-    `disk` is the state at the start, and is None for an empty or unusable disk. `sync_seconds` is
+    `disk` and `lineage` are from the start. An empty or unusable `disk` is None. `sync_seconds` is
     how long the disk now takes to flush a write. A node that `is_damaged` does not catch up, and
     bootstraps only as the sole copy. The leader repairs the `repairable_tables` of every node.
     `known_positions` is what this node last saw of each node; see `positions`.
@@ -67,6 +80,7 @@ class NodeStatus(msgspec.Struct):
     members: str
     nonce: str
     disk: DatabaseState | None = None
+    lineage: Lineage = Lineage()
     is_sole_copy: bool = False
     generation: Generation | None = None
     is_bootstrapping: bool = False
@@ -98,6 +112,21 @@ def find_generation(own: NodeStatus, peers: Sequence[NodeStatus]) -> Generation:
     if any(status.generation is not None for status in statuses):
         raise GateClosedError("the other nodes have no leader yet")
     return Generation(tuple(status.nonce for status in statuses), _select_bootstrap_node(statuses))
+
+
+def rank_disk(own: NodeStatus, others: Sequence[NodeStatus] = ()) -> Position:
+    """Return the position by which the usable disk of `own` compares with other disks."""
+    assert own.disk is not None
+    is_shared = any(
+        other.index != own.index
+        and other.disk is not None
+        and other.disk.position.timeline == own.disk.position.timeline
+        and other.lineage.generation == own.lineage.generation
+        for other in others
+    )
+    if is_shared or own.lineage.base_timeline is None:
+        return own.disk.position
+    return min(own.disk.position, Position(own.lineage.base_timeline, sys.maxsize))
 
 
 def is_vote_granted(candidate: NodeStatus, candidate_address: str, voter: NodeStatus) -> bool:
@@ -163,7 +192,9 @@ def _select_bootstrap_node(statuses: Sequence[NodeStatus]) -> int:
             f"the nodes hold different stores, with the system identifiers {system_ids}; "
             "empty the data directory of each node that has the wrong one"
         )
-    bootstrap_index = max(disks, key=lambda index: disks[index].position)
+    bootstrap_index = max(
+        disks, key=lambda index: (rank_disk(statuses[index], statuses), disks[index].position)
+    )
     if len(disks) < MAJORITY and not statuses[bootstrap_index].is_sole_copy:
         raise GateClosedError(
             f"only node {bootstrap_index} has usable data, which may lack confirmed writes; "

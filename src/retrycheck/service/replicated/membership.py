@@ -41,6 +41,7 @@ _NO_LEADER_SECONDS = 60.0
 _BOOTSTRAP_SECONDS = 600.0
 _REINSPECTION_SECONDS = 30.0
 _START_SECONDS = 30.0
+_ABSENT_MEMBER_SECONDS = 10.0
 # The pause after a verification of the data, as a multiple of its duration.
 _VERIFICATION_PAUSE_FACTOR = 20
 _MIN_VERIFICATION_PAUSE_SECONDS = 5.0
@@ -115,10 +116,14 @@ class Membership:
             members=format_members(settings.members),
             nonce=secrets.token_hex(8),
             disk=inspection.state,
+            lineage=settings.directory.read_lineage(),
             is_damaged=inspection.is_intact is False,
             is_sole_copy=settings.directory.sole_copy_marker.exists(),
         )
         self._is_verified = inspection.is_intact is True and not monitor.repairable_tables
+        self._base_timeline = self._status.lineage.base_timeline if inspection.state else None
+        self._has_etcd_quorum = False
+        self._has_removed_member = False
         self._has_started = False
         self._failed_connection_count = 0
         self._catch_up_target: Position | None = None
@@ -128,6 +133,7 @@ class Membership:
         self._suspicion_timer = _ConditionTimer()
         self._stall_timer = _ConditionTimer()
         self._start_timer = _ConditionTimer()
+        self._version_timer = _ConditionTimer()
 
     async def run(self) -> None:
         """Serve until `RestartNeededError`."""
@@ -203,6 +209,8 @@ class Membership:
             for name, process in (("etcd", etcd_process), ("Patroni", self.patroni)):
                 if process is not None and process.poll() is not None:
                     is_start = process is self.patroni and not self._has_started
+                    # Without etcd, the failure says nothing about the data.
+                    is_start &= self._has_etcd_quorum
                     raise (StartFailedError if is_start else RestartNeededError)(f"{name} exited")
             if self._failed_connection_count >= _MAX_FAILED_CONNECTION_COUNT:
                 raise RestartNeededError("PostgreSQL accepts no connection")
@@ -228,6 +236,7 @@ class Membership:
         try:
             async with asyncio.timeout(_VOTE_TIMEOUT_SECONDS):
                 own = await next(asyncio.as_completed(tasks))
+                await self._write_lineage(self._base_timeline or own.position.timeline)
                 return await self._close_timeline(own.position)
         except TimeoutError:
             _LOGGER.warning("no caught-up node votes for the promotion of this node")
@@ -235,6 +244,21 @@ class Membership:
         finally:
             for task in tasks:
                 task.cancel()
+
+    async def _write_lineage(self, base_timeline: int | None) -> None:
+        self._base_timeline = base_timeline
+        lineage = gate.Lineage(self._status.generation, base_timeline)
+        await asyncio.to_thread(self._settings.directory.write_lineage, lineage)
+
+    async def _confirm_timeline(self, own: NodeStatus, peers: list[NodeStatus]) -> None:
+        timelines = [
+            peer.database.position.timeline
+            for peer in peers
+            if peer.database and peer.generation == own.generation
+        ]
+        timeline = own.database.position.timeline if own.database else 0
+        if self._base_timeline and timeline > self._base_timeline and timeline in timelines:
+            await self._write_lineage(None)
 
     async def _wait_for_vote(self, voter: Member) -> DatabaseState:
         address = self._settings.member.get_address()
@@ -266,6 +290,8 @@ class Membership:
         unusable_timer = _ConditionTimer()
         while unusable_timer.measure_seconds(is_unusable) < _REINSPECTION_SECONDS:
             peers = await self._peers.fetch_statuses(self._settings.peers)
+            if status.disk and gate.rank_disk(status, peers) == status.disk.position:
+                self._base_timeline = None
             try:
                 generation = status.generation = gate.find_generation(status, peers)
             except gate.GateClosedError as error:
@@ -301,7 +327,7 @@ class Membership:
         disk, database = self._status.disk, leader.database
         if disk is None or database is None:
             return
-        if disk.system_id != database.system_id or disk.position > database.position:
+        if disk.system_id != database.system_id or gate.rank_disk(self._status) > database.position:
             raise ConfigurationError(
                 f"{self._settings.directory.path} holds data that the leader lacks (system "
                 f"{disk.system_id} at {disk.position}; the leader has {database.system_id} at "
@@ -309,12 +335,12 @@ class Membership:
             )
 
     async def _supervise_programs(self) -> None:
-        leader_name = None
+        leader_name, self._has_etcd_quorum = None, False
         with contextlib.suppress(EtcdUnavailableError):
             if self._status.is_bootstrapping and self.patroni is None:
-                await self._etcd.put_value("config", DYNAMIC_CONFIGURATION)
-                self.patroni = start_patroni(self._settings, can_lead=True)
+                await self._start_bootstrap()
             leader_name = await self._etcd.get_leader_name()
+            self._has_etcd_quorum = True
         # The statuses are read after the key, so the leader's position is at least that recent.
         peers = await self._peers.fetch_statuses(self._settings.peers)
         own = await self.read_status()
@@ -329,10 +355,11 @@ class Membership:
         self._detect_failed_bootstrap(own)
         self._collect_repair_requests(own, peers)
         self._record_positions(own, leader, peers)
+        await self._confirm_timeline(own, peers)
         await self._verify_history(own)
         await self._replace_damaged_data(own, leader, peers)
         if leader is not None and leader is not own:
-            self._follow_leader(own, leader)
+            await self._follow_leader(own, leader)
         await self._detect_stall(own, leader, peers)
         problem = None if key_holder else "does not reply"
         if leader is not None and leader is not own:
@@ -343,6 +370,21 @@ class Membership:
             raise RestartNeededError("both standbys find this leader unfit")
         self._detect_deadlock(leader is None and len(peers) == len(self._settings.peers), peers)
 
+    async def _start_bootstrap(self) -> None:
+        if await self._etcd.has_cluster_version():
+            await self._etcd.put_value("config", DYNAMIC_CONFIGURATION)
+            self.patroni = start_patroni(self._settings, can_lead=True)
+        elif (
+            self._version_timer.measure_seconds(not self._has_removed_member)
+            > _ABSENT_MEMBER_SECONDS
+        ):
+            for member in self._settings.peers:
+                status = await self._peers.fetch_status(member)
+                if status is None or status.generation != self._status.generation:
+                    await self._etcd.remove_member(member)
+                    self._has_removed_member = True
+                    return
+
     async def _finish_bootstrap(self) -> None:
         if await self._monitor.set_up_application(derive_password(self._settings.secret)):
             # No standby follows yet, so nothing is confirmed before this repair.
@@ -350,10 +392,16 @@ class Membership:
             self._status.is_bootstrapping, self._status.is_caught_up = False, True
             _LOGGER.info("this node is the leader of a new generation")
 
-    def _follow_leader(self, own: NodeStatus, leader: NodeStatus) -> None:
+    async def _follow_leader(self, own: NodeStatus, leader: NodeStatus) -> None:
         assert leader.database is not None
         if self.patroni is None:
             self._check_ancestry(leader)
+            if self._base_timeline and own.lineage.generation != own.generation:
+                # `pg_rewind` would take two timelines with one number for the same.
+                if self.discardable_event.is_set():
+                    await self._request_clone(leader, "the timeline of this node was abandoned")
+                return
+            await self._write_lineage(self._base_timeline)
             self._catch_up_target = leader.database.position
             self.patroni = start_patroni(self._settings, can_lead=False)
         target = self._catch_up_target if self._is_verified else None
@@ -426,7 +474,7 @@ class Membership:
     def _detect_failed_bootstrap(self, own: NodeStatus) -> None:
         """The PID file exists during a replay of WAL, however long that takes."""
         self._has_started |= own.database is not None
-        is_expected = own.is_bootstrapping and self.patroni is not None
+        is_expected = own.is_bootstrapping and self.patroni is not None and self._has_etcd_quorum
         is_down = is_expected and not self._settings.directory.pid_path.exists()
         if self._start_timer.measure_seconds(is_down) > _START_SECONDS:
             raise StartFailedError(f"PostgreSQL has not started in {_START_SECONDS:.0f} s")

@@ -7,7 +7,7 @@ neither itself nor the leader, has a later position, and so every confirmed comm
 import sys
 from collections.abc import Sequence
 
-from retrycheck.service.replicated.gate import NodeStatus, Position
+from retrycheck.service.replicated.gate import NodeStatus, Position, rank_disk
 from retrycheck.service.replicated.members import NODE_COUNT
 
 
@@ -30,7 +30,7 @@ def _get_position(status: NodeStatus) -> Position | None:
     if status.is_damaged:
         return None
     if status.database is None:
-        disk_position = status.disk.position if status.disk else None
+        disk_position = rank_disk(status) if status.disk else None
         return status.known_positions.get(status.index, disk_position)
     position = status.database.position
     # A primary confirms more commits after each status.
