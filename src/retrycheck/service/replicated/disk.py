@@ -96,9 +96,18 @@ async def inspect_disk(settings: NodeSettings) -> Inspection:
     # A diverged standby may have fetched the history of a timeline that it cannot follow.
     for timeline in ("latest", "current"):
         if (inspection := await _replay_wal(settings, timeline)) != Inspection():
+            if inspection.state is not None:
+                _remove_later_histories(directory, inspection.state.position.timeline)
             return inspection
     _LOGGER.error("PostgreSQL cannot start from %s", directory.data_path)
     return Inspection()
+
+
+def _remove_later_histories(directory: NodeDirectory, timeline: int) -> None:
+    """Such a timeline may be abandoned. A standby fetches the history of its leader again."""
+    for path in directory.data_path.glob("pg_wal/*.history"):
+        if path.stem > f"{timeline:08X}":
+            directory.programs.run_program("rm", path)
 
 
 def _reset_invalid_configuration(directory: NodeDirectory) -> None:
