@@ -7,6 +7,6 @@
   skips rows. A row that differs from its index causes `REINDEX`. Listings and retries with a key no
   longer believe a damaged run. Of 2,500 flips in the used bytes of a small store, 207 stopped the
   queue before `REINDEX` was added, and 112 after; nearly all of these make SQLite report a
-  malformed file, and remain a known issue.
+  malformed file; see `bug-malformed-sqlite-stops-queue.md`.
 - **Cost.** A Python call for each text value that is read.
 - **Test.** `tests/service/test_damaged_data.py`

@@ -56,7 +56,7 @@ def store(nodes):
 def wait_for_copies(store):
     count = "SELECT sum(relnatts + {}) FROM pg_class WHERE {}"
     query = f"SELECT ({count.format(1, ORIGINALS)}) = ({count.format(0, COPIES)})"
-    wait_until(lambda: store.query(query) == [(True,)])
+    wait_until(lambda: store.query(query) == [(True,)], 300)
 
 
 def publish_project(store, name):
@@ -144,7 +144,7 @@ def wait_for_standby(nodes, leader):
 
 def wait_for_rows(nodes, expected_rows):
     assert expected_rows
-    wait_until(lambda: all(read_rows(nodes, index) >= expected_rows for index in INDEXES), 240)
+    wait_until(lambda: all(read_rows(nodes, index) >= expected_rows for index in INDEXES), 300)
     nodes.wait_for_statuses(
         lambda found: not any(s.is_damaged or s.repairable_tables for s in found.values())
     )

@@ -43,7 +43,7 @@ _REINSPECTION_SECONDS = 30.0
 _START_SECONDS = 30.0
 _ABSENT_MEMBER_SECONDS = 10.0
 # The pause after a verification of the data, as a multiple of its duration.
-_VERIFICATION_PAUSE_FACTOR = 20
+_VERIFICATION_PAUSE_FACTOR = 10
 _MIN_VERIFICATION_PAUSE_SECONDS = 5.0
 _MAX_FAILED_CONNECTION_COUNT = 3
 _LOGGER = logging.getLogger(__name__)
