@@ -41,7 +41,7 @@ and without TLS.
 | The limits alone, with asyncio's TLS | 3 of 17 runs/s, at a load average of 125. Handshakes took 70% of the event loop, about 3 ms each |
 | A limit on concurrent handshakes | Rejected: clients that connect and send nothing would hold every slot |
 | Inviting 100 clients back each second | They exceeded the capacity and were refused again, each with a new handshake |
-| TLS in processes of its own | Not built. The rest of the cost is spread over system calls on the event loop, so this is what would remove it. A proxy that terminates TLS does the same |
+| TLS in processes of its own | [Built later](bug-tls-overload.md). The rest of the cost is spread over system calls on the event loop, so this is what would remove it. A proxy that terminates TLS does the same |
 
 ## Before the fix, on separate machines
 

@@ -9,13 +9,14 @@ import select
 import signal
 import socket
 import ssl
+from concurrent.futures import ThreadPoolExecutor
 
 import psutil
 import pytest
 
 from retrycheck.service.local_cluster.ports import HOST
 from tests.support.certificates import write_certificate
-from tests.support.cluster import get_metric, wait_until
+from tests.support.cluster import get_metric, is_running, wait_until
 from tests.support.nodes import create_unique_files
 
 LIMIT = 16
@@ -24,10 +25,24 @@ from retrycheck.service.http import listener
 
 listener.MAX_IDLE_CONNECTION_COUNT = {LIMIT}
 """
+LIMIT_OPEN_FILES = "import resource\nresource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))"
 SHORTEN_TIMEOUTS = """
-from retrycheck.service.http import downloads, listener
+from retrycheck.service.http import downloads, tls_relay
 
-downloads._WRITE_TIMEOUT_SECONDS = listener._HANDSHAKE_TIMEOUT_SECONDS = 3
+downloads._WRITE_TIMEOUT_SECONDS = 3
+tls_relay._HANDSHAKE_TIMEOUT_SECONDS = tls_relay._BLOCKED_TIMEOUT_SECONDS = 3
+"""
+LOG_HANDSHAKES = """
+import os, ssl
+
+do_handshake = ssl.SSLObject.do_handshake
+
+def log_handshake(self):
+    with open({log_path!r}, "a") as log:
+        log.write(f"{{os.getpid()}}\\n")
+    do_handshake(self)
+
+ssl.SSLObject.do_handshake = log_handshake
 """
 REFUSE_WITHOUT_BURST = """
 from retrycheck.service.http import throttle
@@ -77,8 +92,18 @@ class Endpoint(contextlib.ExitStack):
         return *self.call(connection, "POST", "/v1/runs", body), text
 
     def count_connections(self):
-        sockets = self.process.net_connections("tcp")
-        return sum(each.laddr.port == self.server.port and bool(each.raddr) for each in sockets)
+        sockets = []
+        for process in (self.process, *self.process.children(recursive=True)):
+            with contextlib.suppress(psutil.NoSuchProcess):
+                sockets += process.net_connections("tcp")
+        return len({each.raddr for each in sockets if each.laddr.port == self.server.port} - {()})
+
+    def list_tls_processes(self):
+        """Return the supervisor, and then its children."""
+        (supervisor,) = (
+            p for p in self.process.children() if p.cmdline() == self.process.cmdline()
+        )
+        return [supervisor, *supervisor.children()]
 
 
 @pytest.fixture(params=["plain", "tls"])
@@ -114,13 +139,23 @@ def test_oldest_pending_sockets_are_closed_when_more_arrive_than_the_server_can_
 
 @pytest.mark.parametrize("endpoint", ["plain"], indirect=True)
 def test_polls_of_one_submitter_leave_connections_under_a_low_limit_on_open_files(endpoint):
-    endpoint.start_server("import resource\nresource.setrlimit(resource.RLIMIT_NOFILE, (256, 256))")
+    endpoint.start_server(LIMIT_OPEN_FILES)
     run_id = endpoint.submit_run(endpoint.create_connection())[1]["id"]
     for _ in range(150):
         endpoint.send_request(endpoint.create_connection(), "GET", f"/v1/runs/{run_id}?wait=60")
     name = "retrycheck_http_requests_total"
     wait_until(lambda: get_metric(endpoint.server.url, name, status="429") > 0, 30)
     assert get_metric(endpoint.server.url, name, route="get_run", status="200") == 0
+
+
+@pytest.mark.parametrize("endpoint", ["plain"], indirect=True)
+def test_burst_that_fits_the_connections_is_served_under_a_low_limit_on_open_files(endpoint):
+    endpoint.start_server(LIMIT_OPEN_FILES)
+    endpoint.process.suspend()
+    for connection in (connections := [endpoint.create_connection() for _ in range(100)]):
+        endpoint.send_request(connection, "GET", "/healthz")
+    endpoint.process.resume()
+    assert {connection.getresponse().status for connection in connections} == {200}
 
 
 def test_refusal_with_a_long_hint_closes_its_connection(endpoint):
@@ -152,3 +187,77 @@ def test_handshake_that_stalls_or_fails_ends_its_connection(endpoint, data):
     while client_socket.recv(1024):
         pass
     wait_until(lambda: endpoint.count_connections() == 0, 60)
+
+
+@pytest.mark.parametrize("endpoint", ["tls"], indirect=True)
+def test_no_handshake_runs_in_the_process_that_executes_the_runs(endpoint, tmp_path):
+    endpoint.start_server(LOG_HANDSHAKES.format(log_path=str(tmp_path / "handshakes")))
+    pids = set(map(int, (tmp_path / "handshakes").read_text().split()))
+    assert pids and endpoint.process.pid not in pids
+
+
+@pytest.mark.parametrize("endpoint", ["tls"], indirect=True)
+def test_burst_beyond_the_channel_to_the_tls_processes_gets_hints(endpoint):
+    endpoint.start_server(REFUSE_WITHOUT_BURST)
+    connections = [endpoint.create_connection() for _ in range(200)]
+    processes = endpoint.list_tls_processes()
+    with ThreadPoolExecutor(len(connections)) as executor:
+        for process in processes:
+            process.suspend()
+        replies = executor.map(endpoint.submit_run, connections)
+        wait_until(lambda: endpoint.count_connections() >= len(connections))
+        for process in processes:
+            process.resume()
+        assert all(int(response.headers["Retry-After"]) for response, _, _ in replies)
+
+
+@pytest.mark.parametrize("endpoint", ["tls"], indirect=True)
+def test_clients_that_never_close_are_bounded_in_the_tls_processes(endpoint):
+    prelude = "from retrycheck.service.http import tls_relay\n"
+    prelude += "tls_relay.MAX_BLOCKED_CONNECTION_COUNT = 2\n"
+    endpoint.start_server(prelude)
+    for _ in range(2 * LIMIT):
+        (connection := endpoint.create_connection()).connect()
+        connection.sock.sendall(b"GET /healthz HTTP/1.1\r\nHost: x\r\nConnection: close\r\n\r\n")
+        while connection.sock.recv(1024):
+            pass
+    limit = 2 * len(endpoint.list_tls_processes()[1:])
+    wait_until(lambda: endpoint.count_connections() <= limit, 60)
+
+
+@pytest.mark.parametrize("endpoint", ["tls"], indirect=True)
+def test_tls_processes_restart_without_their_key_file_and_end_with_the_server(endpoint, tmp_path):
+    endpoint.start_server()
+    (tmp_path / "server.pem").unlink()
+    for process in (killed := endpoint.list_tls_processes()[1:]):
+        process.kill()
+    wait_until(lambda: not any(map(is_running, killed)))
+    assert endpoint.call(endpoint.create_connection(), "GET", "/healthz")[0].status == 200
+    processes = endpoint.list_tls_processes()
+    endpoint.process.kill()
+    wait_until(lambda: not any(map(is_running, processes)))
+
+
+@pytest.mark.parametrize("endpoint", ["tls"], indirect=True)
+def test_server_stops_when_no_tls_process_can_return(endpoint):
+    endpoint.start_server()
+    endpoint.list_tls_processes()[0].suspend()
+    for process in (killed := endpoint.list_tls_processes()):
+        process.kill()
+    wait_until(lambda: not any(map(is_running, killed)))
+    endpoint.open_silent_socket()
+    assert endpoint.server.process.wait(60) == 0
+
+
+@pytest.mark.parametrize("endpoint", ["tls"], indirect=True)
+def test_draining_server_answers_after_sigterm_to_its_tls_processes(endpoint):
+    endpoint.start_server()
+    connection = endpoint.create_connection()
+    path = f"/v1/runs/{endpoint.submit_run(connection)[1]['id']}"
+    wait_until(lambda: endpoint.call(connection, "GET", path)[1]["state"] == "running")
+    for process in (processes := [*endpoint.list_tls_processes(), endpoint.process]):
+        process.terminate()
+    wait_until(lambda: "shutting down" in endpoint.call(connection, "GET", "/readyz")[1]["message"])
+    assert endpoint.call(connection, "POST", f"{path}/cancel")[1]["is_cancelled"]
+    assert endpoint.server.process.wait(60) == 0
+    wait_until(lambda: not any(map(is_running, processes)))

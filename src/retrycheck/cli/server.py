@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import contextlib
 import ssl
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from retrycheck.cli.operating import add_capacity_arguments, add_store_argument,
 from retrycheck.client.limits import DEFAULT_PORT
 from retrycheck.cluster.addresses import split_address
 from retrycheck.cluster.credentials import SECRET_VARIABLE, load_credentials
+from retrycheck.service.http.tls import start_tls_processes
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.node import ServerSettings, run_server
 from retrycheck.service.storage.results import DEFAULT_RETENTION_DAYS
@@ -66,13 +68,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     configure_logging("server")
-    with convert_errors():
+    context = _create_tls_context(arguments.tls_certificate, arguments.tls_key)
+    with convert_errors(), contextlib.ExitStack() as stack:
         settings = ServerSettings(
             store_url=arguments.store,
             api_address=arguments.listen,
             worker_address=arguments.worker_listen,
             credentials=load_credentials(arguments.secret_file),
-            tls_context=_create_tls_context(arguments.tls_certificate, arguments.tls_key),
+            tls=stack.enter_context(start_tls_processes(context)) if context else None,
             is_behind_proxy=arguments.behind_proxy,
             planner_count=arguments.planners,
             queue_capacity=arguments.queue_capacity,

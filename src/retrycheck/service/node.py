@@ -8,7 +8,6 @@ import logging
 import os
 import secrets
 import socket
-import ssl
 import time
 from dataclasses import dataclass
 
@@ -25,6 +24,7 @@ from retrycheck.service.http.application import create_application
 from retrycheck.service.http.authentication import Authenticator
 from retrycheck.service.http.handlers import Handlers
 from retrycheck.service.http.listener import Listener
+from retrycheck.service.http.tls import TlsTerminator
 from retrycheck.service.maintenance import MAINTENANCE_INTERVAL_SECONDS, clean_store
 from retrycheck.service.metrics import Metrics
 from retrycheck.service.planner.backend import PlannerBackend
@@ -57,7 +57,7 @@ class ServerSettings:
     api_address: str
     worker_address: str
     credentials: Credentials | None
-    tls_context: ssl.SSLContext | None
+    tls: TlsTerminator | None
     is_behind_proxy: bool
     planner_count: int
     queue_capacity: int
@@ -103,7 +103,7 @@ async def _start_server(settings: ServerSettings, stack: contextlib.AsyncExitSta
         identity, database, heartbeat_database, planners, workers, metrics, settings.queue_capacity
     )
     handlers = Handlers(coordinator, database, planners, workers, metrics)
-    listener = Listener(api_socket, settings.tls_context)
+    listener = Listener(api_socket, settings.tls)
     runner = web.AppRunner(
         create_application(handlers, Authenticator(database), metrics, listener),
         shutdown_timeout=_REQUEST_SHUTDOWN_SECONDS,
@@ -126,7 +126,7 @@ async def _start_server(settings: ServerSettings, stack: contextlib.AsyncExitSta
     tasks.start_loop(functools.partial(_update_gauges, database, metrics), _GAUGE_INTERVAL_SECONDS)
     maintain = functools.partial(_maintain_planners, database, planners, coordinator)
     tasks.start_loop(maintain, _PLANNER_INTERVAL_SECONDS)
-    url = f"{'https' if settings.tls_context else 'http'}://{api_address}"
+    url = f"{'https' if settings.tls else 'http'}://{api_address}"
     members = {"url": url, "worker_address": worker_address}
     _LOGGER.info("listening", extra=members | {"checker_version": checker_version})
 
@@ -150,7 +150,7 @@ async def _migrate_store(url: str) -> None:
 def _bind_api_socket(settings: ServerSettings) -> socket.socket:
     host, port = split_address(settings.api_address)
     family, kind, protocol, _, target = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
-    is_protected = settings.tls_context is not None or settings.is_behind_proxy
+    is_protected = settings.tls is not None or settings.is_behind_proxy
     if not is_protected and not ipaddress.ip_address(target[0]).is_loopback:
         raise ConfigurationError(
             f"listening on {settings.api_address}, which is not loopback, would expose tokens; "

@@ -24,6 +24,7 @@ from retrycheck.service.excerpts import list_excerpt_frames
 from retrycheck.service.http import bodies, parameters
 from retrycheck.service.http.bodies import create_json_response, read_body
 from retrycheck.service.http.downloads import send_files, send_frames
+from retrycheck.service.http.listener import is_client_connected
 from retrycheck.service.http.openapi import Health, Readiness, build_document
 from retrycheck.service.http.pages import PageRenderer, render_project, render_status
 from retrycheck.service.metrics import Metrics
@@ -93,7 +94,7 @@ class Handlers:
             project,
             component,
             token.can_publish(project, "*"),
-            lambda: request.transport is not None,
+            lambda: is_client_connected(request),
         )
         status = await self._publications.publish_component(sender, target, publication, files)
         return create_json_response(status)

@@ -9,8 +9,8 @@ import asyncio
 import contextlib
 import logging
 import resource
+import select
 import socket
-import ssl
 import time
 from collections import OrderedDict, deque
 from collections.abc import Iterator
@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from aiohttp import web
 
 from retrycheck.service.http.throttle import IN_PROGRESS_REQUEST_COUNT
-from retrycheck.service.http.tls import TlsAcceptor
+from retrycheck.service.http.tls import TlsTerminator, poll_socket
 from retrycheck.service.tasks import TaskSet
 
 # The connections without a request in progress, including those in their handshake.
@@ -29,7 +29,6 @@ MAX_PENDING_SOCKET_COUNT = 2048
 # An iteration of the event loop starts one socket, and one more for each such part of its duration.
 _SECONDS_PER_START = 0.003
 _MAX_STARTS_PER_ITERATION = 16
-_HANDSHAKE_TIMEOUT_SECONDS = 10.0
 _LISTEN_BACKLOG = 2048
 _KEEPALIVE_SECONDS = 75.0
 _PAUSE_SECONDS = 0.1
@@ -39,14 +38,18 @@ _LOGGER = logging.getLogger(__name__)
 class Listener:
     """At a limit, it closes the oldest pending socket or the longest idle connection."""
 
-    def __init__(self, api_socket: socket.socket, tls_context: ssl.SSLContext | None) -> None:
+    def __init__(self, api_socket: socket.socket, tls: TlsTerminator | None) -> None:
         self._socket = api_socket
-        self._tls = TlsAcceptor(tls_context) if tls_context else None
+        self._tls = tls
         self._loop = asyncio.get_running_loop()
         # The workers, the planners and the store need descriptors too.
         descriptor_count = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
-        self._connection_limit = min(MAX_CONNECTION_COUNT, descriptor_count // 2)
-        self._pending_limit = min(MAX_PENDING_SOCKET_COUNT, descriptor_count // 8)
+        sockets_per_connection = 2 if tls else 1
+        self._connection_limit = min(
+            MAX_CONNECTION_COUNT, descriptor_count // 2 // sockets_per_connection
+        )
+        # Pending sockets also use the descriptors that the connections leave.
+        self._socket_limit = self._connection_limit + descriptor_count // 8
         # The requests in progress that leave connections for refusals and probes.
         self.request_limit = (
             self._connection_limit * IN_PROGRESS_REQUEST_COUNT // MAX_CONNECTION_COUNT
@@ -68,8 +71,6 @@ class Listener:
         await self._tasks.close()
         for each in (self._socket, *self._pending):
             each.close()
-        if self._tls:
-            self._tls.close()
 
     @contextlib.contextmanager
     def track_request(self, request: web.Request) -> Iterator[None]:
@@ -89,10 +90,11 @@ class Listener:
         while True:
             try:
                 # This suspends only when the accept queue is empty.
-                for _ in range(self._pending_limit):
+                for _ in range(MAX_PENDING_SOCKET_COUNT):
                     self._pending.append((await self._loop.sock_accept(self._socket))[0])
                     self._has_pending.set()
-                    if len(self._pending) > self._pending_limit:
+                    free_count = self._socket_limit - len(self._idle) - len(self._busy)
+                    if len(self._pending) > min(MAX_PENDING_SOCKET_COUNT, free_count):
                         _LOGGER.warning("closing a connection: too many wait for their handshake")
                         self._pending.popleft().close()
                 await asyncio.sleep(0)
@@ -123,6 +125,12 @@ class Listener:
             self._idle.popitem(last=False)[0].abort()
 
 
+def is_client_connected(request: web.Request) -> bool:
+    """Ask the kernel, because a TLS process may not have passed the end of the connection on."""
+    assert isinstance(request.protocol, _Connection)
+    return request.protocol.is_client_connected()
+
+
 class _Connection(web.RequestHandler):
     """Removes itself from `idle` when it ends."""
 
@@ -140,16 +148,18 @@ class _Connection(web.RequestHandler):
         self._idle_connections = idle
         self._client_socket = client_socket
 
-    async def establish(self, tls: TlsAcceptor | None) -> None:
+    async def establish(self, tls: TlsTerminator | None) -> None:
         loop, client_socket = asyncio.get_running_loop(), self._client_socket
         with contextlib.suppress(OSError), contextlib.ExitStack() as cleanup:
             cleanup.callback(client_socket.close)
             cleanup.callback(self._idle_connections.pop, self, None)
             client_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-            async with asyncio.timeout(_HANDSHAKE_TIMEOUT_SECONDS):
-                protocol = await tls.perform_handshake(client_socket, self) if tls else self
-            await loop.connect_accepted_socket(lambda: protocol, client_socket)
+            plaintext_socket = tls.open_plaintext_socket(client_socket) if tls else client_socket
+            await loop.connect_accepted_socket(lambda: self, plaintext_socket)
             cleanup.pop_all()
+
+    def is_client_connected(self) -> bool:
+        return not self.is_lost and not poll_socket(self._client_socket, select.POLLRDHUP)
 
     def abort(self) -> None:
         """End the connection in any state. Its transport notices, and closes the socket."""
@@ -160,3 +170,4 @@ class _Connection(web.RequestHandler):
         self.is_lost = True
         self._idle_connections.pop(self, None)
         super().connection_lost(exc)
+        self._client_socket.close()

@@ -1,164 +1,119 @@
-"""The server's side of TLS, with the handshakes on threads.
+"""The processes that terminate TLS for one server.
 
-asyncio computes handshakes on the event loop, where a flood of them leaves no time for the runs,
-and allocates 256 KiB for each connection. OpenSSL releases the GIL, so threads use other cores.
+A handshake takes more CPU time than a refusal. On the server's event loop, or on threads that share
+its GIL, a flood of handshakes leaves no time for the runs (journal/bug-tls-overload.md).
 """
 
 import asyncio
 import contextlib
+import gc
+import logging
+import os
+import select
+import signal
 import socket
 import ssl
-from concurrent.futures import ThreadPoolExecutor
-from typing import Any
+import time
+from collections.abc import Callable, Iterator
 
-_THREAD_COUNT = 4
-_MAX_QUEUED_STEP_COUNT = 32
-_RECORD_BYTES = 2**14
+from retrycheck.cluster.limits import count_usable_cores, raise_open_file_limit
+from retrycheck.cluster.processes import POLL_SECONDS, SupervisedProcess, stop_processes
+from retrycheck.service.http import tls_relay
+
+_MAX_PROCESS_COUNT = 4
+_CORES_PER_PROCESS = 2
+# The channel is writable while it holds up to about 16 connections, and has room for 64.
+_CHANNEL_BUFFER_BYTES = 24 * 2**10
+_LOGGER = logging.getLogger(__name__)
 
 
-class TlsAcceptor:
-    def __init__(self, context: ssl.SSLContext) -> None:
-        self._context = context
-        self._executor = ThreadPoolExecutor(_THREAD_COUNT, "tls-handshake")
-        self._step_count = 0
+class TlsTerminator:
+    """All processes read from the other end of `channel`, so a busy or dead one takes nothing."""
+
+    def __init__(self, channel: socket.socket) -> None:
+        self._channel = channel
+        channel.setblocking(False)
+        channel.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _CHANNEL_BUFFER_BYTES)
 
     @property
     def is_saturated(self) -> bool:
-        return self._step_count >= _MAX_QUEUED_STEP_COUNT
+        return not poll_socket(self._channel, select.POLLOUT)
 
-    async def perform_handshake(
-        self, client_socket: socket.socket, application: asyncio.Protocol
-    ) -> asyncio.Protocol:
-        """Return the protocol that connects `client_socket` to `application`, or raise OSError."""
-        loop = asyncio.get_running_loop()
-        incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        session = self._context.wrap_bio(incoming, outgoing, server_side=True)
-        while data := await loop.sock_recv(client_socket, _RECORD_BYTES):
-            if session.cipher() is None and _has_closed(client_socket):
-                break
-            incoming.write(data)
-            try:
-                is_complete = await self._run_step(session)
-            except ssl.SSLError:
-                # The alert names the cause.
-                client_socket.send(outgoing.read())
-                raise
-            await loop.sock_sendall(client_socket, outgoing.read())
-            if is_complete:
-                return _TlsLayer(session, incoming, outgoing, application)
-        raise ConnectionResetError("the client closed the connection during the TLS handshake")
-
-    async def _run_step(self, session: ssl.SSLObject) -> bool:
-        # In TLS 1.3, the steps after the server's signature take less time than the hand-over.
-        if (cipher := session.cipher()) and cipher[1] == "TLSv1.3":
-            return _step_handshake(session)
-        self._step_count += 1
+    def open_plaintext_socket(self, client_socket: socket.socket) -> socket.socket:
+        """Return a socket that carries the plaintext of `client_socket`, or raise `OSError`."""
+        plaintext_socket, relay_socket = socket.socketpair()
         try:
-            loop = asyncio.get_running_loop()
-            return await loop.run_in_executor(self._executor, _step_handshake, session)
+            socket.send_fds(self._channel, [b"\0"], [client_socket.fileno(), relay_socket.fileno()])
+        except OSError as error:
+            plaintext_socket.close()
+            if isinstance(error, ConnectionError):
+                _LOGGER.error("the TLS processes and their supervisor ended, so this server stops")
+                signal.raise_signal(signal.SIGTERM)
+            raise
         finally:
-            self._step_count -= 1
-
-    def close(self) -> None:
-        self._executor.shutdown(cancel_futures=True)
+            relay_socket.close()
+        return plaintext_socket
 
 
-def _has_closed(client_socket: socket.socket) -> bool:
-    """A client that timed out while its socket was pending is not worth a signature."""
+@contextlib.contextmanager
+def start_tls_processes(context: ssl.SSLContext) -> Iterator[TlsTerminator]:
+    """Call this before any thread or event loop starts. The processes exit with the caller.
+
+    A supervisor forks them, so a restarted one inherits `context` and no socket of the server.
+    """
+    channel, relay_channel = socket.socketpair(type=socket.SOCK_SEQPACKET)
+
+    def run_supervisor() -> None:
+        channel.close()
+        _supervise_relays(context, relay_channel)
+
+    supervisor = _create_forked_process("the TLS supervisor", run_supervisor)
+    with relay_channel:
+        supervisor.keep_running()
     try:
-        return not client_socket.recv(1, socket.MSG_PEEK)
-    except BlockingIOError:
-        return False
+        with channel:
+            yield TlsTerminator(channel)
+    finally:
+        stop_processes([supervisor], 2 * tls_relay.DRAIN_SECONDS)
 
 
-def _step_handshake(session: ssl.SSLObject) -> bool:
-    """Return whether the handshake is complete."""
-    try:
-        session.do_handshake()
-    except ssl.SSLWantReadError:
-        return False
-    return True
+def poll_socket(polled_socket: socket.socket, event_mask: int) -> bool:
+    """Return whether an event of `event_mask`, an error or a hang-up is pending."""
+    poller = select.poll()
+    poller.register(polled_socket, event_mask)
+    return bool(poller.poll(0))
 
 
-class _TlsLayer(asyncio.Protocol, asyncio.Transport):
-    """The protocol of a socket's transport, and the transport of `application`."""
+def _supervise_relays(context: ssl.SSLContext, channel: socket.socket) -> None:
+    # A signal to the whole process group must not end the connections of a server that drains.
+    for stop_signal in (signal.SIGTERM, signal.SIGINT):
+        signal.signal(stop_signal, signal.SIG_IGN)
+    raise_open_file_limit()
+    # The collector would otherwise write to, and so copy, every inherited page of objects.
+    gc.freeze()
 
-    _socket_transport: asyncio.Transport
+    def run_relay() -> None:
+        asyncio.run(tls_relay.relay_connections(context, channel))
 
-    def __init__(
-        self,
-        session: ssl.SSLObject,
-        incoming: ssl.MemoryBIO,
-        outgoing: ssl.MemoryBIO,
-        application: asyncio.Protocol,
-    ) -> None:
-        super().__init__()
-        self._session, self._incoming, self._outgoing = session, incoming, outgoing
-        self._application = application
+    count = max(min(count_usable_cores() // _CORES_PER_PROCESS, _MAX_PROCESS_COUNT), 1)
+    processes = [_create_forked_process(f"TLS process {i}", run_relay) for i in range(count)]
+    while not poll_socket(channel, select.POLLHUP):
+        for process in processes:
+            process.keep_running()
+        time.sleep(POLL_SECONDS)
+    stop_processes(processes, tls_relay.DRAIN_SECONDS)
 
-    def connection_made(self, transport: Any) -> None:
-        self._socket_transport = transport
-        self._application.connection_made(self)
-        # The first request can arrive together with the end of the handshake.
-        self.data_received(b"")
 
-    def data_received(self, data: bytes) -> None:
-        self._incoming.write(data)
+def _create_forked_process(name: str, run_child: Callable[[], None]) -> SupervisedProcess:
+    def fork_process() -> int:
+        if pid := os.fork():
+            return pid
         try:
-            while content := self._session.read(_RECORD_BYTES):
-                self._application.data_received(content)
-        except ssl.SSLWantReadError:
-            self._flush_records()
-        except ssl.SSLError:
-            self.abort()
-        else:
-            self.close()
+            run_child()
+            os._exit(os.EX_OK)
+        except BaseException:
+            _LOGGER.exception("%s failed", name)
+        finally:
+            os._exit(os.EX_SOFTWARE)
 
-    def connection_lost(self, exc: Exception | None) -> None:
-        self._application.connection_lost(exc)
-
-    def pause_writing(self) -> None:
-        self._application.pause_writing()
-
-    def resume_writing(self) -> None:
-        self._application.resume_writing()
-
-    def write(self, data: bytes | bytearray | memoryview) -> None:
-        if data and not self.is_closing():
-            try:
-                self._session.write(data)
-            except ssl.SSLError:
-                self.abort()
-            self._flush_records()
-
-    def close(self) -> None:
-        if not self.is_closing():
-            # This writes `close_notify`, and raises because the client's has not arrived.
-            with contextlib.suppress(ssl.SSLError):
-                self._session.unwrap()
-            self._flush_records()
-            self._socket_transport.close()
-
-    def abort(self) -> None:
-        self._socket_transport.abort()
-
-    def is_closing(self) -> bool:
-        return self._socket_transport.is_closing()
-
-    def pause_reading(self) -> None:
-        self._socket_transport.pause_reading()
-
-    def resume_reading(self) -> None:
-        self._socket_transport.resume_reading()
-
-    def get_write_buffer_size(self) -> int:
-        return self._socket_transport.get_write_buffer_size()
-
-    def get_extra_info(self, name: str, default: Any = None) -> Any:
-        if name == "sslcontext":
-            return self._session.context
-        return self._socket_transport.get_extra_info(name, default)
-
-    def _flush_records(self) -> None:
-        if self._outgoing.pending and not self.is_closing():
-            self._socket_transport.write(self._outgoing.read())
+    return SupervisedProcess(name, fork_process)

@@ -1,0 +1,50 @@
+# Overload over TLS
+
+- **Found by.** The measurements of [the earlier fix](bug-overload-collapse.md), and an independent test under load, by a model.
+- **Symptom.** At ten times the capacity, runs ended at a third of it, and a quarter to a half of all attempts got no reply.
+- **Cause.** Handshakes ran on four threads of the server. Each call into OpenSSL and each system call hands over the GIL, so the event
+  loop got 40% of a core while it was never idle, and the store's threads got less.
+- **Fix.** Up to four child processes terminate TLS with asyncio's own transports, which replace the hand-written record layer. The server still
+  accepts, orders and bounds the connections, and passes each on over one socket that all children read. It keeps the client's socket, so
+  it can end a connection in any state, and a publication sees at once that its client has gone. A supervisor, forked before any thread,
+  restarts the children with the loaded certificate. If it and all of them die, the server stops.
+- **Cost.** Five more processes, which share most of their memory. Two descriptors for each connection in the server, so a low limit on
+  open files allows half as many. A failed handshake gets no TLS alert, as in release 34d13c1. A stop takes up to 2 s longer.
+- **Test.** `tests/service/test_connections.py`
+
+## Measurements
+
+The load is that of the earlier entry, for 30 s, except that a client now obeys `Connection: close`. That removed the 1,900 attempts
+without a reply of the plain runs. The versions alternated, at load averages of 22 to 30 on 32 cores.
+
+| Version | Capacity, runs/s | At ten times that | Refusals; attempts without a reply | Slowest run of the other submitter, s |
+|---|---|---|---|---|
+| Threads | 39 | 11.8 | 8,338; 14,791 | 8.0 |
+| Processes | 24 | 18.3 | 7,928; 113 | 0.9 |
+| Threads | 30 | 10.0 | 9,184; 4,302 | 7.6 |
+| Processes | 25 | 16.2 | 8,383; 587 | 1.0 |
+| Threads | 29 | 8.5 | 8,081; 9,372 | 5.6 |
+| Processes | 27 | 19.3 | 8,877; 37 | 0.5 |
+| The newer commit, plain | 28 | 19.8 | 9,055; 1 | 1.8 |
+| Processes, 150 s | 42 | 24.4 | 60,665; 277 | 1.5 |
+
+The commits also differ in the checker, so their capacities are no comparison of the two designs. At a load average of 56, the server's
+main thread got a third of a core, and the processes gave 15 of 35 runs/s with 19,731 attempts without a reply: they help only if there are cores for them.
+
+## The review of the hand-written layer
+
+No fault of confidentiality or integrity was found in it. By reading, it delivered buffered records after `pause_reading`, its test for a closed
+client treated any half-close after a ClientHello as an abort, and it lacked most methods of a transport.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The children accept connections themselves | Rejected: each would need the limits, and an orphan would hold the port |
+| Children that load the certificate when they start | Rejected: a restart would fail after the key file is removed, or ask for its passphrase |
+| No limit in the children | Rejected: asyncio waits for the client's `close_notify`, after the server has stopped counting the connection |
+
+## A burst under a low limit on open files
+
+`test_polls_of_one_submitter_leave_connections_under_a_low_limit_on_open_files` failed twice on a loaded machine. With 256 descriptors, only 32
+sockets could be pending, so a burst was dropped although 128 connections were free. Pending sockets now also use the descriptors that connections leave.
