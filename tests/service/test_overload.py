@@ -29,6 +29,12 @@ from retrycheck.model.loader import ModelLoader
 load = ModelLoader.load
 ModelLoader.load = lambda self, files: time.sleep({SECONDS_PER_RUN}) or load(self, files)
 """
+# Each refusal then comes from the store, as in a burst, after the body was read.
+FORGET_REFUSALS = """
+from retrycheck.service import submissions
+
+submissions._MAX_REFUSAL_SECONDS = 0
+"""
 
 
 def measure_memory(server):
@@ -89,6 +95,28 @@ def test_flood_is_refused_with_hints_and_starves_nobody(deployment):
         for run in (polite.get_status(run.id) for run in polite_runs)
     ]
     assert max(overtaken_counts) > QUEUE_CAPACITY // 8
+
+
+def test_submissions_that_the_store_refuses_leave_no_bodies_in_memory(sqlite_deployment):
+    server = sqlite_deployment.start_server("--queue-capacity=2", prelude=FORGET_REFUSALS)
+    process = psutil.Process(server.process.pid)
+    # Without workers, this run holds the submitter's share of the queue.
+    sqlite_deployment.create_client(server).submit_run(create_unique_files(), deadline_seconds=900)
+
+    async def submit_runs(count):
+        headers = {"Authorization": f"Bearer {sqlite_deployment.token}"}
+        async with aiohttp.ClientSession(server.url, headers=headers) as session:
+            for index in range(count):
+                body = {"files": {"model.yaml": f"#{count} {index} {'x' * 500_000}"}}
+                async with session.post("/v1/runs", json=body) as reply:
+                    await reply.read()
+        assert reply.status == 429
+
+    asyncio.run(submit_runs(10))
+    initial_memory = process.memory_info().rss
+    asyncio.run(submit_runs(100))
+    # They sent 50 MB.
+    assert process.memory_info().rss - initial_memory < 25 * 2**20
 
 
 def test_throttle_limits_each_submitter_separately(monkeypatch):

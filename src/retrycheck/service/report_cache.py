@@ -9,7 +9,7 @@ import zstandard
 from cachetools import LRUCache
 
 from retrycheck.report.chunks import ChunkIndex, index_chunk
-from retrycheck.service.storage.blobs import read_frames
+from retrycheck.service.storage.blobs import read_frames, trim_frame
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.reports import read_chunk_digests
 
@@ -60,7 +60,8 @@ class Page:
         if self.is_due_for_merging:
             decompress = zstandard.ZstdDecompressor().decompress
             content = b"".join([decompress(chunk.frame) for chunk in self.chunks])
-            self._merged_frame = zstandard.ZstdCompressor(write_checksum=True).compress(content)
+            compressor = zstandard.ZstdCompressor(write_checksum=True)
+            self._merged_frame = trim_frame(compressor.compress(content))
         self._download_count += 1
         return self._merged_frame or b"".join([chunk.frame for chunk in self.chunks])
 

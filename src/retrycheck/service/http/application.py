@@ -60,9 +60,7 @@ def create_application(
                 response = await handler(request)
         except Exception as error:
             response = _create_error_response(_convert_error(error), _is_page_request(request))
-            # An exception that crossed a future is in a reference cycle with the request's body.
-            traceback.clear_frames(error.__traceback__)
-            error.__traceback__ = None
+            _clear_tracebacks(error)
         metrics.requests.labels(request.match_info.route.name or "other", response.status).inc()
         return response
 
@@ -78,6 +76,14 @@ def create_application(
             name=route.name,
         )
     return application
+
+
+def _clear_tracebacks(error: BaseException | None) -> None:
+    """An exception that crossed a future is in a reference cycle with the request's body."""
+    while error is not None:
+        traceback.clear_frames(error.__traceback__)
+        error.__traceback__ = None
+        error = error.__context__
 
 
 def _convert_error(error: Exception) -> RequestError:

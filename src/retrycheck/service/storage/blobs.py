@@ -38,7 +38,14 @@ class Blob(NamedTuple):
 def compress_blobs(contents: Iterable[tuple[bytes, bytes]]) -> list[Blob]:
     """Compress pairs of a digest and its content."""
     compressor = zstandard.ZstdCompressor(write_checksum=True)
-    return [Blob(digest, len(data), compressor.compress(data)) for digest, data in contents]
+    return [
+        Blob(digest, len(data), trim_frame(compressor.compress(data))) for digest, data in contents
+    ]
+
+
+def trim_frame(frame: bytes) -> bytes:
+    """Return a copy of `frame`, for which zstandard has allocated the size of its content."""
+    return bytes(memoryview(frame))
 
 
 def split_digests(concatenation: bytes) -> list[bytes]:
