@@ -68,10 +68,10 @@ def test_planner_gets_the_entry_that_the_store_already_holds(store):
     ids=["fork", "preload"],
 )
 def test_paused_planner_without_runs_is_killed(monkeypatch, call_planner):
-    monkeypatch.setattr("retrycheck.service.planner.handle._HANG_TIMEOUT_SECONDS", 0.05)
-
     async def call_paused_planner():
         planner = await start_planner(PlannerBackend(database=None, workers=None))
+        # The polls of a planner that is starting have this timeout too.
+        monkeypatch.setattr("retrycheck.service.planner.handle._HANG_TIMEOUT_SECONDS", 0.05)
         try:
             planner._process.suspend()
             wait_until(lambda: planner._process.status() == psutil.STATUS_STOPPED)

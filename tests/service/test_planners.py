@@ -113,12 +113,14 @@ def server(deployment, tmp_path):
     return LoggedServer(deployment, tmp_path / "first").start()
 
 
-def test_large_runs_wait_for_one_cold_load_and_small_runs_pass(deployment, server):
+@pytest.mark.parametrize("run_count", [5, 4 * PLANNER_COUNT], ids=["few", "beyond_planning_slots"])
+def test_large_runs_wait_for_one_cold_load_and_small_runs_pass(deployment, server, run_count):
     deployment.start_workers(server.node)
     server.gate_path.touch()
-    run_ids = [server.client.submit_run(create_large_files()).id for _ in range(5)]
+    run_ids = [server.client.submit_run(create_large_files()).id for _ in range(run_count)]
     wait_until(server.list_loads)
-    assert_proven(server.client, server.client.submit_run(create_unique_files()).id)
+    small_id = server.client.submit_run(create_unique_files()).id
+    assert_proven(server.client, wait_until(lambda: find_ended_run(server.client, [small_id]), 90))
     assert len(server.list_loads()) == 1
     server.gate_path.unlink()
     for run_id in run_ids:

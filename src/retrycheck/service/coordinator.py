@@ -18,7 +18,7 @@ from retrycheck.service.execution import RunExecution
 from retrycheck.service.metrics import Metrics
 from retrycheck.service.peers import PeerMonitor
 from retrycheck.service.planner.handle import InterruptionError
-from retrycheck.service.planner.pool import PlannerPool
+from retrycheck.service.planner.pool import SMALL_MANIFEST_BYTES, PlannerPool, is_large_model
 from retrycheck.service.shares import has_share
 from retrycheck.service.slow_checks import SAMPLE_INTERVAL_SECONDS, SlowCheckTracker
 from retrycheck.service.storage import leases, runs, servers
@@ -205,15 +205,19 @@ class Coordinator:
         executions = [run.execution for run in self._active.values()]
         planner_count = self._planners.planner_count
         capacity = _ACTIVE_RUNS_PER_PLANNER * planner_count
-        run_count = min(
-            _PLANNING_RUNS_PER_PLANNER * planner_count - sum(e.is_planning for e in executions),
-            capacity - len(executions),
-        )
+        manifests = [execution.lease.manifest for execution in executions if execution.is_planning]
+        run_count, max_bytes = _PLANNING_RUNS_PER_PLANNER * planner_count - len(manifests), None
         if run_count <= 0:
+            # Large runs wait for the planners that have their model. The others plan small ones.
+            run_count = _PLANNING_RUNS_PER_PLANNER * self._planners.count_cold_planners()
+            run_count -= sum(not is_large_model(manifest) for manifest in manifests)
+            max_bytes = SMALL_MANIFEST_BYTES
+        if (run_count := min(run_count, capacity - len(executions))) <= 0:
             return None
         counts = Counter(execution.lease.submitter for execution in executions)
         excluded = [s for s, n in counts.items() if not has_share(n, len(executions), capacity)]
-        return Claim(self.identity.id, self.identity.checker_version, run_count, excluded)
+        identity = self.identity
+        return Claim(identity.id, identity.checker_version, run_count, excluded, max_bytes)
 
     def _request_claim(self) -> None:
         if self._may_have_queued_runs and not self._is_claiming and (claim := self._build_claim()):
@@ -228,8 +232,9 @@ class Coordinator:
         elif not self.is_draining:
             for lease in (claimed := claiming.result()):
                 self._start_run(lease)
+            is_filtered = claim.excluded_submitters or claim.max_manifest_bytes is not None
             self._may_have_queued_runs |= len(claimed) == claim.run_count or bool(
-                claim.excluded_submitters and claimed
+                is_filtered and claimed
             )
             self._request_claim()
 

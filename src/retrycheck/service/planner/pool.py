@@ -26,6 +26,7 @@ from retrycheck.service.tasks import TaskSet
 
 # A model with no more manifest pages than this loads quickly on any planner.
 SMALL_PAGE_COUNT = 7
+SMALL_MANIFEST_BYTES = SMALL_PAGE_COUNT * DIGEST_BYTES
 MIN_MEMORY_LIMIT_BYTES = 2**30
 
 # The limit on a planner's memory, as a multiple of what it used with its model just loaded.
@@ -119,6 +120,11 @@ class PlannerPool:
 
     def count_warm_planners(self) -> int:
         return sum(slot.warm_size > 0 for slot in self._slots)
+
+    def count_cold_planners(self) -> int:
+        """Count the planners that get no run of the largest model, because another has it."""
+        sizes = [slot.assigned_size for slot in self._slots]
+        return sum(_is_cold(size, max(sizes)) for size in sizes)
 
     @contextlib.asynccontextmanager
     async def use_planner(

@@ -87,12 +87,13 @@ class Lease(NamedTuple):
 
 
 class Claim(NamedTuple):
-    """A server's request for the next `run_count` runs of the queue."""
+    """A server's request for the next `run_count` runs of the queue, up to a size of model."""
 
     server_id: str
     checker_version: str
     run_count: int
     excluded_submitters: Collection[str] = ()
+    max_manifest_bytes: int | None = None
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -123,6 +124,8 @@ def has_claimable_run(transaction: Transaction, claim: Claim) -> bool:
 
 def _list_claimable_runs(transaction: Transaction, claim: Claim, lock_clause: str) -> list[Row]:
     exclusions = " AND submitter <> ?" * len(claim.excluded_submitters)
+    size_limits = [] if claim.max_manifest_bytes is None else [claim.max_manifest_bytes]
+    exclusions += " AND length(manifest) <= ?" * len(size_limits)
     # A cancelled run shares no job.
     return transaction.query(
         "SELECT id, CASE WHEN is_cancelled = 0 THEN job_key END FROM runs "
@@ -130,6 +133,7 @@ def _list_claimable_runs(transaction: Transaction, claim: Claim, lock_clause: st
         f"ORDER BY queue_rank, submitted_at LIMIT ? {lock_clause}",
         claim.checker_version,
         *claim.excluded_submitters,
+        *size_limits,
         claim.run_count,
     )
 
