@@ -22,7 +22,7 @@
 - **Cost.** Two partitioned searches on a small cluster share its memory.
 - **Not fixed.** On SQLite, a server that is paused in a write keeps the file's lock. Only its death
   releases that, and a server must not kill another. During a cold start, large runs can fill the
-  planning slots until the model is loaded.
+  planning slots until the model is loaded; [a later fix](bug-cold-start-blocks-small-runs.md) ended that.
 - **Test.** `tests/service/test_planners.py`, `tests/service/test_connections.py`,
   `tests/cluster/test_scheduler.py`, `tests/cluster/test_pool.py`
 
@@ -35,3 +35,8 @@ times, for the proof and for the counterexample.
 The simulator's slow link had been lowered from 150,000 to 40,000 bytes a second, at which it is excluded.
 A test now holds the faster link to the same limit of twice the time: it takes 1.39 times, without an exclusion.
 A link of 80,000 takes 2.2 times and is not excluded either, which is an expected failure.
+
+A later attempt judged links when the median machine is stalled for 60% of the time instead of 80%. The test's seed then took 1.66 times.
+Seeds 0 to 5 took 1.44 to 2.28 times at 80,000 bytes a second, and 1.50 to 3.16 at 60,000. In seed 5, whose routes have three hops, the slow
+machine was late toward only two others, below the threshold of three, so it was never excluded. The change would have passed the test and
+left the fault, and its false exclusions on real machines could not be measured, so it was withdrawn. A fix needs the latency of each link in the workers' reports.

@@ -1,5 +1,6 @@
 """The cache of the compiled kernel can be damaged, unwritable or shared."""
 
+import fcntl
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -39,6 +40,15 @@ def test_concurrent_loads_compile_once(tmp_path):
             pool.map(load_cached_object, [tmp_path / "object.o"] * 8, [compile_object] * 8)
         )
     assert (objects, compilations) == ([b"code"] * 8, [b"code"])
+
+
+@pytest.mark.timeout(60)
+def test_load_does_not_wait_for_ever_for_a_compilation_that_is_paused(tmp_path, monkeypatch):
+    monkeypatch.setattr(object_files, "_LOCK_TIMEOUT_SECONDS", 0.1, raising=False)
+    with (path := tmp_path / "object.o").open("ab") as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        assert load_cached_object(path, lambda: b"code") == b"code"
+    assert path.read_bytes() == b""
 
 
 def test_check_needs_no_writable_cache_and_ignores_the_working_directory(tmp_path, monkeypatch):

@@ -7,7 +7,7 @@ import pytest
 
 from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.cluster.partitioned import placement
-from retrycheck.cluster.partitioned.messages import Assignment
+from retrycheck.cluster.partitioned.messages import PEER_DECODER, Assignment
 from retrycheck.cluster.partitioned.routing import Routes, list_peer_addresses
 from retrycheck.cluster.partitioned.settings import Settings
 from tests.support.partitioned import simulated_faults
@@ -133,6 +133,30 @@ def test_a_moderately_slow_link_at_most_doubles_the_time(monkeypatch, bytes_per_
     simulation.run_until(lambda: simulation.stored_checkpoint.partitions)
     simulation.faults.slow_machine_id = "machine-3"
     finish_search(simulation, max_factor=2)
+
+
+@pytest.mark.parametrize(
+    "kind", ["ReplicateChain", "FetchSegments", "SegmentData", "ChainReplicated"]
+)
+def test_checkpoints_continue_after_a_lost_replication_message(monkeypatch, kind):
+    # A save has several segments of this size, so the replica fetches some.
+    simulation = create_simulation(0, peer_timeout_ticks=10, segment_bytes=2**9)
+    send_peer_frame, loss_epochs = simulation.send_peer_frame, []
+
+    def lose_one_message(grant, address, frame):
+        if loss_epochs or type(PEER_DECODER.decode(frame).body).__name__ != kind:
+            send_peer_frame(grant, address, frame)
+        else:
+            loss_epochs.append(simulation.stored_epoch)
+
+    monkeypatch.setattr(simulation, "send_peer_frame", lose_one_message)
+    simulation.run_until(lambda: loss_epochs)
+    state_count = simulation.server.coordinator.get_progress()[0]
+    simulation.run_until(
+        lambda: simulation.stored_checkpoint.state_count > state_count or simulation.records
+    )
+    assert simulation.records is None and loss_epochs == [simulation.stored_epoch]
+    finish_search(simulation)
 
 
 def test_a_death_moves_only_its_own_partitions_copies_and_routes(monkeypatch):

@@ -31,14 +31,17 @@ class Membership:
         self.members: dict[str, Member] = {}
 
     def suspend_worker(self, worker_id: str, cause: SuspensionCause, now: float) -> None:
+        """`unreachable` replaces the other causes, under which epochs still await the worker."""
         member = self.members.get(worker_id)
-        if member is not None and member.suspension_cause is None:
+        replaced_causes = (None, "disk", "slow") if cause == "unreachable" else (None,)
+        if member is not None and member.suspension_cause in replaced_causes:
+            earliest_end = member.suspension_end if member.suspension_cause else now
             member.suspension_cause = cause
             settings = self._settings
             seconds = (
                 settings.slow_suspension_seconds if cause == "slow" else settings.suspension_seconds
             )
-            member.suspension_end = now + seconds * 2**member.suspension_count
+            member.suspension_end = max(now + seconds * 2**member.suspension_count, earliest_end)
             member.suspension_count += 1
 
     def suspend_machines(self, machine_ids: Container[str], now: float) -> None:

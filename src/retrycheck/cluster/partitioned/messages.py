@@ -358,7 +358,10 @@ class StealRequest(Body, frozen=True):
 
 
 class ReplicateChain(Body, frozen=True):
-    """Store the segment `head`, fetch its predecessors, and reply with `ChainReplicated`."""
+    """Store the segment `head`, fetch its predecessors, and reply with `ChainReplicated`.
+
+    A repeat has empty `data`, so the replica fetches `head` too if it lacks it.
+    """
 
     head: bytes
     data: bytes

@@ -47,6 +47,7 @@ class Replication:
         # The first is keyed by the requested segment, and the second by the head.
         self._downloads: dict[bytes, _Transfer] = {}
         self._uploads: dict[bytes, _Transfer] = {}
+        self._upload_tick_counts: dict[bytes, int] = {}
 
     def download_chain(self, head: bytes, source: str, callback: Callable[[], None]) -> None:
         self._continue_download(_Transfer(head, source, callback, _REQUEST_GROWTH_FACTOR**2, False))
@@ -61,12 +62,20 @@ class Replication:
     def get_awaited_peers(self) -> set[str]:
         return {item.peer for item in (*self._downloads.values(), *self._uploads.values())}
 
+    def repeat_overdue_uploads(self, timeout_ticks: int) -> None:
+        """Call this at each tick. A replica that lost a message still answers pings."""
+        counts = self._upload_tick_counts
+        self._upload_tick_counts = {head: counts.get(head, 0) + 1 for head in self._uploads}
+        for head, tick_count in self._upload_tick_counts.items():
+            if tick_count % timeout_ticks == 0:
+                self._port.send_peer_message(self._uploads[head].peer, ReplicateChain(head, b""))
+
     def handle_message(self, sender: str, body: ReplicationBody) -> None:
         send = self._port.send_peer_message
         match body:
             case ReplicateChain(head, data):
                 transfer = _Transfer(head, sender, lambda: send(sender, ChainReplicated(head)))
-                self._continue_download(transfer, head, [data])
+                self._continue_download(transfer, head, [data] if data else [])
             case ChainReplicated(head) if head in self._uploads:
                 self._uploads.pop(head).callback()
             case FetchSegments(digest, count):

@@ -179,6 +179,7 @@ class WorkerEpoch:
         if work is None:
             return
         self._monitor.handle_tick(work.get_awaited_peers() | self._replication.get_awaited_peers())
+        self._replication.repeat_overdue_uploads(self._monitor.timeout_ticks)
         self._busy_disk_ticks += self._pending_job_count > 0 and work.has_started()
         unreachable = tuple(sorted(self._monitor.unreachable))
         step_count = work.step_count + self._job_count

@@ -7,6 +7,7 @@ import logging
 import os
 import subprocess
 import sys
+import time
 from collections.abc import Callable
 from importlib import metadata
 from pathlib import Path
@@ -23,6 +24,9 @@ _DIGEST_BYTES = hashlib.sha256().digest_size
 _GENERIC_PROCESSOR = "generic"
 _VECTOR_PROCESSOR = "x86-64-v3"
 _VECTOR_FEATURES = ("avx", "avx2", "bmi", "bmi2", "f16c", "fma", "lzcnt", "movbe", "xsave")
+# The process that compiles may be paused.
+_LOCK_TIMEOUT_SECONDS = 300.0
+_LOCK_POLL_SECONDS = 0.05
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -74,6 +78,15 @@ def _read_object(path: Path) -> bytes | None:
     return None
 
 
+def _lock_file(descriptor: int) -> None:
+    end_time = time.monotonic() + _LOCK_TIMEOUT_SECONDS
+    while time.monotonic() < end_time:
+        with contextlib.suppress(BlockingIOError):
+            return fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        time.sleep(_LOCK_POLL_SECONDS)
+    raise TimeoutError(f"another process has held its lock for {_LOCK_TIMEOUT_SECONDS:g} s")
+
+
 def load_cached_object(path: Path, compile_object: Callable[[], bytes]) -> bytes:
     """Return the object code that `path` caches. Processes that start together compile once."""
     if object_code := _read_object(path):
@@ -81,7 +94,7 @@ def load_cached_object(path: Path, compile_object: Callable[[], bytes]) -> bytes
     try:
         path.parent.mkdir(parents=True, exist_ok=True)
         with path.open("ab") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
+            _lock_file(file.fileno())
             if not (object_code := _read_object(path)):
                 object_code = compile_object()
                 file.truncate(0)
