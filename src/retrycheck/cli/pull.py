@@ -33,7 +33,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         if os.path.lexists(directory) and any(directory.iterdir()):
             raise CommandError(f"{directory} is not empty; name a new directory", ExitCode.INVALID)
         with open_client(arguments) as client:
-            run_id = arguments.run or client.get_project(arguments.project).run
+            project = arguments.project
+            run_id = arguments.run if project is None else client.get_project(project).run
             files = {} if run_id is None else client.get_files(run_id)
         _write_files(directory, _rename_unscanned_files(files))
     except OSError as error:

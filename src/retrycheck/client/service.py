@@ -9,7 +9,7 @@ import msgspec
 
 from retrycheck.client.compression import iter_decompressed_blocks, join_blocks
 from retrycheck.client.connection import Response
-from retrycheck.client.errors import RefusalError, ServiceError
+from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceError
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS, MAX_LISTED_RUN_COUNT
 from retrycheck.client.protocol import (
     EncodedExcerpt,
@@ -187,6 +187,8 @@ def _quote_name(name: str) -> str:
 
 
 def _get_path(run_id: str) -> str:
+    if not run_id:
+        raise ConfigurationError("the run's identifier is empty")
     return f"/v1/runs/{_quote_name(run_id)}"
 
 
