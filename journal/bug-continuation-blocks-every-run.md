@@ -9,3 +9,17 @@
 - **Cost.** A search at the default bounds that ended between that limit and the deadline is unknown until its operation declares `bounds`.
   Searches at larger bounds still end only at the deadline.
 - **Tests.** `tests/checker/test_state_limit.py`.
+
+## The advice of the unknown
+
+Each edit was applied to the two models that still reach the limit, with `check --jobs 2` on a busy machine.
+
+| Advice | `credit_quote` | `submit_credit` |
+|---|---|---|
+| Publish after the last write | proven in 1 s | not tried |
+| Publish through an outbox in the last transaction | proven in 2 s | The limit moves to its subscriber. With the same edit there, no limit is left after 3 s, and the unknown names a literal `version` |
+| `bounds: {inputs: 2}` | proven in 67 s | no verdict in 400 s |
+| Lower the bounds | unknown: "Raise each bound to its default" | not tried |
+
+The general help for a limit also advised more memory or workers, which no cached limit depends on. It now advises a simpler
+operation, or lower bounds only where they exceed the defaults.

@@ -1,6 +1,7 @@
 """The limit on the states of a search at the default bounds."""
 
 import pytest
+import yaml
 from msgspec.structs import replace
 
 from retrycheck.checker import layers
@@ -31,6 +32,20 @@ def test_search_with_continuation_ends_at_a_cached_limit():
         assert (obligation.verdict, obligation.cause) == ("unknown", "limit")
         assert "30,000,000 states" in obligation.reason
         assert (executor.tasks == []) == is_cached
+
+
+@pytest.mark.parametrize("has_outbox", [False, True])
+def test_edits_that_the_unknown_advises_give_a_proof(tmp_path, has_outbox):
+    name, path = "hazmat_workflow.credit_quote/idempotency", tmp_path / "model.yaml"
+    model = yaml.safe_load(COMPANY_MODEL.with_name("credit_quote.yaml").read_text())
+    (lock,) = model["services"]["hazmat_workflow"]["operations"]["credit_quote"]["steps"]
+    publish = lock["steps"].pop(0)
+    if has_outbox:
+        lock["steps"][0]["transaction"][1]["then"].append(publish | {"outbox": "events"})
+    else:
+        lock["steps"].append(publish)
+    path.write_text(yaml.safe_dump(model, sort_keys=False))
+    assert get_obligations(run_model(load_path(path), select=(name,)))[name].verdict == "proven"
 
 
 def test_own_bounds_lift_the_limit(low_limit, tmp_path):

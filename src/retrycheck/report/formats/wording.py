@@ -26,7 +26,7 @@ _CAUSE_ADVICE = {
     "unreached_step": "Remove the step, or declare the inputs and rows that reach it.",
     "low_bounds": "Raise each bound to its default or above.",
     "no_return": "Look for a step that fails in every attempt, such as arithmetic with null.",
-    "limit": "Lower the bounds, simplify the operation, or give the search more memory or workers.",
+    "limit": "Simplify or split the operation, or lower any bound that is above its default.",
     "cancelled": _RUN_AGAIN,
     "fault": _RUN_AGAIN,
 }
