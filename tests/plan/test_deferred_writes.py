@@ -47,15 +47,7 @@ def test_large_condition_gives_the_hazard(steps):
     assert hazards == {("bank.withdraw", "repeats_test")}
 
 
-@pytest.mark.parametrize(
-    "hop_count",
-    [
-        20,
-        pytest.param(
-            40, marks=pytest.mark.xfail(strict=True, reason="only the short path is followed")
-        ),
-    ],
-)
+@pytest.mark.parametrize("hop_count", [20, 40])
 def test_long_path_beside_a_short_one_gives_the_hazard(hop_count):
     def create_reply(topic, is_final):
         values = {**PUBLISH["values"], "is_final": is_final}

@@ -11,6 +11,8 @@ from retrycheck.plan.slicing import build_requirement_slice
 from retrycheck.search.engine import lower_search
 from retrycheck.semantics.bounds.guard_resets import find_unsearched_reset, list_guard_resets
 from retrycheck.semantics.traces.replay import replay_trace
+from tests.support.bug_cases import BUG_DIRECTORY
+from tests.support.cases import list_mismatches
 from tests.support.kernel_searches import search_all
 from tests.support.models import load_document
 
@@ -140,3 +142,67 @@ def test_a_very_long_reset_needs_a_larger_bound(input_count, is_searched):
         if is_searched
         else (reset.cell, len(reset.operations)) == (("orders", "status"), 6)
     )
+
+
+def write_wide_model(name, directory):
+    """Write the model `name` of tests/bugs with 15 more `if` steps in its first operation."""
+    [source] = BUG_DIRECTORY.glob(f"scenarios/*/{name}_bug.yaml")
+    document = yaml.safe_load(source.read_text())
+    [service] = document["services"].values()
+    operation = next(iter(service["operations"].values()))
+    message = operation.get("request") or document["topics"][operation["subscribe"]]
+    message["fields"]["code"] = "int"
+    steps = operation["steps"]
+    branches = [{"if": f"input.code == {n}", "then": {"return": "skipped"}} for n in range(15)]
+    operation["steps"] = branches + (steps if isinstance(steps, list) else [steps])
+    expectations = [line for line in source.read_text().splitlines() if line.startswith("# expect")]
+    path = directory / source.name
+    path.write_text("\n".join([*expectations, yaml.safe_dump(document)]))
+    return path
+
+
+@pytest.mark.parametrize(
+    "name",
+    ["inbox_after_work", "last_event_id", "reset_by_field", "two_flags_reset", "two_tables_reset"],
+)
+def test_reset_is_found_in_a_wide_operation(name, tmp_path):
+    assert list_mismatches(write_wide_model(name, tmp_path)) == []
+
+
+ESTIMATE_MODEL = """
+services:
+  s:
+    tables:
+      orders:
+        key: id
+        columns: {is_paid: bool, is_locked: bool}
+        initial: present
+      ledger: {key: id, initial: absent}
+    operations:
+      a:
+        request: &request {fields: {id: string, order: string, n: {int: {min: 1}}}, identity: id}
+        steps:
+          transaction:
+            - update: orders
+              key: input.order
+              where: not row.is_paid and not row.is_locked
+              set: {is_paid: true, is_locked: true}
+              as: won
+            - {if: won, then: {insert: ledger, key: fresh()}}
+      b:
+        request: *request
+        steps: {update: orders, key: input.order, where: input.n < 0, set: {is_paid: false}}
+      y: {request: *request, steps: {update: orders, key: input.order, set: {is_paid: false}}}
+      z: {request: *request, steps: {update: orders, key: input.order, set: {is_locked: false}}}
+"""
+
+
+def test_estimate_beyond_the_limit_gives_unknown(tmp_path):
+    """Thirteen peers never clear `is_paid`, and their names sort before `y`, which does."""
+    document = yaml.safe_load(ESTIMATE_MODEL)
+    operations = document["services"]["s"]["operations"]
+    for number in range(12):
+        operations[f"b{number}"] = operations["b"]
+    path = tmp_path / "model.yaml"
+    path.write_text("# expect s.a/idempotency: not_proven\n" + yaml.safe_dump(document))
+    assert list_mismatches(path) == []

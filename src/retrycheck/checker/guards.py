@@ -9,7 +9,11 @@ from retrycheck.model.steps import Call, Publish, Write, iter_steps
 from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.requirements import Bounds
-from retrycheck.semantics.bounds.guard_resets import MAX_RESET_INPUT_COUNT, find_unsearched_reset
+from retrycheck.semantics.bounds.guard_resets import (
+    MAX_RESET_INPUT_COUNT,
+    find_unsearched_reset,
+    list_guard_resets,
+)
 from retrycheck.semantics.properties.checks import build_checks
 
 
@@ -60,6 +64,21 @@ def check_guard_resets(slice_: Slice) -> LocalResult | None:
         f"{'.'.join(filter(None, reset.cell))}, and a search includes at most "
         f"{MAX_RESET_INPUT_COUNT}. Set `bounds.inputs` to {count}, or guard the work with a row "
         "that nothing resets, such as an inbox.",
+    )
+
+
+def check_omitted_resets(slice_: Slice) -> LocalResult | None:
+    """Return an unknown if more sequences may reset a guard than a search includes."""
+    omitted = [reset for reset in list_guard_resets(slice_) if reset.is_omitted]
+    if not omitted:
+        return None
+    longest = omitted[-1]
+    return create_unknown(
+        "low_bounds",
+        f"The search omits {len(omitted)} of the sequences that may reset a guard, such as "
+        f"{'.'.join(filter(None, longest.cell))} by {', '.join(longest.operations)}. Set "
+        f"`bounds.inputs` to {len(longest.operations)}, or guard the work with a row that nothing "
+        "resets, such as an inbox.",
     )
 
 

@@ -7,6 +7,7 @@ from retrycheck.checker.early_inputs import describe_early_reply, find_early_inp
 from retrycheck.checker.guards import (
     check_bounds,
     check_guard_resets,
+    check_omitted_resets,
 )
 from retrycheck.checker.layers import LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.may_loop import MayLoop
@@ -47,6 +48,8 @@ def _check_slice(slice_: Slice, search: LayeredSearch) -> LocalResult:
             result = collector.find_must_findings(unknown_result)
         else:
             result = _find_all_findings(collector, search)
+            if result.verdict == "proven" and (omission := check_omitted_resets(slice_)):
+                result = join_proofs(slice_, omission, result)
     except UnsupportedFeaturesError as error:
         reason = f"No search implements these features together: {error}. Model it without them."
         result = create_unknown("unsupported_feature", reason)

@@ -87,7 +87,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
     | `reads_writes` | a reader | a table or a callee, whose lag changes none of its work |
     | `asks_in_order` | a subscriber | a callee, whose answer no awaited write changes |
-    | `shares_job_key` | a writer of polled rows | a target, to which the poller sends its key |
+    | `shares_job_key` | a sender | a target, to which each poller and each resend sends its key |
     | `scopes_sequence` | a receiver | a `sequence`, which no key has without the whole identity |
     | `is_analyzed` | an operation, whose analysis of hazards raises no error | the same |
     | `invariants` | a writer of a table with an `invariant` | |
@@ -202,7 +202,7 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
         case "reads_writes":
             return f"no lag of {names} changes its work"
         case "shares_job_key":
-            return f"each poller that finishes its job sends {names} the same key"
+            return f"each operation that finishes its job sends {names} the same key"
         case "retries_within":
             return f"{senders} repeats an input for at most {names} s"
         case "returns_value":

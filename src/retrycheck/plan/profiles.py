@@ -3,12 +3,12 @@
 import functools
 import itertools
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from weakref import WeakKeyDictionary
 
 from retrycheck.model.declarations import External, Operation, Service
-from retrycheck.model.expressions import Expression
-from retrycheck.model.steps import Call, Let, Lookup, PrefixRead, Publish, Read, Step
+from retrycheck.model.expressions import Expression, Fresh, InputField
+from retrycheck.model.steps import Call, If, Let, Lookup, PrefixRead, Publish, Read, Step
 from retrycheck.plan.collisions import ProviderKey, is_key_stored
 from retrycheck.plan.continuations import find_continuations
 from retrycheck.plan.data_flows import DataFlow
@@ -19,6 +19,7 @@ from retrycheck.plan.footprints import (
     RowPattern,
     compute_footprint,
     get_input_channel,
+    get_key,
     list_return_statuses,
 )
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis
@@ -62,7 +63,13 @@ class ServiceProfile:
         self.forwarded_topics = {
             name: topics
             for name, operation in operations.items()
-            if operation.topic and (topics := _list_unguarded_topics(operation.steps))
+            if operation.topic
+            and (
+                topics := [
+                    *_list_unguarded_topics(operation.steps),
+                    *self._iter_renewed_topics(operation),
+                ]
+            )
         }
         self._nullable_fields: dict[str, set[str]] = {}
         self._continuations: dict[str, tuple[str, ...]] = {}
@@ -140,6 +147,23 @@ class ServiceProfile:
                 or self._shares_provider_key(operation.name, name, externals)
             )
         )
+
+    def _iter_renewed_topics(self, operation: Operation) -> Iterator[str]:
+        """Yield the topic of each publish that renews the identity, behind an inbox at most."""
+        identity = operation.input.identity
+        for step in self.footprints[operation.name].steps:
+            if isinstance(step, Publish):
+                renewed = {InputField(n) for n in identity if type(step.values.get(n)) is Fresh}
+                flow = self.get_data_flow(operation.name) if renewed else None
+                if flow and all(
+                    not flow.collect_fields([each.condition])
+                    if isinstance(each, If)
+                    else isinstance(each, Let) or not renewed.isdisjoint(get_key(each))
+                    for branch in flow.list_dependencies(step)
+                    if isinstance(branch, If)
+                    for each in (branch, *flow.list_dependencies(branch))
+                ):
+                    yield step.topic
 
     def _shares_provider_key(
         self, first: str, second: str, externals: Mapping[str, External]

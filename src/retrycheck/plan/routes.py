@@ -196,14 +196,20 @@ class RouteFinder:
         return Route(send.operation, send.step.index, key, values, open_guards, route.length + 1)
 
     def iter_called_steps(
-        self, operation: str, list_subscribers: Callable[[str], list[str]] = lambda topic: []
+        self,
+        operation: str,
+        list_subscribers: Callable[[str], list[str]] = lambda topic: [],
+        entries: Iterable[Step] | None = None,
     ) -> Iterator[CalledStep]:
-        """Yield the steps that `operation` can reach: its own, its callees', and subscribers'."""
+        """Yield the steps that `operation` can reach: its own, its callees', and subscribers'.
+
+        `entries` limits its own steps.
+        """
         profile = self.get_profile(operation)
         fields = {
             name: InputField(name) for name in profile.service.operations[operation].input.fields
         }
-        for entry in profile.footprints[operation].steps:
+        for entry in profile.footprints[operation].steps if entries is None else entries:
             pending, visited = [CalledStep(entry, operation, entry, fields)], set()
             for called in pending:
                 yield called

@@ -14,9 +14,11 @@ from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_me
 from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
 from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
+from retrycheck.plan.hazards.resends import Resends
 from retrycheck.plan.hazards.shared_keys import iter_shared_keys
 from retrycheck.plan.hazards.uncommitted_rows import UncommittedRows
 from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.hazards.version_guards import iter_version_guards
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.routes import RouteFinder
@@ -39,6 +41,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
     finder = RouteFinder(relations.profiles, relations.sending_services)
     uncommitted_rows = UncommittedRows(finder)
     remote_marks = RemoteMarks(relations, finder)
+    resends = Resends(relations, finder)
     fault_answers = FaultAnswers(relations)
 
     def has_lagging_read(operation: str) -> bool:
@@ -61,8 +64,10 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
             early_inputs = relations.facts.get(("operations", name, "early_inputs"))
             yield from uncommitted_rows.iter_early_queries(name, early_inputs)
         yield from remote_marks.iter_hazards(name)
+        yield from iter_version_guards(relations, profile, name)
         yield from fault_answers.iter_hazards(profile, name)
         yield from iter_repeated_jobs(relations, finder, name)
+        yield from resends.iter_hazards(name)
         yield from _iter_partial_identities(relations, profile, name)
         yield from iter_shared_lookups(relations, name)
         if len(footprint.externals) > 1:

@@ -98,7 +98,7 @@ class _Race:
             if not is_same_cell(later.cell, cell):
                 race = self._describe_write_skew(later)
             elif self._is_sent:
-                race = self._describe_lost_update(later)
+                race = self._describe_lost_update(later) or self._describe_second_debit(later)
             else:
                 race = (
                     self._describe_second_input(later)
@@ -347,6 +347,28 @@ class _Race:
             f"and {rivals[0]} can change that before {later.stage.name} overwrites it. Add the "
             "difference to `row` there, or send the version that was read and compare it in the "
             "`where` of that write."
+        )
+
+    def _describe_second_debit(self, later: StageWrite) -> str | None:
+        """An amount that is no field or literal, and depends only on the key, is the sent one."""
+        own_writes = self._source.list_own_writes(self._handoff)
+        sent_cells = self._source.collect_cells(self._handoff, is_sent=True)
+        if (
+            later.sign != "-"
+            or not later.amount_origins
+            or not later.amount_origins <= self._key_fields
+            or not self._has_second_input
+            or any(write.cell in sent_cells for write in own_writes)
+            or (
+                later.has_test(self._cell)
+                and not self._find_untested_work(later, is_second_input=True)
+            )
+            or any(map(self._has_shared_key, later.stage.collect_claims(later.step)))
+        ):
+            return None
+        return (
+            f"which {later.stage.name} subtracts only later, so another input can send the same "
+            "amount. Subtract or reserve it in the transaction that reads it."
         )
 
     def _describe_write_skew(self, later: StageWrite) -> str | None:

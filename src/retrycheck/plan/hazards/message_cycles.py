@@ -10,7 +10,7 @@ from retrycheck.schema.requirements import get_service_name
 
 
 def iter_message_cycles(relations: Relations, name: str) -> Iterator[Hazard]:
-    """Only a publish that nothing guards counts, so each turn of the cycle starts the next."""
+    """Only a publish that nothing can stop counts, so each turn of the cycle starts the next."""
     service = get_service_name(name)
     source = relations.profiles[service].footprints[name].input_channel
     for first in relations.profiles[service].forwarded_topics.get(name, ()):

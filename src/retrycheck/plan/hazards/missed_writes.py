@@ -73,6 +73,26 @@ def _is_safe_fallback(
     )
 
 
+def iter_replacements(profile: ServiceProfile, name: str) -> Iterator[tuple[Delete, Insert]]:
+    """Yield each delete with a later insert of its key into a `unique: false` table."""
+    steps = profile.footprints[name].steps
+    for delete in (step for step in steps if isinstance(step, Delete)):
+        if profile.service.tables[delete.table].unique:
+            continue
+        flow = profile.get_data_flow(name)
+        key = list(map(flow.resolve_binding, delete.key))
+        for insert in filter(is_marked_as_work, steps[delete.index :]):
+            if (
+                isinstance(insert, Insert)
+                and insert.table == delete.table
+                and list(map(flow.resolve_binding, insert.key)) == key
+                and flow.can_both_run(delete, insert)
+                and insert.index not in find_conditional_steps(flow.top_steps, delete, True)
+                and not any(_is_serializable(step, delete, insert) for step in steps)
+            ):
+                yield delete, insert
+
+
 def iter_hidden_writes(
     profile: ServiceProfile, name: str
 ) -> Iterator[tuple[Update | Delete, Write]]:

@@ -50,10 +50,10 @@ class Projection(NamedTuple):
 
 
 def can_project(footprint: Footprint) -> bool:
-    """Tell whether a read precedes a write or a publish, or an operation is called."""
+    """Tell whether a read precedes a write or a publish, or the operation sends anything."""
     reads = (s for s in footprint.steps if isinstance(s, Read | PrefixRead | Call) and s.binding)
     start = next((read.index for read in reads), len(footprint.steps))
-    return bool(footprint.callees) or any(
+    return bool(footprint.sends) or any(
         isinstance(step, Write | Publish) and not step.bookkeeping
         for step in footprint.steps[start:]
     )
@@ -94,7 +94,7 @@ def iter_projections(
             if isinstance(work, Write):
                 row = analysis.create_cell(work, EXISTENCE)
                 cells = [cell for cell in cells if _is_same_entity(cell, row)]
-            if not cells or _is_isolated(analysis, reader, work):
+            if not cells or is_isolated(analysis, reader, work):
                 continue
             for write in sorted(analysis.iter_writes(work, reader.index + 1), key=order_write):
                 value = values.get(write.cell.column)
@@ -128,15 +128,12 @@ def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
     """
     first = chains.get_first_stage(name)
     analysis, flow = first.analysis, first.analysis.flow
-    written_tables = {step.table for step in flow.steps if isinstance(step, Write)}
     for publish in (s for s in flow.steps if isinstance(s, Publish) and not s.bookkeeping):
         sources = [
-            (InputField(field), flow.steps[use.step_index], cell)
+            (InputField(field), reader, cell)
             for field, value in publish.values.items()
-            for use in sorted(flow.collect_uses([value]))
-            for cell in analysis.list_cells(use)
-            if cell.column and None not in cell.key
-            if cell.table.partition(".")[2] not in written_tables
+            for reader, cell in _iter_sent_cells(analysis, publish, value)
+            if cell.column and None not in cell.key and not _holds_row(analysis, publish, cell)
         ]
         for stage in chains.list_stages(first, [publish], frozenset(), True) if sources else ():
             for _, step, write, target in stage.iter_writes():
@@ -151,6 +148,31 @@ def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
                         yield Projection(
                             reader, cell, publish, write._replace(cell=target, locks=locks)
                         )
+
+
+def _iter_sent_cells(
+    analysis: AccessAnalysis, publish: Publish, value: Expression
+) -> Iterator[tuple[Step, Cell]]:
+    """Yield each cell from which `value` is read or in which it is stored, after that step."""
+    flow = analysis.flow
+    for use in sorted(flow.collect_uses([value])):
+        yield from ((flow.steps[use.step_index], cell) for cell in analysis.list_cells(use))
+    for step in filter(is_marked_as_work, flow.steps):
+        if isinstance(step, Write) and flow.can_both_run(step, publish):
+            for column, stored in get_assignments(step).items():
+                if stored == value and not isinstance(flow.resolve_binding(value), Constant):
+                    yield step, analysis.create_cell(step, column)
+
+
+def _holds_row(analysis: AccessAnalysis, publish: Publish, cell: Cell) -> bool:
+    """Tell whether the transaction of `publish` writes the row of `cell`, and so locks it."""
+    return any(
+        isinstance(step, Write)
+        and analysis.create_cell(step, cell.column) == cell
+        and analysis.flow.share_transaction(step, publish)
+        and (publish.outbox is not None or step.index < publish.index)
+        for step in analysis.flow.steps
+    )
 
 
 def _get_stored_values(steps: tuple[Step, ...], work: Write | Call) -> dict[str, Expression]:
@@ -240,7 +262,7 @@ def _has_other_literal(analysis: AccessAnalysis, write: CellWrite, others: list[
     )
 
 
-def _is_isolated(analysis: AccessAnalysis, reader: Step, work: Write | Call) -> bool:
+def is_isolated(analysis: AccessAnalysis, reader: Step, work: Write | Call) -> bool:
     """Tell whether one transaction has both steps, and makes a rival wait or abort.
 
     A snapshot aborts it. It waits for a write that has matched the source or the target before.

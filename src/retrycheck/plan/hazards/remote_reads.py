@@ -29,6 +29,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.plan.data_flows import EXISTENCE, DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import Channel, Footprint
+from retrycheck.plan.hazards.aliased_rows import iter_aliased_rows
 from retrycheck.plan.hazards.analyses import get_preconditions
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
 from retrycheck.plan.hazards.cell_accesses import (
@@ -43,12 +44,16 @@ from retrycheck.plan.hazards.cell_accesses import (
 )
 from retrycheck.plan.hazards.chains import Chains
 from retrycheck.plan.hazards.deferred_writes import iter_deferred_writes
+from retrycheck.plan.hazards.early_invalidations import iter_early_invalidations
+from retrycheck.plan.hazards.handoffs import list_writers
+from retrycheck.plan.hazards.late_transitions import LateTransition, iter_late_transitions
 from retrycheck.plan.hazards.missed_writes import (
     can_end_match,
     can_end_miss,
     iter_hidden_writes,
     iter_match_work,
     iter_miss_work,
+    iter_replacements,
 )
 from retrycheck.plan.hazards.preconditions import Preconditions
 from retrycheck.plan.hazards.projections import (
@@ -61,6 +66,7 @@ from retrycheck.plan.hazards.projections import (
 from retrycheck.plan.hazards.provider_replies import iter_provider_replies
 from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
+from retrycheck.plan.hazards.unjudged_reads import ReadBack, iter_read_backs, iter_unjudged_reads
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.locks import describe_lock
@@ -123,6 +129,19 @@ class RemoteReads:
         reporters = list(filter(self._can_report, callees))
         yield from iter_deferred_writes(self._chains, operation, reporters)
         yield from iter_provider_replies(self._chains, operation)
+        yield from iter_aliased_rows(self._chains, profile, operation)
+        yield from iter_early_invalidations(self._chains, profile, operation)
+        for delete, insert in iter_replacements(profile, operation):
+            yield from self._check_replacement(operation, delete, insert)
+        for transition in iter_late_transitions(self._chains, profile, operation):
+            yield self._check_transition(transition)
+        for reader, cell, work, write in iter_unjudged_reads(self._chains, profile, operation):
+            dependent = _DependentWrite(reader, cell, True, work, write, False)
+            analysis = self._get_preconditions(operation).analysis
+            for rival in self._list_rivals(cell):
+                yield from self._check_rival(analysis, dependent, rival)
+        for read_back in iter_read_backs(self._chains, profile, operation):
+            yield self._check_read_back(read_back)
         can_copy = _can_store_copy(profile.footprints[operation])
         matches = list(iter_match_work(profile, operation))
         can_store = can_store_read(profile.footprints[operation])
@@ -288,6 +307,8 @@ class RemoteReads:
             others = (name for name in self._list_rivals(cell) if name != operation.name)
             rivals = (name for name in others if list_writes(name, cell))
             changer = next((name for name in rivals if not list_writes(name, write.cell)), None)
+            if isinstance(work, Publish) and list_writes(operation.name, cell):
+                changer = operation.name
             remedy = (
                 "Store the source's version too, and let the write ignore an older one, or lock "
                 "the written row first."
@@ -308,7 +329,65 @@ class RemoteReads:
                     f"If {changer} changes that meanwhile, and another input of {copier} stores "
                     f"the new value first, the older one stays. {remedy}"
                 )
+                if changer == operation.name:
+                    reason = (
+                        f"It publishes {cell.table}.{cell.column} without a lock on that row, so "
+                        f"an older value can follow a newer one, and stay in {write.cell.table}. "
+                        "Publish through an `outbox` in the transaction of the write, or send a "
+                        "version and let the subscriber ignore an older one."
+                    )
                 yield replace(hazard, reason=reason) if hazard.reason else hazard
+
+    def _check_replacement(self, name: str, delete: Delete, insert: Insert) -> Iterator[Hazard]:
+        """No row lock of the table stops an insert, so only other locks exclude a rival."""
+        analysis = self._get_preconditions(name).analysis
+        write = next(each for each in analysis.iter_writes(insert) if each.kind == "append")
+        dependent = _DependentWrite(delete, write.cell, False, insert, write, False)
+        profile = self._relations.profiles[get_service_name(name)]
+        for rival in list_writers(profile, insert.table):
+            identity = analysis.operation.input.identity if rival == name else None
+            changes = [
+                _remove_row_lock(step, each)
+                for _, step in iter_replacements(profile, rival)
+                for each in self._get_preconditions(rival).get_writes(step)
+                if can_share_row(identity, each.cell, write.cell)
+            ]
+            if changes:
+                hazard = self._create_hazard(analysis, dependent, rival, changes)
+                reason = (
+                    f"Its delete from {insert.table} misses the row that another input of {rival} "
+                    "inserts meanwhile, so both rows stay. Lock a parent row first, or make the "
+                    "key unique and use `on_conflict: update`."
+                )
+                yield replace(hazard, reason=reason) if hazard.reason else hazard
+
+    def _check_read_back(self, read_back: ReadBack) -> Hazard:
+        (stage, step, write, _), read, work = read_back
+        dependent = _DependentWrite(read, write.cell, True, step, write, False)
+        hazard = self._create_hazard(stage.analysis, dependent, stage.name, [write])
+        target = get_step_target(work)
+        reason = (
+            f"It stores a field in {write.cell.table}.{write.cell.column}, and reads it back for "
+            f"{target} in another transaction, when it can hold the value of another input. Use "
+            "the field itself, or keep it in a row under the identity."
+        )
+        return replace(hazard, target=target, reason=hazard.reason and reason)
+
+    def _check_transition(self, late: LateTransition) -> Hazard:
+        """No lock covers the selection of a poller, which precedes its attempt."""
+        read, call, transition, change = late
+        analysis, cell = transition.stage.analysis, transition.write.cell
+        reason = (
+            f"It tests {cell.table}.{cell.column}, and changes it only after the call to "
+            f"{call.target}. In between, {change.stage.name} can set a status that excludes the "
+            "call. Claim the row with a conditional write before the call, or compensate the call "
+            "if the write misses."
+        )
+        if read is None:
+            return Hazard(analysis.operation.name, "repeats_test", call.target, reason)
+        dependent = _DependentWrite(read, cell, False, transition.step, transition.write, False)
+        hazard = self._create_hazard(analysis, dependent, change.stage.name, [change.write])
+        return replace(hazard, target=call.target, reason=hazard.reason and reason)
 
     def _create_hazard(
         self,
@@ -383,6 +462,10 @@ def _remove_absent_lock(flow: DataFlow, work: Step, write: CellWrite) -> CellWri
         isinstance(step, Insert) and step.table == work.table for step in flow.steps[: work.index]
     ):
         return write
+    return _remove_row_lock(work, write)
+
+
+def _remove_row_lock(work: Insert, write: CellWrite) -> CellWrite:
     locks = (lock for lock in write.locks if lock.description != describe_lock(work))
     return write._replace(locks=frozenset(locks))
 

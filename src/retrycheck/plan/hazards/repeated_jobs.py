@@ -1,5 +1,6 @@
 """Pollers that finish the job of an operation, where a callee or a topic hides that."""
 
+import functools
 import itertools
 from collections.abc import Iterator
 
@@ -26,20 +27,16 @@ def iter_repeated_jobs(relations: Relations, finder: RouteFinder, name: str) -> 
     operations = profile.service.operations
     if not profile.footprints[name].callees and not any(each.poll for each in operations.values()):
         return
-
-    def list_subscribers(topic: str) -> list[str]:
-        services = sorted(relations.subscribing_services.get(topic, ()))
-        return [each for s in services for each in relations.profiles[s].subscribers[topic]]
-
     flow, times = profile.get_data_flow(name), map_effect_times(operations[name])
+    get_subscribers = functools.partial(list_subscribers, relations)
     called_steps = list(finder.iter_called_steps(name))
-    for start, poller in _iter_feeding_writes(finder, called_steps):
+    for start, poller in iter_feeding_writes(finder, called_steps):
         ends = (each for each in called_steps if _can_end_match(finder, each, start, poller))
         end_time = max((times[each.entry.index] for each in ends), default=-1)
         if poller.name == name or end_time <= times[start.entry.index]:
             continue
         own, polled = (
-            [c for c in finder.iter_called_steps(each, list_subscribers) if _get_label(finder, c)]
+            [c for c in finder.iter_called_steps(each, get_subscribers) if get_label(finder, c)]
             for each in (name, poller.name)
         )
         # Two routes to one operation are compared at the sends to it.
@@ -52,7 +49,7 @@ def iter_repeated_jobs(relations: Relations, finder: RouteFinder, name: str) -> 
                 not is_searched
                 and shared.isdisjoint((work.operation, other.operation))
                 and times[start.entry.index] < times[work.entry.index] <= end_time
-                and _get_label(finder, work) == _get_label(finder, other)
+                and get_label(finder, work) == get_label(finder, other)
                 and flow.can_both_run(start.entry, work.entry)
                 and not _is_repeat(relations, finder, start, work, other)
             ):
@@ -66,7 +63,12 @@ def iter_repeated_jobs(relations: Relations, finder: RouteFinder, name: str) -> 
                 yield Hazard(name, "shares_job_key", target, reason)
 
 
-def _iter_feeding_writes(
+def list_subscribers(relations: Relations, topic: str) -> list[str]:
+    services = sorted(relations.subscribing_services.get(topic, ()))
+    return [each for s in services for each in relations.profiles[s].subscribers[topic]]
+
+
+def iter_feeding_writes(
     finder: RouteFinder, called_steps: list[CalledStep]
 ) -> Iterator[tuple[CalledStep, Operation]]:
     for called in called_steps:
@@ -99,7 +101,7 @@ def _assigns_polled_column(write: Write, poller: Operation) -> bool:
 def _decide_match(finder: RouteFinder, called: CalledStep, poller: Operation) -> bool | None:
     if poller.poll is None or poller.poll.where is None:
         return True
-    row = _map_row_values(finder, called)
+    row = map_row_values(finder, called)
     known: KnownValues = {
         RowColumn(n): term.value for n, term in row.items() if isinstance(term, Constant)
     }
@@ -107,7 +109,7 @@ def _decide_match(finder: RouteFinder, called: CalledStep, poller: Operation) ->
     return decide_condition(flow, poller.poll.where, known)
 
 
-def _map_row_values(finder: RouteFinder, called: CalledStep) -> dict[str, Term]:
+def map_row_values(finder: RouteFinder, called: CalledStep) -> dict[str, Term]:
     write = called.step
     assert isinstance(write, Write)
     table = finder.get_profile(called.operation).service.tables[write.table]
@@ -115,7 +117,7 @@ def _map_row_values(finder: RouteFinder, called: CalledStep) -> dict[str, Term]:
     return dict(zip(values, finder.resolve_terms(called, values.values()), strict=True))
 
 
-def _get_label(finder: RouteFinder, called: CalledStep) -> object:
+def get_label(finder: RouteFinder, called: CalledStep) -> object:
     """Return the label of a publish or a call that is no bookkeeping, or else `None`."""
     step = called.step
     if not isinstance(step, Publish | Call) or step.bookkeeping:
@@ -145,7 +147,7 @@ def _is_repeat(
         else:
             key = step.key if is_key_stored(external) else ()
         keys.append(finder.resolve_terms(called, key))
-    row = _map_row_values(finder, start)
+    row = map_row_values(finder, start)
     return 0 < len(keys[0]) == len(keys[1]) and all(
         _is_same_part(own, polled, row) for own, polled in zip(*keys, strict=True)
     )

@@ -29,6 +29,7 @@ from retrycheck.semantics.continuations.relations import count_capacity
 MAX_RESET_INPUT_COUNT = 5
 _MAX_JOINT_INPUT_COUNT = 4
 _MAX_ESTIMATE_COUNT = 12
+_MAX_WIDE_ESTIMATE_COUNT = 6
 # The properties that a repeat of a finished input can violate.
 REPEAT_PROPERTIES = (
     "idempotency",
@@ -42,12 +43,14 @@ REPEAT_PROPERTIES = (
 class GuardReset(NamedTuple):
     """`operations` has a sorted name for each input, those of the checked operation included.
 
-    A reset that `is_sequential` is searched only with one attempt at a time.
+    A reset that `is_sequential` is searched only with one attempt at a time. One that
+    `is_omitted` is an estimate beyond the limit on their number, and is not searched.
     """
 
     cell: Cell
     operations: tuple[str, ...]
     is_sequential: bool = False
+    is_omitted: bool = False
 
 
 class _ResetPlan(NamedTuple):
@@ -76,7 +79,7 @@ def list_guard_resets(slice_: Slice) -> list[GuardReset]:
     inbox_steps = _collect_inbox_steps(slice_, planner) if has_inboxes else set()
     stage_counts = _count_unsearched_stages(slice_)
     estimates: dict[tuple[str, ...], GuardReset] = {}
-    joint_plans = () if has_wide_operation(slice_) else _iter_joint_resets(slice_, plans)
+    joint_plans = _iter_joint_resets(slice_, plans)
     for cell, plan, steps, is_sequential, is_estimate in (*plans, *joint_plans):
         if is_sequential and steps <= inbox_steps:
             continue
@@ -84,9 +87,9 @@ def list_guard_resets(slice_: Slice) -> list[GuardReset]:
         names = tuple(sorted(((plan | stages) + checked_inputs).elements()))
         if len(names) > slice_.bounds.inputs and not (is_sequential and names in resets):
             (estimates if is_estimate else resets)[names] = GuardReset(cell, names, is_sequential)
-    if not has_wide_operation(slice_):
-        chosen = _sort_by_length(estimates.keys() - resets.keys())[:_MAX_ESTIMATE_COUNT]
-        resets.update((names, estimates[names]) for names in chosen)
+    max_count = _MAX_WIDE_ESTIMATE_COUNT if has_wide_operation(slice_) else _MAX_ESTIMATE_COUNT
+    for index, names in enumerate(_sort_by_length(estimates.keys() - resets.keys())):
+        resets[names] = estimates[names]._replace(is_omitted=index >= max_count)
     return [resets[names] for names in _sort_by_length(resets)]
 
 
@@ -96,7 +99,7 @@ def _sort_by_length(lists: Iterable[tuple[str, ...]]) -> list[tuple[str, ...]]:
 
 def find_unsearched_reset(slice_: Slice) -> GuardReset | None:
     """Return a reset that no list of inputs includes, because of which a search cannot prove."""
-    resets = list_guard_resets(slice_)
+    resets = (each for each in list_guard_resets(slice_) if not each.is_omitted)
     return next((each for each in resets if len(each.operations) > MAX_RESET_INPUT_COUNT), None)
 
 

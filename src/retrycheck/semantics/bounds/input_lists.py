@@ -6,6 +6,8 @@ from itertools import combinations, islice
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation
+from retrycheck.model.steps import Call, Publish, Write, iter_steps
+from retrycheck.plan.continuations import map_effect_times
 from retrycheck.plan.slices import Slice
 from retrycheck.plan.weak_writes import collect_skew_tables, list_weak_writes
 from retrycheck.plan.widths import has_wide_operation
@@ -64,9 +66,20 @@ def list_narrow_bounds(slice_: Slice) -> list[Bounds]:
         return []
     redelivered = replace(bounds, concurrency=1, retries=0)
     fact = Fact(("operations", slice_.operation.name, "delivery"), "until_acknowledged")
-    if has_wide_operation(slice_) and fact not in slice_.facts:
+    if (
+        has_wide_operation(slice_)
+        and fact not in slice_.facts
+        and _has_one_commit(slice_.operation)
+    ):
         return [redelivered]
     return [redelivered, replace(bounds, concurrency=1, redeliveries=0)]
+
+
+def _has_one_commit(operation: Operation) -> bool:
+    """Tell whether a crash leaves all effects of an attempt or none, as a redelivery finds them."""
+    times = map_effect_times(operation)
+    effects = (s for s in iter_steps(operation.steps) if isinstance(s, Write | Publish | Call))
+    return len({times[step.index] for step in effects}) <= 1
 
 
 def _has_repeats(slice_: Slice) -> bool:
@@ -74,7 +87,7 @@ def _has_repeats(slice_: Slice) -> bool:
 
 
 def _list_resets(slice_: Slice) -> list[GuardReset]:
-    resets = list_guard_resets(slice_)
+    resets = (each for each in list_guard_resets(slice_) if not each.is_omitted)
     return [each for each in resets if len(each.operations) <= MAX_RESET_INPUT_COUNT]
 
 

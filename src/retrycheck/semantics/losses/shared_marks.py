@@ -91,8 +91,11 @@ def iter_rivals(slice_: Slice) -> Iterator[Rival]:
             marks = tuple(
                 (own.step.index, mark.step.index)
                 for own, mark in product(own_marks, _list_marks(convert_poller(slice_, peer)))
-                if _can_be_confused(own, mark, relation)
-                if relation != "same key" or _is_shared_inbox(operation, own, peer, mark)
+                if (
+                    _is_shared_inbox(operation, own, peer, mark)
+                    if relation == "same key"
+                    else _can_be_confused(own, mark, relation)
+                )
             )
             if relation == "same message":
                 marks += tuple(_iter_foreign_tests(operation, peer))
@@ -248,6 +251,33 @@ def _can_be_confused(own: _Mark, other: _Mark, relation: Relation) -> bool:
     return (are_inserts or bool(names)) and not is_different
 
 
+def _are_opposite_entries(operation: Operation, own: _Mark, peer: Operation, other: _Mark) -> bool:
+    """Tell whether two operations insert one ledger row, and move an amount in opposite directions.
+
+    A credit and a debit are both owed, so neither row is a claim that the first is meant to win.
+    """
+    if peer is operation or any(map(_are_different_literals, own.key, other.key)):
+        return False
+    if not (isinstance(own.step, Insert) and isinstance(other.step, Insert)):
+        return False
+    own_signs, other_signs = _map_signs(operation, own), _map_signs(peer, other)
+    return any(signs.isdisjoint(other_signs.get(c, signs)) for c, signs in own_signs.items())
+
+
+def _map_signs(operation: Operation, entry: _Mark) -> dict[tuple[str, str], set[str]]:
+    """Return the operators of the increments and of the values of `entry`, by table and column."""
+    signs: dict[tuple[str, str], set[str]] = {
+        (entry.step.table, column): {getattr(value, "operator", "+")}
+        for column, value in entry.values.items()
+        if isinstance(value, InputField) or getattr(value, "operator", None) == "-"
+    }
+    for mark in _list_marks(operation):
+        for column, value in mark.values.items():
+            if isinstance(value, Binary) and isinstance(value.left, RowColumn | BindingMember):
+                signs.setdefault((mark.step.table, column), set()).add(value.operator)
+    return signs
+
+
 def _is_shared_inbox(operation: Operation, own: _Mark, peer: Operation, other: _Mark) -> bool:
     """Tell whether two inputs are deduplicated by a row that is named after their entity."""
     names, other_names = (
@@ -256,7 +286,10 @@ def _is_shared_inbox(operation: Operation, own: _Mark, peer: Operation, other: _
     has_no_data = all(isinstance(value, Fresh) for value in own.values.values())
     is_inbox = own.step.bookkeeping and other.step.bookkeeping
     is_inbox |= isinstance(own.step, Insert) and has_no_data
-    if not (is_inbox and names and names == other_names):
+    if own.step.table != other.step.table or not names or names != other_names:
+        return False
+    is_inbox = is_inbox and _can_be_confused(own, other, "same key")
+    if not (is_inbox or _are_opposite_entries(operation, own, peer, other)):
         return False
     if any(is_barrier(iter_steps(o.steps), m.step) for o, m in ((operation, own), (peer, other))):
         return False

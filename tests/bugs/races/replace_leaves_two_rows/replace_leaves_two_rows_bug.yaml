@@ -1,6 +1,5 @@
 # Two requests replace the one recipient of an order. The second delete misses the new row, so two remain.
 # expect shop.replace/race_freedom: not_proven
-# expected failure: a delete and an insert on a `unique: false` table leave two rows
 services:
   shop:
     tables:

@@ -1,0 +1,173 @@
+"""Work that is sent again under another key: see "Resends" in docs/dependencies.md."""
+
+import functools
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+
+from retrycheck.model.expressions import Binary, BindingMember, Expired, RowColumn, iter_nodes
+from retrycheck.model.steps import (
+    Call,
+    Lookup,
+    Step,
+    TableStatement,
+    Write,
+    get_step_target,
+    iter_steps,
+)
+from retrycheck.plan.collisions import is_key_stored
+from retrycheck.plan.footprints import is_send
+from retrycheck.plan.hazards.cell_accesses import get_assignments
+from retrycheck.plan.hazards.remote_marks import is_guarded_by
+from retrycheck.plan.hazards.repeated_jobs import (
+    get_label,
+    iter_feeding_writes,
+    list_subscribers,
+    map_row_values,
+)
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.index import Relations
+from retrycheck.plan.reachability import UNLISTED_VALUE, collect_reached_steps
+from retrycheck.plan.routes import CalledStep, RouteFinder
+from retrycheck.plan.terms import LocalValue, Term, substitute_term
+from retrycheck.schema.requirements import get_service_name
+
+_Fields = Mapping[str, Term] | None
+
+
+class Resends:
+    def __init__(self, relations: Relations, finder: RouteFinder) -> None:
+        self._relations = relations
+        self._finder = finder
+
+    def iter_hazards(self, name: str) -> Iterator[Hazard]:
+        if self._finder.get_profile(name).footprints[name].sends:
+            yield from self._iter_fallbacks(name)
+            yield from self._iter_sweepers(name)
+
+    def _iter_fallbacks(self, name: str) -> Iterator[Hazard]:
+        profile = self._finder.get_profile(name)
+        for call in profile.footprints[name].steps:
+            if not isinstance(call, Call) or call.on_timeout is None or call.bookkeeping:
+                continue
+            flow = profile.get_data_flow(name)
+            outcome = BindingMember(call.binding or "", "outcome")
+            after_timeout, after_reply = (
+                collect_reached_steps(flow, {outcome: value}, call)
+                for value in ("timeout", UNLISTED_VALUE)
+            )
+            indexes = after_timeout - after_reply | {s.index for s in iter_steps(call.on_timeout)}
+            for send in filter(is_send, (flow.steps[index] for index in sorted(indexes))):
+                for repeat in self._iter_duplicates(name, call, name, send, None):
+                    yield _create_hazard(name, f"If its call of {call.target} times out", repeat)
+
+    def _iter_sweepers(self, name: str) -> Iterator[Hazard]:
+        """A sweeper that waits for `expired()` cannot know whether the first send took effect."""
+        finder, profile = self._finder, self._finder.get_profile(name)
+        if not any(each.poll for each in profile.service.operations.values()):
+            return
+        flow, own_steps = profile.get_data_flow(name), self._list_own_steps(name)
+        for start, poller in iter_feeding_writes(finder, own_steps):
+            where = poller.poll and poller.poll.where
+            if poller.name == name or not where or Expired() not in iter_nodes([where]):
+                continue
+            row = map_row_values(finder, start)
+            for first in own_steps:
+                if not is_send(first.step) or not flow.can_both_run(start.step, first.step):
+                    continue
+                for second in self._list_own_steps(poller.name):
+                    if (label := get_label(finder, first)) and label == get_label(finder, second):
+                        cause = f"If {poller.name} sends to {get_step_target(first.step)} again"
+                        for repeat in self._iter_duplicates(
+                            name, first.step, poller.name, second.step, row
+                        ):
+                            yield _create_hazard(name, cause, repeat)
+
+    def _list_own_steps(self, name: str) -> list[CalledStep]:
+        return [each for each in self._finder.iter_called_steps(name) if each.step is each.entry]
+
+    def _iter_duplicates(
+        self, name: str, first: Step, sender: str, second: Step, fields: _Fields
+    ) -> Iterator[CalledStep]:
+        """Yield the work behind `second`, of `sender`, that adds to equal work behind `first`.
+
+        `fields` is the input of `sender` in terms of that of `name`, unless the two are one.
+        """
+        repeats = self._map_work(sender, second)
+        for label, originals in self._map_work(name, first).items() if repeats else ():
+            for repeat in repeats.get(label, ()):
+                if not any(self._is_absorbed(each, repeat, fields) for each in originals):
+                    yield repeat
+
+    def _map_work(self, name: str, entry: Step) -> dict[str, list[CalledStep]]:
+        """Return the calls of externals and the increments to which `entry` leads, by label."""
+        work: dict[str, list[CalledStep]] = defaultdict(list)
+        get_subscribers = functools.partial(list_subscribers, self._relations)
+        for called in self._finder.iter_called_steps(name, get_subscribers, [entry]):
+            step = called.step
+            if not isinstance(step, Call | Write) or step.bookkeeping or step.compensates:
+                continue
+            if isinstance(step, Write):
+                service = get_service_name(called.operation)
+                for column, value in get_assignments(step).items():
+                    if isinstance(value, Binary) and value.left == RowColumn(column):
+                        amount = self._finder.resolve_terms(called, [value.right])
+                        label = service, step.table, column, value.operator, amount
+                        work[repr(label)].append(called)
+            elif not step.calls_operation and (
+                self._relations.externals[step.target].idempotency in ("none", "by_key")
+            ):
+                work[repr(get_label(self._finder, called))].append(called)
+        return work
+
+    def _is_absorbed(self, original: CalledStep, repeat: CalledStep, fields: _Fields) -> bool:
+        """Tell whether the two share an input, a provider key, or a row that guards them."""
+        return any(
+            scope == other_scope
+            and len(key) == len(other_key)
+            and all(
+                _can_be_equal(part, other if fields is None else substitute_term(other, fields))
+                for part, other in zip(key, other_key, strict=True)
+            )
+            for scope, key in self._iter_keys(original)
+            for other_scope, other_key in self._iter_keys(repeat)
+        )
+
+    def _iter_keys(self, called: CalledStep) -> Iterator[tuple[object, tuple[Term, ...]]]:
+        """Yield each key that can deduplicate the work of `called`, after what holds that key."""
+        finder, name, work = self._finder, called.operation, called.step
+        profile = finder.get_profile(name)
+        flow, identity = (
+            profile.get_data_flow(name),
+            profile.service.operations[name].input.identity,
+        )
+        yield ("operation", name), tuple(called.fields[field] for field in identity)
+        if isinstance(work, Call) and work.key:
+            key = finder.resolve_terms(called, work.key)
+            has_lookup = any(isinstance(step, Lookup) for step in flow.list_dependencies(work))
+            is_stored = is_key_stored(self._relations.externals[work.target])
+            if is_stored or has_lookup or work is called.entry:
+                yield ("external", work.target), key
+        for step in flow.steps:
+            if isinstance(step, TableStatement) and is_guarded_by(flow, work, step.table):
+                yield (
+                    (profile.service.name, "table", step.table),
+                    finder.resolve_terms(called, step.key),
+                )
+
+
+def _can_be_equal(first: Term, second: Term) -> bool:
+    """A value that is read can be the key that the other operation has stored."""
+    return first == second or any(
+        isinstance(term, LocalValue) and isinstance(term.expression, BindingMember)
+        for term in (first, second)
+    )
+
+
+def _create_hazard(name: str, cause: str, repeat: CalledStep) -> Hazard:
+    target = get_step_target(repeat.step)
+    reason = (
+        f"{cause}, the first send can have taken effect, and {repeat.operation} repeats the work "
+        f"on {target} under another key. Keep the key of the first send. If the two are different "
+        "work, give them different literals in `values`."
+    )
+    return Hazard(name, "shares_job_key", target, reason)

@@ -1,0 +1,224 @@
+"""Work that a version guard skips, although no newer input replaces it.
+
+See "Version guards" in docs/dependencies.md.
+"""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from retrycheck.model.expressions import Binary, BindingMember, Expression, InputField, RowColumn
+from retrycheck.model.steps import Call, Insert, Return, Update, Write, get_step_target
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.hazards.cell_accesses import get_assignments
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.index import Relations
+from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.routing_keys import find_nullable_field
+from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
+
+_ORDER_OPERATORS = ("<", "<=", ">", ">=")
+# The broker assigns such a field, so it increases within the topic whatever `publish_order` is.
+_TOPIC_POSITION = re.compile(r".*(offset|position|index|lsn)", re.IGNORECASE)
+
+
+class _VersionGuard(NamedTuple):
+    """`write` stores `field` in `column`. `guarded_writes` run only if that field is newer."""
+
+    flow: DataFlow
+    write: Write
+    column: str
+    field: str
+    guarded_writes: list[Write]
+
+    def map_assignments(self) -> dict[tuple[str, str], Expression]:
+        """Return what `guarded_writes` assign apart from the version, by table and column."""
+        return {
+            (step.table, column): value
+            for step in self.guarded_writes
+            for column, value in get_assignments(step).items()
+            if (step.table, column) != (self.write.table, self.column)
+        }
+
+
+def iter_version_guards(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    """A request that has several statuses can tell its caller that it was skipped."""
+    footprint = profile.footprints[name]
+    if profile.service.operations[name].poll or (
+        footprint.is_request
+        and any(isinstance(step, Return) and step.status != "ok" for step in footprint.steps)
+    ):
+        return
+    for guard in _iter_guards(profile, name):
+        skip = f"A newer {guard.write.table}.{guard.column} makes it skip a late input"
+        for target in map(get_step_target, _iter_unreplaced_work(relations, guard)):
+            reason = (
+                f"{skip}, whose work on {target} the newer one does not replace. Deduplicate with "
+                "an inbox row, or `fail` unless the version is the next one."
+            )
+            yield _create_hazard(relations, profile, name, guard, target, reason)
+        for peer, (table, column) in _iter_partial_updates(profile, guard):
+            reason = (
+                f"{skip}, although an input of {peer} raises that version without setting "
+                f"{table}.{column}. Keep a version for each part, or send the whole row."
+            )
+            if peer == name:
+                yield _create_hazard(relations, profile, name, guard, table, reason)
+            else:
+                yield Hazard(name, "owns_marks", table, reason)
+
+
+def _iter_guards(profile: ServiceProfile, name: str) -> Iterator[_VersionGuard]:
+    writes = [s for s in profile.footprints[name].steps if isinstance(s, Insert | Update)]
+    computed_fields = profile.footprints[name].field_uses.computed
+    for write in writes:
+        for column, value in get_assignments(write).items():
+            flow = profile.get_data_flow(name)
+            field = flow.resolve_value(value)
+            if not isinstance(field, InputField) or field.name not in computed_fields:
+                continue
+            if _needs_newer_version(flow, write, column, field):
+                guarded_writes: list[Write] = [
+                    step
+                    for step in writes
+                    if not step.bookkeeping
+                    and flow.can_both_run(step, write)
+                    and _needs_newer_version(flow, step, column, field)
+                ]
+                yield _VersionGuard(flow, write, column, field.name, guarded_writes)
+
+
+def _needs_newer_version(
+    flow: DataFlow, work: Write | Call, column: str, field: InputField
+) -> bool:
+    """Tell whether `work` depends on the order of `column` and `field`, and on no test of a gap.
+
+    Such a test computes with one of the two, or equates `column` with another field.
+    """
+    statements = (s for s in (work, *flow.list_dependencies(work)) if isinstance(s, Write))
+    conditions = [*flow.list_conditions(work), *(s.where for s in statements if s.where)]
+    is_ordered = False
+    for node in flow.iter_nodes(conditions):
+        if isinstance(node, Binary):
+            sides = [flow.resolve_binding(side) for side in (node.left, node.right)]
+            has_column = any(
+                side == RowColumn(column)
+                or (isinstance(side, BindingMember) and side.member == column)
+                for side in sides
+            )
+            has_other_field = any(isinstance(s, InputField) and s != field for s in sides)
+            if node.operator in ("+", "-") and (has_column or field in sides):
+                return False
+            if node.operator in ("==", "!=") and has_column and has_other_field:
+                return False
+            is_ordered |= node.operator in _ORDER_OPERATORS and has_column and field in sides
+    return is_ordered
+
+
+def _iter_unreplaced_work(relations: Relations, guard: _VersionGuard) -> Iterator[Write | Call]:
+    """Yield the increments, and the writes and calls under a key that a newer input need not have.
+
+    If the guard keeps the newest fields of its entity, only a field that the write of the version
+    adds counts. Other work is taken to concern the changes that are applied.
+    """
+    flow = guard.flow
+    key_fields = flow.collect_fields(guard.write.key) | {guard.field}
+    keeps_fields = any(
+        flow.collect_fields([value]) - key_fields and not _is_increment(flow, column, value)
+        for step in guard.guarded_writes
+        if flow.collect_fields(step.key) <= key_fields
+        for column, value in get_assignments(step).items()
+    )
+    for write in guard.guarded_writes:
+        amounts = [v for c, v in get_assignments(write).items() if _is_increment(flow, c, v)]
+        if (
+            write is guard.write and flow.collect_fields(amounts)
+            if keeps_fields
+            else amounts or not flow.collect_fields(write.key) <= key_fields
+        ):
+            yield write
+    for call in () if keeps_fields else filter(is_marked_as_work, flow.steps):
+        if (
+            isinstance(call, Call)
+            and not call.calls_operation
+            and relations.externals[call.target].idempotency != "read_only"
+            and not flow.collect_fields(call.key) <= key_fields
+            and _needs_newer_version(flow, call, guard.column, InputField(guard.field))
+        ):
+            yield call
+
+
+def _is_increment(flow: DataFlow, column: str, value: Expression) -> bool:
+    """An amount that uses another stored value is a difference, which the newer input includes."""
+    stored = {n for n in flow.iter_nodes([value]) if isinstance(n, RowColumn | BindingMember)}
+    names = [node.name if isinstance(node, RowColumn) else node.member for node in stored]
+    return names == [column] and getattr(flow.resolve_binding(value), "operator", "") in ("+", "-")
+
+
+def _iter_partial_updates(
+    profile: ServiceProfile, guard: _VersionGuard
+) -> Iterator[tuple[str, tuple[str, str]]]:
+    """Yield each operation that sets other columns under the version, with a column that it omits.
+
+    One that sets only a subset of the columns, as a tombstone does, replaces the row.
+    """
+    own = guard.map_assignments()
+    copied = [column for column, value in own.items() if guard.flow.collect_fields([value])]
+    for peer in sorted({writer for writer, _ in profile.table_writers[guard.write.table]}):
+        for other in _iter_guards(profile, peer) if copied else ():
+            if (other.write.table, other.column) == (guard.write.table, guard.column):
+                assigned = other.map_assignments()
+                if other.flow.collect_fields(v for c, v in assigned.items() if c not in own):
+                    yield from ((peer, column) for column in copied if column not in assigned)
+
+
+def _create_hazard(
+    relations: Relations,
+    profile: ServiceProfile,
+    name: str,
+    guard: _VersionGuard,
+    target: str,
+    reason: str,
+) -> Hazard:
+    """Return a hazard that holds if the facts run the inputs of a row one by one and in order."""
+    operation, facts = profile.service.operations[name], relations.facts
+    if operation.topic is None:
+        return Hazard(name, "owns_marks", target, reason)
+    key = set(map(guard.flow.resolve_value, guard.write.key))
+
+    def is_row_key(value: FactValue | None) -> bool:
+        return (
+            isinstance(value, KeyFields)
+            and key.issuperset(map(InputField, value.key))
+            and not find_nullable_field(operation, value)
+        )
+
+    pool = facts.get(("operations", name, "pool"))
+    required: dict[FactPath, FactValue | None] = {
+        ("topics", operation.topic, "ordering"): "total",
+        ("operations", name, "after_failure"): "block",
+        ("operations", name, "routing"): "single_member",
+        ("operations", name, "pool"): pool,
+    }
+    if not _TOPIC_POSITION.fullmatch(guard.field):
+        required[_get_publish_order_path(relations, operation.topic)] = "preserved"
+    if isinstance(pool, str):
+        required["pools", pool, "concurrency"] = 1
+    declared = {path: value for path in required if (value := facts.get(path)) is not None}
+    if not all(value == required[path] or is_row_key(value) for path, value in declared.items()):
+        return Hazard(name, "owns_marks", target, reason)
+    if missing_facts := tuple(path for path in required if path not in declared):
+        return Hazard(name, "owns_marks", target, reason, missing_facts)
+    return Hazard(name, "owns_marks", target, "", (), tuple(Fact(*e) for e in declared.items()))
+
+
+def _get_publish_order_path(relations: Relations, topic: str) -> FactPath:
+    """Return the fact that says whether messages reach `topic` in the order of production."""
+    sources = relations.topic_sources[topic]
+    if len(sources.outboxes) == 1 and not sources.has_direct_publisher:
+        path: FactPath = ("outboxes", sources.outboxes[0], "ordering")
+        if relations.facts.get(path) is not None:
+            return path
+    return "topics", topic, "publish_order"
