@@ -10,6 +10,11 @@ violation still fails it at once.
 
 Seeds 7001567 (a trace of the solver) and 7310688 (the rules) no longer fail.
 
-Seed 6001774 has a counter in a table with `retention`. The interpreter keeps a copy of the table's changed rows for
-its measure of progress, also of rows that have expired, while the kernel keeps each row's value before its change.
-That probably explains the 78 further states, but it is not confirmed, and the seed is an expected failure.
+Seeds 6001774 and 6000229 were bugs: see bug-counter-rows-after-expiry.md and bug-solver-refusal-ends-search.md.
+
+With seed 7000837, both searches end at the same limit, so their reached steps need not be equal. The test was wrong, and now compares
+them only for exhaustive searches.
+
+With seed 6000093, the plain search meets a violation after 1,351 states, and independence alone exceeds the budget of 2 GiB. The likely cause is
+that it explores a large space in another order, but that is not confirmed. The seed still fails. It has no expected failure, which
+would take 40 s and that memory.

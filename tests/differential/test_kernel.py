@@ -210,6 +210,5 @@ def test_upsert_that_ignores_its_values_is_caught(monkeypatch):
         compare_focused_slices("upserts")
 
 
-@pytest.mark.xfail(strict=True, raises=DisagreementError, reason="the kernel has fewer states")
 def test_counter_in_an_expiring_table_has_equal_states():
     assert compare_random_model(6_001_774)["states"]

@@ -226,7 +226,7 @@ def test_partitioned_leaves_and_their_subtasks_cover_every_list(monkeypatch, see
             replay_trace(slice_, "may", trace)
         elif expected.find_violation():  # Random walks can meet a limit before the violation.
             assert any(record.summary.limit for record in actual.records), seed
-        else:
+        elif is_exhaustive(expected):  # A limit ends the two searches at different states.
             assert actual.collect_reached_steps() == expected.collect_reached_steps(), seed
             assert actual.collect_repeats() == expected.collect_repeats(), seed
         compared_count += 1

@@ -206,3 +206,16 @@ def test_estimate_beyond_the_limit_gives_unknown(tmp_path):
     path = tmp_path / "model.yaml"
     path.write_text("# expect s.a/idempotency: not_proven\n" + yaml.safe_dump(document))
     assert list_mismatches(path) == []
+
+
+def test_kernel_searches_the_reset_of_a_wide_slice_that_the_solver_refuses(tmp_path):
+    """Databases differ on the rows of `notes`, which one attempt appends and another deletes."""
+    path = write_wide_model("two_flags_reset", tmp_path)
+    document = yaml.safe_load(path.read_text())
+    service = document["services"]["b"]
+    service["tables"]["notes"] = {"key": "id", "unique": False, "bookkeeping": True}
+    for name, statement in (("refund", "insert"), ("unlock", "delete")):
+        operation = service["operations"][name]
+        operation["steps"] = [operation["steps"], {statement: "notes", "key": "all"}]
+    path.write_text("# expect b.charge/idempotency: disproven\n" + yaml.safe_dump(document))
+    assert list_mismatches(path) == []

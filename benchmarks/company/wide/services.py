@@ -91,7 +91,12 @@ def _get_proofs(aggregate: WideAggregate) -> dict[str, str]:
     handler = aggregate.handler_names[0]
     obligations = [f"{handler}/{name}" for name in get_added_requirements(aggregate)]
     obligations += [f"{name}/{default}" for name in operations for default in DEFAULT_PROPERTIES]
-    return {f"{SERVICE_NAME}.{obligation}": "proven" for obligation in obligations}
+    verdicts = {f"{SERVICE_NAME}.{obligation}": "proven" for obligation in obligations}
+    # A version guard skips the increments of a late input, which a hazard can report.
+    for name in aggregate.handler_names if aggregate.design == "version_guard" else ():
+        if (obligation := f"{SERVICE_NAME}.{name}/recoverability") in verdicts:
+            verdicts[obligation] = "not_disproven"
+    return verdicts
 
 
 def _can_do_work(steps: list[Step], tables: dict[str, Any]) -> bool:

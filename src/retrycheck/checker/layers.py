@@ -19,6 +19,7 @@ from retrycheck.plan.widths import has_wide_operation
 from retrycheck.schema.traces import Semantics
 from retrycheck.search.decoding import UNREALIZED_ROWS_LIMIT
 from retrycheck.search.features import KERNEL_FEATURES
+from retrycheck.semantics.execution.ambiguous_reads import AmbiguousReads, find_ambiguous_reads
 from retrycheck.semantics.features import INTERPRETER_FEATURES
 from retrycheck.solver.features import SOLVER_FEATURES
 
@@ -101,7 +102,11 @@ class LayeredSearch:
         last = _DEFAULT_LIMITS if is_capped else full
         features = collect_features(slice_)
         unknown_to_kernel = features - (KERNEL_FEATURES & INTERPRETER_FEATURES)
-        if not (self._use_solver and features <= SOLVER_FEATURES & INTERPRETER_FEATURES):
+        if not (
+            self._use_solver
+            and features <= SOLVER_FEATURES & INTERPRETER_FEATURES
+            and (unknown_to_kernel or find_ambiguous_reads(slice_) == AmbiguousReads())
+        ):
             if unknown_to_kernel:
                 raise UnsupportedFeaturesError(unknown_to_kernel)
             is_limited = has_setup_inputs or _has_small_bounds(slice_)

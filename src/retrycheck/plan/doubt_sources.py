@@ -3,12 +3,13 @@
 from collections.abc import Iterator
 
 from retrycheck.model.declarations import FieldType
-from retrycheck.model.expressions import Constant, InputField
-from retrycheck.model.steps import Call, If, PrefixRead, Read, Return, Write
+from retrycheck.model.expressions import Constant, Exists, InputField, Unary, iter_nodes
+from retrycheck.model.steps import Call, If, Insert, PrefixRead, Read, Return, Update, Write
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.doubts import Doubt
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
+from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps, collect_statuses
@@ -39,6 +40,9 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
             yield Doubt(name, "changes_status", callee, writer)
         for status in _collect_excluded_statuses(profile, name, owners[callee], callee):
             yield Doubt(name, "excludes_status", callee, status)
+    for branch in (step for step in footprint.steps if isinstance(step, If)):
+        if table := _find_upserted_table(branch):
+            yield Doubt(name, "upserts_row", table)
     channel, service = footprint.input_channel, profile.service.name
     if (
         channel.is_topic
@@ -47,6 +51,22 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
         and list(relations.sending_services[channel]) == [service]
     ):
         yield Doubt(name, "follows_publish", channel.name, publishers[0])
+
+
+def _find_upserted_table(branch: If) -> str | None:
+    """Return the table if `branch` only chooses, by `exists`, between an update and its upsert."""
+    match (*branch.then_steps, *branch.else_steps):
+        case (Update() as update, Insert() as upsert) | (Insert() as upsert, Update() as update):
+            if (
+                len(branch.then_steps) == 1
+                and all(isinstance(n, Exists | Unary) for n in iter_nodes([branch.condition]))
+                and (update.table, update.key) == (upsert.table, upsert.key)
+                and update.where is upsert.where is None
+                and update.assignments == get_assignments(upsert)
+                and all(isinstance(v, Constant | InputField) for v in update.assignments.values())
+            ):
+                return update.table
+    return None
 
 
 def _iter_status_writers(profile: ServiceProfile, name: str) -> Iterator[str]:

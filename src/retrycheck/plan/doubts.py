@@ -14,6 +14,8 @@ from retrycheck.schema.traces import Segment
 from retrycheck.schema.values import Value
 
 _TABLE_EVENTS = ("read", "insert", "update", "delete")
+# The violations that the choice between two equivalent statements can cause.
+_CHOICE_CODES = ("stale-read", "lost-work")
 
 
 class Doubt(Value, frozen=True, order=True):
@@ -26,11 +28,17 @@ class Doubt(Value, frozen=True, order=True):
     | `changes_status` | a callee | another operation, whose write can change its status |
     | `excludes_status` | a callee | a status that no request of `operation` can get |
     | `follows_publish` | the topic of `operation` | its only publisher |
+    | `upserts_row` | a table, to which two branches make the same write | |
     """
 
     operation: str
     kind: Literal[
-        "writes_table", "does_no_work", "changes_status", "excludes_status", "follows_publish"
+        "writes_table",
+        "does_no_work",
+        "changes_status",
+        "excludes_status",
+        "follows_publish",
+        "upserts_row",
     ]
     target: str
     subject: str = ""
@@ -98,6 +106,12 @@ def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
                 return (
                     f"But the message arrives before {subject}, its only publisher, has sent it. "
                     f"Let {doubt.operation} `fail` until the rows of the publisher exist."
+                )
+        case "upserts_row":
+            if segment.violation.target == target and segment.violation.code in _CHOICE_CODES:
+                return (
+                    f"But its update and its upsert of {target} store the same values, so the "
+                    "read that chooses between them may not matter. Model the upsert alone."
                 )
         case _:
             assert_never(doubt.kind)

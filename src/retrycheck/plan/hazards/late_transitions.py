@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import Call, Read, Update, Write
+from retrycheck.plan.continuations import collect_polled_columns
 from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.hazards.cell_accesses import can_overlap
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
@@ -40,7 +41,7 @@ def iter_late_transitions(
             or call.bookkeeping
             or call.index in compensated
             or externals[call.target].idempotency not in ("none", "by_key")
-            or not any(isinstance(step, Update) for step in steps[call.index :])
+            or not _precedes_update(profile, name, call)
         ):
             continue
         stage, writes = chains.get_first_stage(name), chains.list_writes(name)
@@ -57,13 +58,33 @@ def iter_late_transitions(
                             yield LateTransition(read, call, transition, change)
 
 
+def _precedes_update(profile: ServiceProfile, name: str, call: Call) -> bool:
+    """Tell whether an update after `call` stores a literal in a column that `call` depends on."""
+    flow, operation = profile.get_data_flow(name), profile.service.operations[name]
+    columns = {
+        column
+        for step in flow.steps[call.index :]
+        if isinstance(step, Update)
+        for column, value in step.assignments.items()
+        if isinstance(flow.resolve_binding(value), Constant)
+    }
+    uses = flow.collect_uses(flow.list_conditions(call) if columns else ())
+    polled = collect_polled_columns(operation) if operation.poll else ()
+    return not columns.isdisjoint([*polled, *(use.member for use in uses)])
+
+
 def _ends_test(stage: Stage, call: Call, write: StageWrite) -> bool:
-    """Tell whether `write` follows `call`, and stores a literal with which `call` does not run."""
+    """Tell whether `write` follows `call`, and stores a literal with which `call` does not run.
+
+    A search finds the race of a write that tests nothing after the call, since that overwrites.
+    """
+    analysis = stage.analysis
     return (
         write.step.index > call.index
+        and bool(write.step.where or analysis.collect_guards(write.step, call.index)[0])
         and bool(write.cell.column)
         and write.value is not None
-        and stage.analysis.flow.can_both_run(call, write.step)
+        and analysis.flow.can_both_run(call, write.step)
         and not stage.get_condition(call).admits_value(write.write.cell, write.value)
     )
 

@@ -157,10 +157,10 @@ def _iter_sent_cells(
     flow = analysis.flow
     for use in sorted(flow.collect_uses([value])):
         yield from ((flow.steps[use.step_index], cell) for cell in analysis.list_cells(use))
-    for step in filter(is_marked_as_work, flow.steps):
-        if isinstance(step, Write) and flow.can_both_run(step, publish):
+    for step in () if isinstance(flow.resolve_binding(value), Constant) else flow.steps:
+        if isinstance(step, Write) and not step.bookkeeping:
             for column, stored in get_assignments(step).items():
-                if stored == value and not isinstance(flow.resolve_binding(value), Constant):
+                if stored == value and flow.can_both_run(step, publish):
                     yield step, analysis.create_cell(step, column)
 
 

@@ -4,10 +4,18 @@ import functools
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
-from retrycheck.model.expressions import Binary, BindingMember, Expired, RowColumn, iter_nodes
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    Constant,
+    Expired,
+    RowColumn,
+    iter_nodes,
+)
 from retrycheck.model.steps import (
     Call,
     Lookup,
+    Publish,
     Step,
     TableStatement,
     Write,
@@ -15,7 +23,7 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.plan.collisions import is_key_stored
-from retrycheck.plan.footprints import is_send
+from retrycheck.plan.footprints import get_output_channel, is_send
 from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.hazards.remote_marks import is_guarded_by
 from retrycheck.plan.hazards.repeated_jobs import (
@@ -26,7 +34,7 @@ from retrycheck.plan.hazards.repeated_jobs import (
 )
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
-from retrycheck.plan.reachability import UNLISTED_VALUE, collect_reached_steps
+from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.plan.routes import CalledStep, RouteFinder
 from retrycheck.plan.terms import LocalValue, Term, substitute_term
 from retrycheck.schema.requirements import get_service_name
@@ -51,14 +59,20 @@ class Resends:
                 continue
             flow = profile.get_data_flow(name)
             outcome = BindingMember(call.binding or "", "outcome")
-            after_timeout, after_reply = (
+            after_timeout, *after_replies = (
                 collect_reached_steps(flow, {outcome: value}, call)
-                for value in ("timeout", UNLISTED_VALUE)
+                for value in ("timeout", *self._get_outcomes(call))
             )
-            indexes = after_timeout - after_reply | {s.index for s in iter_steps(call.on_timeout)}
+            indexes = after_timeout - after_timeout.intersection(*after_replies)
+            indexes.update(step.index for step in iter_steps(call.on_timeout))
             for send in filter(is_send, (flow.steps[index] for index in sorted(indexes))):
                 for repeat in self._iter_duplicates(name, call, name, send, None):
                     yield _create_hazard(name, f"If its call of {call.target} times out", repeat)
+
+    def _get_outcomes(self, call: Call) -> tuple[str, ...]:
+        if call.calls_operation:
+            return self._finder.get_profile(call.target).callees[call.target].outcomes
+        return self._relations.externals[call.target].outcomes
 
     def _iter_sweepers(self, name: str) -> Iterator[Hazard]:
         """A sweeper that waits for `expired()` cannot know whether the first send took effect."""
@@ -75,7 +89,7 @@ class Resends:
                 if not is_send(first.step) or not flow.can_both_run(start.step, first.step):
                     continue
                 for second in self._list_own_steps(poller.name):
-                    if (label := get_label(finder, first)) and label == get_label(finder, second):
+                    if _are_same_kind(first.step, second.step):
                         cause = f"If {poller.name} sends to {get_step_target(first.step)} again"
                         for repeat in self._iter_duplicates(
                             name, first.step, poller.name, second.step, row
@@ -153,6 +167,20 @@ class Resends:
                     (profile.service.name, "table", step.table),
                     finder.resolve_terms(called, step.key),
                 )
+
+
+def _are_same_kind(first: Publish | Call, second: Step) -> bool:
+    """Tell whether two sends have one receiver and equal literals, apart from integers."""
+    return (
+        is_send(second)
+        and get_output_channel(first) == get_output_channel(second)
+        and _map_non_integer_literals(first) == _map_non_integer_literals(second)
+    )
+
+
+def _map_non_integer_literals(send: Publish | Call) -> dict[str, Constant]:
+    values = send.values.items()
+    return {n: v for n, v in values if isinstance(v, Constant) and type(v.value) is not int}
 
 
 def _can_be_equal(first: Term, second: Term) -> bool:

@@ -4,12 +4,14 @@ See "Version guards" in docs/dependencies.md.
 """
 
 import re
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
+from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binary, BindingMember, Expression, InputField, RowColumn
-from retrycheck.model.steps import Call, Insert, Return, Update, Write, get_step_target
+from retrycheck.model.steps import Call, Insert, Return, Step, Update, Write, get_step_target
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.footprints import get_output_channel, is_send
 from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
@@ -18,6 +20,9 @@ from retrycheck.plan.routing_keys import find_nullable_field
 from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
 
 _ORDER_OPERATORS = ("<", "<=", ">", ">=")
+_VERSION_NAME = re.compile(
+    r"version|seq|revision|offset|position|index|lsn|time|_at$", re.IGNORECASE
+)
 # The broker assigns such a field, so it increases within the topic whatever `publish_order` is.
 _TOPIC_POSITION = re.compile(r".*(offset|position|index|lsn)", re.IGNORECASE)
 
@@ -45,15 +50,15 @@ def iter_version_guards(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
     """A request that has several statuses can tell its caller that it was skipped."""
-    footprint = profile.footprints[name]
-    if profile.service.operations[name].poll or (
+    operation, footprint = profile.service.operations[name], profile.footprints[name]
+    if operation.poll or (
         footprint.is_request
         and any(isinstance(step, Return) and step.status != "ok" for step in footprint.steps)
     ):
         return
     for guard in _iter_guards(profile, name):
         skip = f"A newer {guard.write.table}.{guard.column} makes it skip a late input"
-        for target in map(get_step_target, _iter_unreplaced_work(relations, guard)):
+        for target in map(get_step_target, _iter_unreplaced_work(relations, operation, guard)):
             reason = (
                 f"{skip}, whose work on {target} the newer one does not replace. Deduplicate with "
                 "an inbox row, or `fail` unless the version is the next one."
@@ -90,9 +95,7 @@ def _iter_guards(profile: ServiceProfile, name: str) -> Iterator[_VersionGuard]:
                 yield _VersionGuard(flow, write, column, field.name, guarded_writes)
 
 
-def _needs_newer_version(
-    flow: DataFlow, work: Write | Call, column: str, field: InputField
-) -> bool:
+def _needs_newer_version(flow: DataFlow, work: Step, column: str, field: InputField) -> bool:
     """Tell whether `work` depends on the order of `column` and `field`, and on no test of a gap.
 
     Such a test computes with one of the two, or equates `column` with another field.
@@ -117,15 +120,23 @@ def _needs_newer_version(
     return is_ordered
 
 
-def _iter_unreplaced_work(relations: Relations, guard: _VersionGuard) -> Iterator[Write | Call]:
-    """Yield the increments, and the writes and calls under a key that a newer input need not have.
+def _iter_unreplaced_work(
+    relations: Relations, operation: Operation, guard: _VersionGuard
+) -> Iterator[Step]:
+    """Yield the increments, and the work under a key that a newer input need not have.
 
-    If the guard keeps the newest fields of its entity, only a field that the write of the version
-    adds counts. Other work is taken to concern the changes that are applied.
+    If the guard keeps the newest fields of its entity, only increments by a field count. Under
+    `ordering`, late inputs are meant to do no work, and then only those of `guard.write` count.
     """
-    flow = guard.flow
+    flow, is_ordered = guard.flow, "ordering" in operation.requirements
     key_fields = flow.collect_fields(guard.write.key) | {guard.field}
-    keeps_fields = any(
+    # A maximum, such as the highest bid, is itself the field that its guard keeps.
+    is_maximum = not (
+        operation.input.fields[guard.field].kind == "sequence"
+        or guard.field in operation.input.identity
+        or _VERSION_NAME.search(guard.field)
+    )
+    keeps_fields = is_maximum or any(
         flow.collect_fields([value]) - key_fields and not _is_increment(flow, column, value)
         for step in guard.guarded_writes
         if flow.collect_fields(step.key) <= key_fields
@@ -134,20 +145,25 @@ def _iter_unreplaced_work(relations: Relations, guard: _VersionGuard) -> Iterato
     for write in guard.guarded_writes:
         amounts = [v for c, v in get_assignments(write).items() if _is_increment(flow, c, v)]
         if (
-            write is guard.write and flow.collect_fields(amounts)
+            (write is guard.write or not is_ordered)
+            and flow.collect_fields(amounts) - {guard.field}
             if keeps_fields
             else amounts or not flow.collect_fields(write.key) <= key_fields
         ):
             yield write
-    for call in () if keeps_fields else filter(is_marked_as_work, flow.steps):
-        if (
-            isinstance(call, Call)
-            and not call.calls_operation
-            and relations.externals[call.target].idempotency != "read_only"
-            and not flow.collect_fields(call.key) <= key_fields
-            and _needs_newer_version(flow, call, guard.column, InputField(guard.field))
+    for step in () if keeps_fields else filter(is_marked_as_work, flow.steps):
+        key: Sequence[Expression] = ()
+        if is_send(step):
+            # A message with the version forwards the newest state.
+            if not is_ordered and guard.field not in flow.collect_fields(step.values.values()):
+                identity = relations.get_message(get_output_channel(step)).identity
+                key = [step.values[name] for name in identity]
+        elif isinstance(step, Call) and relations.externals[step.target].idempotency != "read_only":
+            key = step.key
+        if not flow.collect_fields(key) <= key_fields and _needs_newer_version(
+            flow, step, guard.column, InputField(guard.field)
         ):
-            yield call
+            yield step
 
 
 def _is_increment(flow: DataFlow, column: str, value: Expression) -> bool:

@@ -368,3 +368,9 @@ class State(Record, frozen=True):
     value_history: ValueHistory = ValueHistory()
     arisen: tuple[ArisenInput, ...] = ()
     key_histories: frozenset[KeyHistory] = frozenset()
+
+    def collect_written_rows(self) -> set[RowId]:
+        """Return the changed rows. In `expired_tables`, those are the rows that still exist."""
+        expired = self.expired_tables
+        changed = {row_id for row_id, _ in self.rows if row_id.table not in expired}
+        return changed | {row_id for row_id, _ in self.retained_rows if row_id.table in expired}

@@ -110,7 +110,11 @@ class Transition:
         tables = {column.table for column in self.context.checks.counter_limits}
         self.update_state(
             deliveries=tuple(replace(each, failure_count=0) for each in self.state.deliveries),
-            counter_rows=frozenset(entry for entry in self.state.rows if entry[0].table in tables),
+            counter_rows=frozenset(
+                (row_id, self.context.get_committed_row(self.state, row_id))
+                for row_id in self.state.collect_written_rows()
+                if row_id.table in tables
+            ),
         )
 
     def update_attempt(self, **changes: object) -> None:

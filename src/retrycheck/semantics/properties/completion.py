@@ -29,13 +29,14 @@ def _is_waiting(runtime: InputRuntime, state: State) -> bool:
 
 def _has_progress(context: ScenarioContext, state: State) -> bool:
     """Return whether a counter has moved toward its limit since `State.counter_rows`."""
-    old_rows, new_rows = dict(state.counter_rows), dict(state.rows)
+    old_rows = dict(state.counter_rows)
     for column, limits in context.checks.counter_limits.items():
         position = list(context.slice.tables[column.table].columns).index(column.name)
-        for row_id in old_rows.keys() | new_rows.keys():
+        for row_id in old_rows.keys() | state.collect_written_rows():
             if row_id.table == column.table:
-                initial_row = context.get_initial_row(row_id)
-                old, new = (rows.get(row_id, initial_row) for rows in (old_rows, new_rows))
+                is_expired = row_id.table in state.expired_tables
+                old = old_rows.get(row_id, None if is_expired else context.get_initial_row(row_id))
+                new = context.get_committed_row(state, row_id)
                 if new and _is_progress(old[position] if old else None, new[position], limits):
                     return True
     return False

@@ -1,8 +1,6 @@
-# The design is correct: either branch stores the name, and the read only chooses the cheaper statement. The product reports
-# a race, and a lost update when both inputs take the upsert.
+# The design is correct: either branch stores the name, and the read only chooses the cheaper statement.
 # expect users.save/race_freedom: not_disproven
 # expect users.save/recoverability: not_disproven
-# expected failure: False alarm read then upsert
 services:
   users:
     tables:
