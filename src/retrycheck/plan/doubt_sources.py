@@ -41,8 +41,8 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
         for status in _collect_excluded_statuses(profile, name, owners[callee], callee):
             yield Doubt(name, "excludes_status", callee, status)
     for branch in (step for step in footprint.steps if isinstance(step, If)):
-        if table := _find_upserted_table(branch):
-            yield Doubt(name, "upserts_row", table)
+        if upserted_table := _find_upserted_table(branch):
+            yield Doubt(name, "upserts_row", upserted_table)
     channel, service = footprint.input_channel, profile.service.name
     if (
         channel.is_topic
