@@ -9,6 +9,7 @@
   A third test had `mail` declare facts for a pool or a service before billing used the name, and delete a requirement that the
   project's token had put into it. Pools share one namespace, so a component that uses a pool still supplies its facts to later users.
   A fourth had it delete such a `retention` of billing's external. The members that must stay were listed, and now those that may go are.
+  It could also define another service's `description`, or a top-level bound at its default, which kept the owner from defining it.
 - **Cause.** Mappings merge across files, and only extensions of declarations were refused. The first fix looked at what a component
   declares, and not at what it deletes or at who held a subject before.
 - **Fix.** `ownership.py` gives each subject an owner, and a holder: the component that has its facts in the head and still uses it.

@@ -11,5 +11,7 @@
 - **Options.** Reporting any edit of the operation would fail most pull requests on a wide handler with one finding. A finding for each step would be exact, but
   changes three layers and costs a search for each. One digest for the whole step failed for `if: not x` with an early return, and for a further column in
   a guard's write, which tests require to pass.
+- **Search for more.** Random mutants of the corpus that exit 1 were checked again with a faulty branch added to the base and the edit. Of 645, 7 passed: a new
+  transient outcome of the external, and a `rejected` that was removed. The declarations of targets and the exits are now digested too.
 - **Cost.** A harmless edit of such a step exits 3, also the rename of a literal.
 - **Tests.** In tests/bugs/gate: `values_changed_behind_known_finding`, `guard_broken_behind_known_finding` and `bug_behind_senders_known_hazard`.

@@ -17,6 +17,6 @@
 - **No bug.** A marked step may be edited in place, as the review of a mark covers the step. A provider that replaces another with the same
   declaration and the same calls is a rename: the two models differ only in a name, and a plain rename must pass. A check that ended early in the
   base and has the same input is no change, since whatever it finds now is in the base too (both K29).
-- **Open.** A rename in a check that is unknown without a finding exits 3. Passing it needs a digest of the slice under the renames, and a report
+- **Left open then** (see bug-rename-beside-unknown.md). A rename in a check that is unknown without a finding exits 3. Passing it needs a digest of the slice under the renames, and a report
   stores only the digest. One without names would also pass a swapped key.
 - **Tests.** tests/report/test_edits_across_steps.py.

@@ -107,16 +107,7 @@ def test_converted_or_damaged_base_report_hides_no_weakening(
 
 
 def test_reviewer_can_allow_a_changed_check_that_stays_unknown():
-    prefix = BUG_DIRECTORY / "gate" / "pure_rename_fails_gate" / "external_behind_unconfirmed"
+    prefix = BUG_DIRECTORY / "gate" / "pure_rename_fails_gate" / "other_external_behind_unconfirmed"
     arguments = (f"{prefix}_edit.yaml", "--base", f"{prefix}_base.yaml", "--allow-weakened")
     result = run_command("check", *arguments, "--jobs=1")
     assert (result.returncode, "is still unknown" in result.stdout) == (0, True), result.stdout
-
-
-@pytest.mark.xfail(strict=True, reason="The digest of a check contains names.")
-def test_rename_beside_an_unknown_without_a_finding_passes():
-    prefix = BUG_DIRECTORY / "gate" / "pure_rename_fails_gate" / "external_behind_unconfirmed"
-    result = run_command(
-        "check", f"{prefix}_edit.yaml", "--base", f"{prefix}_base.yaml", "--jobs=1"
-    )
-    assert result.returncode == 0

@@ -15,6 +15,7 @@ from retrycheck.plan.doubts import Doubt, apply_doubts
 from retrycheck.plan.facts import is_replay_path
 from retrycheck.plan.features import CORE_FEATURES, get_fact_feature, parse_features
 from retrycheck.plan.footprints import Footprint
+from retrycheck.plan.named_digests import compute_named_digest
 from retrycheck.plan.premises import (
     Premise,
     collect_invariant_premises,
@@ -84,6 +85,7 @@ class Outcome:
             is_transient=not result.is_cacheable,
             check_digest=b"" if is_complete else compute_digest(self.check.task.slice),
             encoded_findings=msgspec.msgpack.encode(result.findings),
+            named_digest=None if is_complete else compute_named_digest(self.check.task.slice),
         )
 
 

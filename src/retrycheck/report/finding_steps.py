@@ -140,6 +140,8 @@ class FindingStepLister:
         tables = guard_tables - own_tables | finder.collect_read_tables(step)
         if not (is_duplicate := finding.kind == "duplicate-work"):
             tables |= own_tables
+            yield from finder.iter_exit_digests()
+        yield from finder.iter_declaration_digests(step, self._slice)
         yield from finder.iter_step_digests(step)
         yield from finder.iter_write_digests(tables, cited_indexes, is_duplicate)
         lock_names = finder.collect_lock_names(step)

@@ -184,6 +184,7 @@ def _build_blocker(
         tuple(key for key in keys if key not in accepted),
         tuple(accepted),
         None if keys and blocker.cause in _CAUSES_OF_FINDINGS else blocker.cause,
+        named_digest=blocker.named_digest,
     )
 
 

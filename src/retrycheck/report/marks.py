@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.expressions import Constant, InputField, RowColumn, iter_subexpressions
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.steps import (
@@ -19,7 +19,7 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.plan.profiles import ServiceProfile
-from retrycheck.report.digests import compute_short_digest
+from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.schema.locations import Location
 from retrycheck.schema.summaries import Mark
 
@@ -62,8 +62,12 @@ def iter_marks(
         yield Mark("bookkeeping", f"table {name}", location, name, is_inbox=is_inbox)
     yield from _iter_step_marks(footprint.steps, marked_steps, marked_tables, locations)
     if operation.poll is not None and operation.poll.abandoned is not None:
-        digest, table = compute_short_digest(operation.poll.abandoned), operation.poll.table
-        yield Mark("abandoned", f"poll: {table}", locations.operation, table, digest)
+        condition, table = operation.poll.abandoned, operation.poll.table
+        digest = compute_short_digest(erase_identifiers(condition))
+        columns = tuple(n.name for n in iter_subexpressions(condition) if isinstance(n, RowColumn))
+        yield Mark(
+            "abandoned", f"poll: {table}", locations.operation, table, digest, columns=columns
+        )
     for name, requirement in operation.requirements.items():
         if name == "serialization" and requirement.joined == ():
             yield Mark("with: []", name, locations.requirements[name])
@@ -96,15 +100,18 @@ def _digest_step(step: Step) -> str:
 
 def _is_inbox(profile: ServiceProfile, table: str) -> bool:
     return profile.service.tables[table].unique and all(
-        _inserts_identity(step, profile.service.operations[name])
+        _inserts_identity(step, profile, name)
         for name in {name for name, _ in profile.table_writers[table]}
         for step in profile.footprints[name].steps
         if isinstance(step, Write) and step.table == table
     )
 
 
-def _inserts_identity(write: Write, operation: Operation) -> bool:
+def _inserts_identity(write: Write, profile: ServiceProfile, name: str) -> bool:
     """Literals may accompany the identity, as when several subscribers share one inbox."""
-    parts = {part for part in write.key if not isinstance(part, Constant)}
+    operation, key = profile.service.operations[name], write.key
+    if not all(isinstance(part, Constant | InputField) for part in key):
+        key = tuple(map(profile.get_data_flow(name).resolve_binding, key))
+    parts = {part for part in key if not isinstance(part, Constant)}
     is_insert = isinstance(write, Insert) and write.on_conflict != "update"
     return is_insert and parts == set(map(InputField, operation.input.identity))

@@ -10,6 +10,7 @@ from retrycheck.model.declarations import Operation
 from retrycheck.model.locations import OperationLocations
 from retrycheck.plan.blockers import Blocker
 from retrycheck.plan.facts import is_replay_path, sort_facts
+from retrycheck.plan.named_digests import compute_named_digest
 from retrycheck.plan.premises import Premise, describe_premise
 from retrycheck.plan.results import LocalResult
 from retrycheck.plan.verdicts import ObligationStatus, is_counterexample
@@ -54,6 +55,7 @@ def build_obligation_report(
         blockers=blockers,
         check_cause=get_check_cause(local_result),
         check_digest=compute_short_digest(slice_),
+        named_digest=compute_named_digest(slice_),
         assuming_steps=_list_assuming_steps(status),
     )
 

@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterator
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import (
+    Fail,
     If,
     Insert,
     Lock,
@@ -20,6 +21,7 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import ReferenceResolver, get_declaration_key, get_input_key
@@ -81,6 +83,24 @@ class DefinitionFinder:
                     named = join_digests([part, *self._paths[step.index].conditions])
                     references = tuple((key or input_key, name) for key, name in named.references)
                     yield NamedDigest(named.digest, references)
+
+    def iter_exit_digests(self) -> Iterator[NamedDigest]:
+        """Yield a digest of each `fail` and each rejection, which can excuse the lack of work."""
+        for step in iter_written_steps(self._flow.steps):
+            if isinstance(step, Fail) or getattr(step, "rejected", False):
+                kind = NamedDigest(type(step).__name__)
+                yield join_digests([kind, *self._paths[step.index].conditions])
+
+    def iter_declaration_digests(self, step: Step, slice_: Slice) -> Iterator[NamedDigest]:
+        """Yield a digest of the external or the table of `step`, and of each dependency."""
+        for each in (step, *self._flow.list_dependencies(step)):
+            members: object = slice_.externals.get(getattr(each, "target", ""))
+            if table := slice_.tables.get(getattr(each, "table", "")):
+                values = sorted(map(repr, table.initial_values.values()))
+                members = table.initial, values, table.unique, table.retention
+            if members:
+                reference = get_declaration_key(self._service, each), ""
+                yield NamedDigest(compute_short_digest(members), (reference,))
 
     def iter_dependent_steps(self, fields: set[str], targets: set[str]) -> Iterator[NamedDigest]:
         """Identify each step with work, and each exit, that rests on `fields` or on `targets`."""

@@ -105,6 +105,7 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
     `findings` holds those that no `accept` covers, and `accepted_findings` the others. `cause` is
     set if something other than a finding keeps the check from being proven. For a hazard of the
     obligation's own operation, which has no execution, `step_count` counts the steps on its target.
+    `named_digest` is as in `ObligationReport`.
     """
 
     goal: str
@@ -114,6 +115,7 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
     accepted_findings: tuple[FindingKey, ...] = ()
     cause: str | None = None
     step_count: int = 0
+    named_digest: NamedDigest | None = None
 
     @property
     def is_accepted(self) -> bool:

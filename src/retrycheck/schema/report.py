@@ -56,6 +56,7 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     keeps the obligation's own check from being proven or complete. `check_digest` identifies the
     input of that check, and is empty for a proof. If the check takes values for granted that a
     failed dependency puts in doubt, `assuming_steps` identifies the steps that rest on them.
+    `named_digest` is `check_digest` in a form to which a comparison can apply its renames.
     """
 
     id: str
@@ -80,6 +81,7 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     assumptions: tuple[Assumption, ...] = ()
     check_cause: str | None = None
     check_digest: str = ""
+    named_digest: NamedDigest | None = None
     assuming_steps: tuple[NamedDigest, ...] | None = None
 
     @property

@@ -28,6 +28,7 @@ class Mark(Record, frozen=True, omit_defaults=True):
     ends with `target` if that is set. `step_digest` identifies the expressions of the marked step,
     and `unmarked_digests` those of the other steps with that subject. A table `is_inbox` if its
     key is unique, and every write to it is an insert whose key is the identity of the input.
+    The digest of a poller's `abandoned` omits the names of its `columns`.
     """
 
     kind: str
@@ -37,6 +38,7 @@ class Mark(Record, frozen=True, omit_defaults=True):
     step_digest: str = ""
     unmarked_digests: tuple[str, ...] = ()
     is_inbox: bool = False
+    columns: tuple[str, ...] = ()
 
 
 class OperationSummary(Record, frozen=True, omit_defaults=True):

@@ -161,7 +161,7 @@ class _Comparer:
     def _compare_verdicts(self, old: ObligationReport, new: ObligationReport) -> Change | None:
         is_better = _VERDICT_RANKS[new.verdict] > _VERDICT_RANKS[old.verdict]
         if self._base.header.has_findings:
-            base_issues = list_base_issues(old, self._renames)
+            base_issues = list_base_issues(old, new, self._renames)
             moved_keys = collect_moved_findings(old, new, self._renames)
             issues = compare_issues(base_issues, new, self._renames, moved_keys)
             old_header, header = self._base.header, self._report.header

@@ -12,7 +12,7 @@ from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
-from retrycheck.schema.steps import StepSignature
+from retrycheck.schema.steps import NamedDigest, StepSignature
 
 
 def iter_hidden_steps(
@@ -173,8 +173,9 @@ def _map_partners(
     """Map the index of each step to the indexes of the steps of the base that it may have been."""
 
     def erase_kind(step: StepSignature) -> StepSignature:
-        """An edit can turn one statement on a table into another."""
-        return replace(step, subject=step.subject.rpartition(": ")[2])
+        """An edit can turn one statement into another, and a rename reorder its values."""
+        values = NamedDigest(step.values.digest, tuple(sorted(step.values.references)))
+        return replace(step, subject=step.subject.rpartition(": ")[2], values=values)
 
     old_steps = (renames.rename_signature(old_name, step) for step in old.step_signatures)
     partners = defaultdict[int | None, list[int]](list)

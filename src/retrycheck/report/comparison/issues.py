@@ -7,10 +7,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.report.comparison.renames import Renames
-from retrycheck.report.reading import list_findings
+from retrycheck.report.reading import get_operation_name, list_findings
 from retrycheck.schema.findings import CHAIN_KIND
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.steps import NamedDigest
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 # A check that ended for one of these may have findings that its report lacks. Running it again
@@ -66,13 +67,36 @@ def iter_issues(obligation: ObligationReport) -> Iterator[Issue]:
             yield Issue(goal, digest, None, blocker.cause)
 
 
-def list_base_issues(obligation: ObligationReport, renames: Renames) -> list[Issue]:
-    """Return the issues of an obligation of the base, under their new names."""
+def list_base_issues(
+    obligation: ObligationReport, current: ObligationReport, renames: Renames
+) -> list[Issue]:
+    """Return the issues of an obligation of the base, under their new names.
+
+    A check that differs from one of `current` only by renames gets the digest of that one.
+    """
+    digests = {named: digest for _, digest, named in _iter_named_digests(current)}
+    new_digests = {
+        digest: digests.get(renames.rename_references(get_operation_name(goal), named), digest)
+        for goal, digest, named in _iter_named_digests(obligation)
+        if named not in digests and renames.new_keys
+    }
     issues = []
     for issue in iter_issues(obligation):
         key = issue.key and renames.rename_finding(issue.goal, issue.key)
-        issues.append(issue._replace(goal=renames.rename_goal(issue.goal), key=key))
+        digest = new_digests.get(issue.check_digest, issue.check_digest)
+        issues.append(
+            issue._replace(goal=renames.rename_goal(issue.goal), key=key, check_digest=digest)
+        )
     return issues
+
+
+def _iter_named_digests(obligation: ObligationReport) -> Iterator[tuple[str, str, NamedDigest]]:
+    """Yield the goal and both digests of the obligation's own check, and of each blocker."""
+    if obligation.named_digest:
+        yield obligation.id, obligation.check_digest, obligation.named_digest
+    for blocker in obligation.blockers:
+        if blocker.named_digest:
+            yield blocker.goal, blocker.check_digest, blocker.named_digest
 
 
 def compare_issues(

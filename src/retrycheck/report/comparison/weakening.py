@@ -101,8 +101,14 @@ class WeakeningFinder:
         old_name = self._renames.operations.get(name)
         old, new = self._renames.old.get(old_name or "", _NO_OPERATION), self._renames.new[name]
         rename = partial(self._renames.rename_target, old_name or name)
-        old_marks = [_rename_mark(mark, rename) for mark in old.marks]
+        old_marks = [
+            _rename_mark(mark, rename, self._rename_input_fields(old, new, mark.columns))
+            for mark in old.marks
+        ]
         new_marks = list(_iter_new_marks(old_marks, new.marks, bool(old.step_signatures)))
+        if old_name and not old.statement_counts:
+            # An earlier release describes marks differently. Any edit of a step is reported then.
+            new_marks = [mark for mark in new_marks if mark.kind == "with: []"]
         for mark in new_marks:
             if not (mark.is_inbox and self._is_new_or_marked_table(name, mark.target)):
                 line = mark.location.line
@@ -210,7 +216,7 @@ class WeakeningFinder:
     def _rename_input_fields(
         self, old: OperationSummary, new: OperationSummary, fields: tuple[str, ...]
     ) -> tuple[str, ...]:
-        if not (old.targets and new.targets):
+        if not (fields and old.targets and new.targets):
             return fields
         names = self._renames.map_fields(old.targets[0], new.targets[0])
         return tuple(names.get(field, field) for field in fields)
@@ -328,10 +334,11 @@ def _list_new_rejections(old: OperationSummary, new: OperationSummary) -> list[s
     return list(gained if is_renamed else lost & gained)
 
 
-def _rename_mark(mark: Mark, rename: _Rename) -> Mark:
+def _rename_mark(mark: Mark, rename: _Rename, columns: tuple[str, ...]) -> Mark:
     namespace = STEP_NAMESPACES.get(mark.subject.partition(": ")[0], "table")
     target = mark.target and rename(mark.target, namespace)
-    return replace(mark, subject=mark.subject.removesuffix(mark.target) + target, target=target)
+    subject = mark.subject.removesuffix(mark.target) + target
+    return replace(mark, subject=subject, target=target, columns=columns)
 
 
 def _iter_new_marks(
@@ -353,7 +360,7 @@ def _is_same_mark(old: Mark, new: Mark) -> bool:
         new.subject,
         new.step_digest,
     )
-    return is_same_step and (new.is_inbox or not old.is_inbox)
+    return is_same_step and old.columns == new.columns and (new.is_inbox or not old.is_inbox)
 
 
 def _is_edited_mark(has_signatures: bool, old: Mark, new: Mark) -> bool:

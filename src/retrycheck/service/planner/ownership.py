@@ -170,16 +170,28 @@ def _iter_foreign_services(own: _Usage, others: _Usage, head: _Usage) -> Iterato
     """A further operation can finish the work of another, and so excuse its loss."""
     for name in sorted(own.services.keys() & others.services.keys()):
         known = {path for p in head.services.get(name, ()) for _, path, _ in _iter_declarations(p)}
+        known.update([f"services.{name}.description"] if known else ())
         other = next((p for p in others.services[name] if any(_iter_declarations(p))), None)
-        for section, path, node in (d for p in own.services[name] for d in _iter_declarations(p)):
-            is_whole = _is_whole(section, node)
-            if other is not None and is_whole and path not in known:
+        for path, node in _iter_service_members(own.services[name]):
+            if other is not None and path not in known:
                 message = (
                     f"the service `{name}` is declared in {other.fragment.file}, "
                     f"and this token may not add `{path}` to it"
                 )
                 hint = f"declare it in a service of this component, {_SCOPE_HINT}"
                 yield Diagnostic("duplicate-key", message, hint, node.get_key_location())
+
+
+def _iter_service_members(parts: Iterable[Part]) -> Iterator[tuple[str, Node]]:
+    """Yield the path and the node of the `description`, and of each whole operation or table."""
+    for part in parts:
+        if (
+            description := get_entries(decode_fragment(part.fragment)).get("description")
+        ) is not None:
+            yield f"services.{part.fragment.name}.description", description
+        yield from (
+            (path, node) for s, path, node in _iter_declarations(part) if _is_whole(s, node)
+        )
 
 
 def _iter_foreign_facts(
@@ -360,6 +372,9 @@ def _iter_changed_bounds(own: _Usage, others: _Usage, head: _Usage) -> Iterator[
             subject = "this" if name in own.bounds else "deleting this from the head"
             verb = "lowers" if value < head_value else "raises"
             yield _describe_bound(f"{subject} {verb}", name, node)
+        elif value == default and name not in head.bounds:
+            # A value can be defined only once, so nobody could raise it.
+            yield _describe_bound("this defines", name, node)
 
 
 def _get_default_bound(name: str) -> int:

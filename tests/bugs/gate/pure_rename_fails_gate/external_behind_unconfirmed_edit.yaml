@@ -1,4 +1,4 @@
-# expect exit: 3
+# expect exit: 0
 externals:
   crm: {idempotency: read_only}
   emails: {idempotency: none}

@@ -1,0 +1,18 @@
+topics:
+  orders: {fields: {event_id: string, order_id: string, amount: int, kind: [card, invoice, voucher]}, identity: event_id}
+  shipments: {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key}
+  mailer: {idempotency: none}
+services:
+  billing:
+    tables:
+      accounts: {key: order_id, columns: {balance: int}, initial: present}
+    operations:
+      charge:
+        subscribe: orders
+        steps:
+          - {update: accounts, key: input.order_id, set: {balance: row.balance + input.amount}}
+runtime:
+  operations:
+    billing.charge: {delivery: at_least_once, routing: round_robin}

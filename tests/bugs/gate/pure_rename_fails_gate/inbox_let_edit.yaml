@@ -1,0 +1,21 @@
+# expect exit: 0
+topics:
+  orders: {fields: {event_id: string, order_id: string, amount: int, kind: [card, invoice, voucher]}, identity: event_id}
+  shipments: {fields: {order_id: string}, identity: order_id}
+externals:
+  psp: {idempotency: by_key}
+  mailer: {idempotency: none}
+services:
+  billing:
+    tables:
+      inbox: {key: event_id, bookkeeping: true}
+      accounts: {key: order_id, columns: {balance: int}, initial: present}
+    operations:
+      charge:
+        subscribe: orders
+        steps:
+          - let: {k: input.event_id}
+          - transaction: [{insert: inbox, key: k, on_conflict: ignore, as: first}, {if: first, then: {update: accounts, key: input.order_id, set: {balance: row.balance + input.amount}}}]
+runtime:
+  operations:
+    billing.charge: {delivery: at_least_once, routing: round_robin}

@@ -1,0 +1,15 @@
+# expect exit: 3
+externals: {psp: {idempotency: by_key}}
+services:
+  billing:
+    tables:
+      subs: {key: id, columns: {period: int, due: bool, mail: [new, done, dead], status: [new, done, dead]}}
+    operations:
+      renew:
+        poll: {table: subs, where: row.due, identity: period, abandoned: row.mail == dead}
+        steps:
+          - {call: psp, key: [input.id, input.period], required: true}
+          - {update: subs, key: input.id, where: row.period == input.period, set: {due: false}, bookkeeping: true}
+      tick:
+        request: {fields: {id: string, period: int}, identity: [id, period]}
+        steps: {update: subs, key: input.id, where: not row.due and row.period < input.period, set: {due: true, period: input.period}}

@@ -1,0 +1,19 @@
+externals:
+  psp: {idempotency: by_key}
+services:
+  accounts:
+    tables:
+      accounts: {key: order_id, columns: {payment_key: string}}
+    operations:
+      find:
+        request: &order {fields: {order_id: string}, identity: order_id}
+        steps:
+          - {read: accounts, key: input.order_id, as: account}
+          - {return: ok, values: {payment_key: account.payment_key}}
+  billing:
+    operations:
+      charge:
+        request: *order
+        steps:
+          - {call: accounts.find, values: {order_id: input.order_id}, as: found}
+          - {call: psp, key: found.payment_key}
