@@ -26,6 +26,7 @@ from retrycheck.plan.results import LocalResult
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.verdicts import Assumption
+from retrycheck.semantics.losses.coarse_keys import iter_shareable_keys
 from retrycheck.semantics.properties.checks import find_refusal_steps
 
 _COMPARES_TOTALS = ("idempotency", "absorbs_duplicates", "recoverability")
@@ -58,6 +59,11 @@ def _iter_goal_codes(slice_: Slice, proof: LocalResult) -> Iterator[AssumptionCo
         yield "idempotent-peers"
     if goal.property == "recoverability" and can_merge_inputs(slice_):
         yield "merged-sends"
+    if goal.property == "recoverability" and any(
+        step.bookkeeping if isinstance(step, Insert) else not step.calls_operation
+        for step, _ in iter_shareable_keys(slice_)
+    ):
+        yield "merged-keys"
     if goal.property == "recoverability" and proof.method != "rule":
         kinds = set(map(type, iter_steps(operation.steps)))
         if Fail in kinds and not kinds.isdisjoint((Read, PrefixRead, Update, Delete)):

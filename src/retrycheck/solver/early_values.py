@@ -1,7 +1,11 @@
 """Finds an early input that uses a column which is still unset (docs/serial-runs.md)."""
 
+from collections.abc import Iterator
+from itertools import product
+
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Write
+from retrycheck.model.targets import get_qualified_target
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import InputList
 from retrycheck.semantics.losses.serial_slices import create_serial_slice
@@ -117,15 +121,29 @@ class _BothOrders:
     def _has_other_values(self, work: Output) -> Term:
         """Return whether `_early` does `work` with other values, which `_follower` leaves."""
         runs = self._runs
-        is_corrected = has_work_on(runs, work, self._follower_work)
         if isinstance(work.step, Write):
             columns = work.values.keys() - {EXISTENCE}
             is_corrected = self._writes_column(self._follower_work, work.step.table, columns)
+        else:
+            is_corrected = self._terms.disjoin(*self._iter_corrections(work))
         return self._terms.conjoin(
             is_work_missing(runs, work, self._early_outputs),
             has_work_on(runs, work, self._early_outputs),
             -is_corrected,
         )
+
+    def _iter_corrections(self, work: Output) -> Iterator[Term]:
+        """Yield whether `_follower` sends a value of `work` that `_early` lacks."""
+        runs, terms, target = self._runs, self._terms, get_qualified_target(work.step)
+        for early, later in product(self._early_outputs, self._follower_work):
+            has_target = {get_qualified_target(each.step) for each in (early, later)} == {target}
+            names = work.values.keys() & early.values.keys() & later.values.keys()
+            for name in sorted(names) if has_target else ():
+                yield terms.conjoin(
+                    later.is_work,
+                    runs.equate_values(work.values[name], later.values[name]),
+                    -runs.equate_values(work.values[name], early.values[name]),
+                )
 
     def _writes_column(self, outputs: list[Output], table: str, columns: set[str]) -> Term:
         return self._terms.disjoin(

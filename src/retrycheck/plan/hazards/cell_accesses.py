@@ -161,6 +161,19 @@ class AccessAnalysis:
             return []
         return [self.create_cell(step, column) for column in (EXISTENCE, *columns)]
 
+    def iter_copied_cells(self, step: Step) -> Iterator[tuple[Step, Cell]]:
+        """Yield each cell that `step` stores elsewhere or sends, with the statement that saw it."""
+        assigned = get_assignments(step) if isinstance(step, Write) else {}
+        values = (*getattr(step, "values", {}).values(), *assigned.values())
+        for use in sorted(self.flow.collect_uses(values)):
+            statement = self.flow.steps[use.step_index]
+            for cell in self.list_cells(use):
+                if cell.column != EXISTENCE or isinstance(statement, PrefixRead):
+                    yield statement, cell
+        if isinstance(step, Write):
+            columns = _collect_row_columns(assigned.values()) - assigned.keys()
+            yield from ((step, self.create_cell(step, column)) for column in sorted(columns))
+
     def collect_tests(self, step: Step) -> tuple[set[Cell], set[Cell]]:
         """Return the cells that `step` itself tests, and those that it compares for equality."""
         if isinstance(step, Call):

@@ -14,6 +14,7 @@ from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_me
 from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
 from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
+from retrycheck.plan.hazards.reread_amounts import iter_reread_amounts
 from retrycheck.plan.hazards.resends import Resends
 from retrycheck.plan.hazards.shared_keys import iter_shared_keys
 from retrycheck.plan.hazards.uncommitted_rows import UncommittedRows
@@ -66,6 +67,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from remote_marks.iter_hazards(name)
         yield from iter_version_guards(relations, profile, name)
         yield from fault_answers.iter_hazards(profile, name)
+        yield from iter_reread_amounts(relations.externals, profile, name)
         yield from iter_repeated_jobs(relations, finder, name)
         yield from resends.iter_hazards(name)
         yield from _iter_partial_identities(relations, profile, name)

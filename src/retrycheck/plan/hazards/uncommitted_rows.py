@@ -8,6 +8,8 @@ import functools
 from collections.abc import Iterator
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -135,6 +137,18 @@ class UncommittedRows:
         called_steps = list(finder.iter_called_steps(name))
         own_operations = {called.operation for called in called_steps}
         flow = finder.get_profile(name).get_data_flow(name)
+
+        def create_hazard(read: CalledStep, writer: str, loss: str) -> Hazard:
+            hazard = functools.partial(Hazard, name, "asks_in_order", get_step_target(read.entry))
+            if early_inputs == "excluded":
+                return hazard("", consumed_facts=(Fact(path, "excluded"),))
+            reason = (
+                f"It can ask {read.operation} before {writer} has written "
+                f"{get_step_target(read.step)}, and then {loss}. Let it `fail` until the write "
+                "shows, or declare `early_inputs: excluded`."
+            )
+            return hazard(reason, () if early_inputs else (path,))
+
         for read in (c for c in called_steps if c.operation != name):
             for writer, change in self._list_awaited_changes(read, own_operations):
                 for reaction in self._list_reactions(writer, change):
@@ -149,34 +163,63 @@ class UncommittedRows:
                         )
                         and not self._follows_write(reaction.route, read, set())
                     ):
-                        hazard = functools.partial(
-                            Hazard, name, "asks_in_order", get_step_target(read.entry)
-                        )
-                        reason = (
-                            f"It can ask {read.operation} before {writer} has written "
-                            f"{change.table}, and then acknowledges without its work. Let it "
-                            "`fail` until the write shows, or declare `early_inputs: excluded`."
-                        )
-                        yield (
-                            hazard("", consumed_facts=(Fact(path, "excluded"),))
-                            if early_inputs == "excluded"
-                            else hazard(reason, () if early_inputs else (path,))
-                        )
+                        loss = "acknowledges without its work"
+                        yield create_hazard(read, writer, loss)
+            for write in self._iter_first_values(read, own_operations):
+                if (
+                    self._uses_old_value(name, read, write)
+                    and not any(
+                        getattr(step, "abandoned", False) and flow.depends_on(step, read.entry)
+                        for step in flow.steps
+                    )
+                    and not self._follows_write(
+                        Route(
+                            name, read.entry.index, finder.resolve_terms(read, get_key(read.step))
+                        ),
+                        read,
+                        set(),
+                    )
+                ):
+                    yield create_hazard(read, write.operation, "uses a value that is still unset")
+
+    def _list_awaited_writes(
+        self, read: CalledStep, own_operations: set[str]
+    ) -> list[tuple[str, Insert | Update]]:
+        """If `read` is that of a query, return the writes of its table by other operations."""
+        profile = self._finder.get_profile(read.operation)
+        if not isinstance(read.step, Read | PrefixRead) or any(
+            map(is_marked_as_work, profile.footprints[read.operation].steps)
+        ):
+            return []
+        writers = {name for name, _ in profile.table_writers.get(read.step.table, ())}
+        return [
+            (writer, step)
+            for writer in sorted(writers - own_operations)
+            for step in profile.footprints[writer].steps
+            if isinstance(step, Insert | Update) and step.table == read.step.table
+        ]
+
+    def _iter_first_values(
+        self, read: CalledStep, own_operations: set[str]
+    ) -> Iterator[CalledStep]:
+        """Yield those writes, with only the assignments that replace a first literal by data."""
+        profile = self._finder.get_profile(read.operation)
+        for writer, step in self._list_awaited_writes(read, own_operations):
+            columns = profile.service.tables[step.table].columns
+            if assignments := {
+                name: value
+                for name, value in get_assignments(step).items()
+                if not isinstance(value, Constant) and columns[name].kind in ("int", "string")
+                if _collect_old_values(profile, step, name)
+            }:
+                yield CalledStep(step, writer, replace(step, assignments=assignments), {})
 
     def _list_awaited_changes(
         self, read: CalledStep, own_operations: set[str]
     ) -> list[tuple[str, _Change]]:
-        """If `read` is that of a query, return the changes of its table by other operations."""
-        profile = self._finder.get_profile(read.operation)
-        is_query = not any(map(is_marked_as_work, profile.footprints[read.operation].steps))
-        if not (is_query and isinstance(read.step, Read | PrefixRead)):
-            return []
-        writers = {name for name, _ in profile.table_writers.get(read.step.table, ())}
         return [
             (writer, change)
-            for writer in sorted(writers - own_operations)
-            for step in profile.footprints[writer].steps
-            if isinstance(step, Insert | Update) and step.table == read.step.table
+            for writer, step in self._list_awaited_writes(read, own_operations)
             for change in self._iter_changes(CalledStep(step, writer, step, {}))
             if change.column is None or change.value not in (None, UNLISTED_VALUE)
         ]

@@ -12,7 +12,17 @@ from retrycheck.model.expressions import (
     InputField,
     RowColumn,
 )
-from retrycheck.model.steps import Call, Insert, PrefixRead, Publish, Read, Step, Write
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Insert,
+    PrefixRead,
+    Publish,
+    Read,
+    Step,
+    Write,
+    iter_steps,
+)
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import compute_footprint, get_key
 from retrycheck.plan.slices import Slice
@@ -26,6 +36,7 @@ from retrycheck.semantics.properties.findings import Executable
 _MESSAGE_NUMBER = re.compile(
     r"attempt|retr(y|ies)|version|revision|offset|partition", re.IGNORECASE
 )
+_MONEY = re.compile(r"amount|total|price|fee|cents|cost", re.IGNORECASE)
 
 
 class CoarseKey(NamedTuple):
@@ -41,21 +52,50 @@ class CoarseKey(NamedTuple):
 
 
 def iter_coarse_keys(slice_: Slice) -> Iterator[CoarseKey]:
+    for step, fields in iter_shareable_keys(slice_):
+        flow = DataFlow(slice_.operation)
+        candidate = _classify_work(slice_, flow, step, fields)
+        if (candidate.owed_indexes or candidate.idle_indexes) and not _ends_join(flow, step):
+            yield candidate
+
+
+def iter_shareable_keys(slice_: Slice) -> Iterator[tuple[Insert | Call, set[str]]]:
+    """Yield each step whose key two inputs can share, and the fields that determine that key."""
     operation = slice_.operation
     requirement = operation.requirements.get("idempotency")
     for step in compute_footprint(operation).steps:
         if not (isinstance(step, Insert | Call) and _can_deduplicate(slice_, step)):
             continue
-        key = [simplify_expression(operation, part, {}) for part in step.key]
-        fields = {part.name for part in key if isinstance(part, InputField)}
-        omitted = tuple(name for name in operation.input.identity if name not in fields)
+        fields = _collect_determining_fields(slice_, _get_identity(slice_, step))
+        if fields is None or fields.issuperset(operation.input.identity):
+            continue
         is_declared = requirement is not None and fields.issuperset(requirement.key)
-        is_fixed = all(isinstance(part, Constant | InputField) for part in key)
-        if fields and omitted and is_fixed and not (is_declared or _has_token(slice_, fields)):
-            flow = DataFlow(operation)
-            candidate = _classify_work(slice_, flow, step, fields, omitted)
-            if (candidate.owed_indexes or candidate.idle_indexes) and not _ends_join(flow, step):
-                yield candidate
+        if not (is_declared or _has_token(slice_, fields)):
+            yield step, fields
+
+
+def _collect_determining_fields(slice_: Slice, key: Iterable[Expression]) -> set[str] | None:
+    """Return `None` unless `key` has only literals, fields, and columns that no step updates."""
+    operation = slice_.operation
+    fields, pending, followed = set[str](), list(key), set[Expression]()
+    while pending:
+        part = simplify_expression(operation, pending.pop(), {})
+        if isinstance(part, InputField):
+            fields.add(part.name)
+        elif isinstance(part, BindingMember) and part not in followed:
+            followed.add(part)
+            read = DataFlow(operation).find_definition(part.binding)
+            steps = (s for each in (operation, *slice_.peers) for s in iter_steps(each.steps))
+            if not isinstance(read, Read) or any(
+                isinstance(step, Delete) or part.member in get_updates(step)
+                for step in steps
+                if isinstance(step, Write) and step.table == read.table
+            ):
+                return None
+            pending += read.key
+        elif not isinstance(part, Constant | BindingMember):
+            return None
+    return fields
 
 
 def _has_token(slice_: Slice, key_fields: set[str]) -> bool:
@@ -78,46 +118,88 @@ def _ends_join(flow: DataFlow, step: Step) -> bool:
 
 def _can_deduplicate(slice_: Slice, step: Insert | Call) -> bool:
     if isinstance(step, Call):
-        return not step.calls_operation and get_provider(slice_, step).idempotency == "by_key"
+        has_key = step.calls_operation or bool(step.key)
+        return has_key and get_provider(slice_, step).idempotency == "by_key"
     return step.on_conflict != "update" and slice_.tables[step.table].unique
 
 
 def _classify_work(
-    slice_: Slice,
-    flow: DataFlow,
-    keyed: Insert | Call,
-    key_fields: set[str],
-    omitted: tuple[str, ...],
+    slice_: Slice, flow: DataFlow, keyed: Insert | Call, key_fields: set[str]
 ) -> CoarseKey:
     """Inputs that differ only in the identifier of their message may well report one event."""
+    message, work = slice_.operation.input, list_working_steps(slice_, slice_.operation)
+    omitted = tuple(name for name in message.identity if name not in key_fields)
+    names_entity = any(message.fields[name].kind not in ("bool", "list") for name in key_fields)
     entity_fields = {
         name
         for name in omitted
-        if not (is_message_identifier(name) or _MESSAGE_NUMBER.search(name))
-        if slice_.operation.input.fields[name].kind != "sequence"
+        if not names_entity
+        or not (
+            is_message_identifier(name)
+            or _MESSAGE_NUMBER.search(name)
+            or message.fields[name].kind == "sequence"
+        )
     }
-    stored_fields = flow.collect_fields(keyed.values.values() if isinstance(keyed, Insert) else ())
-    if isinstance(keyed, Insert) and entity_fields & stored_fields and _is_tested(flow, keyed):
-        # That row is a claim, which the first input is meant to win.
-        entity_fields = set()
-    is_partial_identity = not key_fields.isdisjoint(slice_.operation.input.identity)
-    owed, idle = [], []
-    for step in list_working_steps(slice_, slice_.operation):
-        added = _collect_added_fields(flow, step)
-        is_named = not entity_fields.isdisjoint(flow.collect_fields(_get_identity(slice_, step)))
-        has_amount = _has_amount(slice_, flow, step)
-        is_payment = has_amount and step is keyed and isinstance(step, Call)
-        if step is keyed and isinstance(step, Insert):
-            if not step.values:
-                continue
-            is_named = step.on_conflict == "ignore" and bool(entity_fields & stored_fields)
-        if added & key_fields or (entity_fields and (added or is_named or is_payment)):
-            owed.append(step.index)
-        elif entity_fields and (has_amount or is_partial_identity):
-            idle.append(step.index)
-        if added & key_fields and isinstance(keyed, Call):
-            owed.append(keyed.index)
+    is_partial_identity = len(omitted) < len(message.identity)
+    if isinstance(keyed, Call):
+        is_payment = _has_amount(slice_, flow, keyed) and (
+            bool(entity_fields and (is_partial_identity or any(map(_MONEY.search, keyed.values))))
+            or any(_adds_to_key(flow, step, key_fields) for step in work)
+        )
+        owed = [keyed.index] * is_payment
+    else:
+        owed = [
+            s.index for s in work if _is_owed(slice_, flow, s, keyed, key_fields, entity_fields)
+        ]
+        if _is_claim(flow, keyed, entity_fields):
+            entity_fields = set()
+    idle = (
+        step.index
+        for step in work
+        if entity_fields and (is_partial_identity or _has_amount(slice_, flow, step))
+        if not (step is keyed and isinstance(step, Insert) and not step.values)
+        if not (step is keyed and isinstance(step, Call) and step.calls_operation)
+    )
     return CoarseKey(keyed.index, omitted, tuple(owed), tuple(idle))
+
+
+def _is_owed(
+    slice_: Slice,
+    flow: DataFlow,
+    step: Executable,
+    mark: Insert,
+    key_fields: set[str],
+    entity_fields: set[str],
+) -> bool:
+    """Tell whether each input needs `step`, even if another one has inserted the row of `mark`."""
+    stored = flow.collect_fields(mark.values.values())
+    if step is mark:
+        work = list_working_steps(slice_, slice_.operation)
+        has_send = any(isinstance(each, Call | Publish) for each in work)
+        is_ignored = mark.on_conflict == "ignore" and not _is_tested(flow, mark)
+        is_partial_identity = not key_fields.isdisjoint(slice_.operation.input.identity)
+        return (has_send or is_partial_identity) and is_ignored and bool(entity_fields & stored)
+    sums = _list_sums(flow, step)
+    added = flow.collect_fields(sums)
+    if added & key_fields or (mark.bookkeeping and added and _adds_to_key(flow, step, key_fields)):
+        return True
+    if entity_fields and sums and (mark.bookkeeping or added & stored):
+        return True
+    is_named = bool(entity_fields & flow.collect_fields(_get_identity(slice_, step)))
+    return is_named and not _is_claim(flow, mark, entity_fields)
+
+
+def _adds_to_key(flow: DataFlow, step: Executable, key_fields: set[str]) -> bool:
+    """Tell whether `step` adds one of `key_fields` to a column, or to the row with that key."""
+    sums = _list_sums(flow, step)
+    has_key = flow.collect_fields(get_key(step)) == key_fields
+    return bool(sums and (has_key or key_fields & flow.collect_fields(sums)))
+
+
+def _is_claim(flow: DataFlow, insert: Insert, entity_fields: set[str]) -> bool:
+    """Tell whether `insert` is tested and stores its winner, so that only one input is to win."""
+    stored = flow.collect_fields(insert.values.values())
+    return bool(entity_fields & stored) and _is_tested(flow, insert)
 
 
 def _is_tested(flow: DataFlow, insert: Insert) -> bool:
@@ -135,15 +217,14 @@ def _get_identity(slice_: Slice, step: Executable) -> Iterable[Expression]:
     return get_key(step)
 
 
-def _collect_added_fields(flow: DataFlow, step: Executable) -> set[str]:
-    """Return the fields that `step` adds to a stored value, or subtracts from it."""
-    sums = (
+def _list_sums(flow: DataFlow, step: Executable) -> list[Expression]:
+    """Return what `step` assigns by adding to a stored value, or by subtracting from it."""
+    return [
         node
         for node in flow.iter_nodes(get_updates(step).values())
         if isinstance(node, Binary) and node.operator in ("+", "-")
         if any(isinstance(each, RowColumn | BindingMember) for each in flow.iter_nodes([node]))
-    )
-    return flow.collect_fields(sums)
+    ]
 
 
 def _has_amount(slice_: Slice, flow: DataFlow, step: Executable) -> bool:

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from itertools import combinations
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -59,6 +60,7 @@ def describe_loss_pattern(slice_: Slice) -> str | None:
     finders = (
         _iter_own_conflicts,
         _iter_merged_elements,
+        _iter_repeated_queries,
         _iter_merged_jobs,
         _iter_rejected_jobs,
         _iter_null_operands,
@@ -171,6 +173,41 @@ def _iter_merged_elements(slice_: Slice) -> Iterator[str]:
             yield (
                 f"Two elements of {iteration.field} can give the call of {call.target} one key, so "
                 "the second one gets no work. Put the `key` of the list into that of the call."
+            )
+
+
+def _iter_repeated_queries(slice_: Slice) -> Iterator[str]:
+    """Two steps take one member from two equal calls of a `read_only` external."""
+    operation = slice_.operation
+    requests = {
+        step.index: (step.target, _simplify_all(operation, get_expressions(step), {}))
+        for step in iter_steps(operation.steps)
+        if isinstance(step, Call) and get_provider(slice_, step).idempotency == "read_only"
+    }
+    if len(requests) < 2:
+        return
+    flow, iterations = DataFlow(operation), map_iterations(operation.steps)
+    uses = [
+        (step, use)
+        for step in list_working_steps(slice_, operation)
+        for use in sorted(flow.collect_uses(get_expressions(step)))
+        if use.step_index in requests
+    ]
+    for (first, one), (second, other) in combinations(uses, 2):
+        is_equal = (
+            one.member == other.member and requests[one.step_index] == requests[other.step_index]
+        )
+        is_shared = (first, other) in uses or (second, one) in uses
+        if (
+            is_equal
+            and not is_shared
+            and flow.can_both_run(first, second)
+            and iterations.get(first.index) == iterations.get(second.index)
+        ):
+            yield (
+                f"The steps on {get_step_target(first)} and {get_step_target(second)} each ask "
+                f"{requests[one.step_index][0]} for {one.member}, which can change in between. "
+                "Store the first answer under the input's identity, and read it back from there."
             )
 
 

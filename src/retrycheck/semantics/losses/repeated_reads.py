@@ -4,10 +4,9 @@ from collections.abc import Iterator
 from itertools import combinations
 from typing import NamedTuple
 
-from retrycheck.model.expressions import RowColumn, iter_nodes
-from retrycheck.model.steps import PrefixRead, Step, Transaction, Write, iter_steps
+from retrycheck.model.steps import Step, Transaction, Write, iter_steps
 from retrycheck.plan.continuations import map_effect_times
-from retrycheck.plan.data_flows import EXISTENCE, DataFlow, is_marked_as_work
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.hazards.cell_accesses import (
     AccessAnalysis,
     Cell,
@@ -17,7 +16,6 @@ from retrycheck.plan.hazards.cell_accesses import (
 )
 from retrycheck.plan.locks import describe_lock
 from retrycheck.plan.slices import Slice
-from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.losses.serial_slices import convert_poller
 
 
@@ -78,17 +76,8 @@ def iter_repeated_reads(slice_: Slice) -> Iterator[tuple[str, tuple[RepeatedRead
 
 
 def _iter_sources(analysis: AccessAnalysis) -> Iterator[_Source]:
-    flow = analysis.flow
-    for step in filter(is_marked_as_work, flow.steps):
-        updates = get_updates(step)
-        for use in flow.collect_uses((*getattr(step, "values", {}).values(), *updates.values())):
-            statement = flow.steps[use.step_index]
-            for cell in analysis.list_cells(use):
-                if cell.column != EXISTENCE or isinstance(statement, PrefixRead):
-                    yield _Source(step, statement, cell)
-        for node in iter_nodes(updates.values()):
-            if isinstance(step, Write) and isinstance(node, RowColumn) and node.name not in updates:
-                yield _Source(step, step, analysis.create_cell(step, node.name))
+    for step in filter(is_marked_as_work, analysis.flow.steps):
+        yield from (_Source(step, *each) for each in analysis.iter_copied_cells(step))
 
 
 def _list_prior_steps(flow: DataFlow, times: dict[int, float], read: Step) -> tuple[int, ...]:

@@ -19,7 +19,7 @@ class UnsetColumn(NamedTuple):
     """The other input's step `write_index` sets `column`, which the own step `work_index` uses.
 
     `column` is unset if its row is absent, or if it holds one of `placeholders`. With `is_status`,
-    that step assigns a literal, so work can rightly send each of those but `null`.
+    that step assigns a literal, and the work reports the column, rightly unless it is `null`.
     """
 
     work_index: int
@@ -44,6 +44,7 @@ def map_unset_columns(slice_: Slice) -> dict[str, list[UnsetColumn]]:
     analysis = AccessAnalysis(slice_.operation, DataFlow(slice_.operation), slice_.tables, {})
     candidates: dict[str, list[UnsetColumn]] = {}
     for work_index, cells in _iter_used_cells(slice_, analysis):
+        sent = analysis.collect_cells(get_expressions(analysis.flow.steps[work_index]))
         for other, write in writes:
             if other is slice_.operation and write.index == work_index:
                 continue
@@ -53,7 +54,7 @@ def map_unset_columns(slice_: Slice) -> dict[str, list[UnsetColumn]]:
             for column in sorted(used.intersection((*inserted, *get_updates(write)))):
                 placeholders = _list_placeholders(slice_, write, column)
                 value = simplify_expression(other, get_updates(write).get(column, NULL), {})
-                is_status = isinstance(value, Constant)
+                is_status = isinstance(value, Constant) and any(e.column == column for e in sent)
                 candidate = UnsetColumn(work_index, write.index, column, placeholders, is_status)
                 candidates.setdefault(other.name, []).append(candidate)
     return candidates

@@ -1,0 +1,32 @@
+# The first refund creates the account.
+# expect shop.refund/recoverability: proven
+topics:
+  refund_events:
+    fields: {refund_id: string, order_id: string, account_id: string, amount: int}
+    identity: [refund_id]
+services:
+  shop:
+    tables:
+      accounts:
+        key: account_id
+        columns: {balance: int}
+        initial: absent
+      inbox: {key: id, initial: absent, bookkeeping: true}
+    operations:
+      refund:
+        subscribe: refund_events
+        steps:
+        - transaction:
+          - {insert: inbox, key: input.refund_id, on_conflict: ignore, as: is_first}
+          - if: not is_first
+            then: {return: ok}
+          - insert: accounts
+            key: input.account_id
+            values: {balance: 0}
+            on_conflict: ignore
+          - update: accounts
+            key: input.account_id
+            set: {balance: row.balance + input.amount}
+runtime:
+  operations:
+    shop.refund: {delivery: at_least_once, early_inputs: excluded}
