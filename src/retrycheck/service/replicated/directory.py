@@ -22,13 +22,14 @@ _LOCK_POLL_SECONDS = 0.05
 
 
 class NodeDirectory:
-    """Only `data_path`, `lineage_path` and the two markers outlive a start."""
+    """Only `data_path`, `lineage_path`, `epoch_path` and the two markers outlive a start."""
 
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
         # The operator has declared that this disk may start the store while the others are empty.
         self.sole_copy_marker = self.path / "sole-copy"
         self.lineage_path = self.path / "lineage.json"
+        self.epoch_path = self.path / "epoch"
         self.run_path = self.path / "run"
         self.authority_path = self.run_path / "authority.pem"
         self.identity_path = self.run_path / "identity.pem"
@@ -73,6 +74,15 @@ class NodeDirectory:
     def write_lineage(self, lineage: Lineage) -> None:
         with replace_file(self.lineage_path) as file:
             file.write(msgspec.json.encode(lineage))
+
+    def read_epoch(self) -> int:
+        with contextlib.suppress(FileNotFoundError, ValueError):
+            return int(self.epoch_path.read_bytes())
+        return 0
+
+    def write_epoch(self, epoch: int) -> None:
+        with replace_file(self.epoch_path) as file:
+            file.write(b"%d" % epoch)
 
     def read_history(self, timeline: int) -> bytes | None:
         """Return the content of the history file of `timeline`, or None if it is unreadable."""

@@ -61,10 +61,12 @@ class Lineage(msgspec.Struct, frozen=True):
     """What a disk records before its timeline can change. No `generation` reuses a timeline.
 
     `base_timeline` is the one before a promotion, until a second node has the new one.
+    `epoch` is that of `generation`.
     """
 
     generation: Generation | None = None
     base_timeline: int | None = None
+    epoch: int = 0
 
 
 class NodeStatus(msgspec.Struct):
@@ -74,6 +76,7 @@ class NodeStatus(msgspec.Struct):
     how long the disk now takes to flush a write. A node that `is_damaged` does not catch up, and
     bootstraps only as the sole copy. The leader repairs the `repairable_tables` of every node.
     `known_positions` is what this node last saw of each node; see `positions`.
+    `epoch` is that of the last generation that the node entered; see `compute_epoch`.
     """
 
     index: int
@@ -81,6 +84,7 @@ class NodeStatus(msgspec.Struct):
     nonce: str
     disk: DatabaseState | None = None
     lineage: Lineage = Lineage()
+    epoch: int = 0
     is_sole_copy: bool = False
     generation: Generation | None = None
     is_bootstrapping: bool = False
@@ -112,6 +116,16 @@ def find_generation(own: NodeStatus, peers: Sequence[NodeStatus]) -> Generation:
     if any(status.generation is not None for status in statuses):
         raise GateClosedError("the other nodes have no leader yet")
     return Generation(tuple(status.nonce for status in statuses), _select_bootstrap_node(statuses))
+
+
+def compute_epoch(generation: Generation, own: NodeStatus, peers: Sequence[NodeStatus]) -> int:
+    """Return the number that orders `generation` after every earlier one with a promotion.
+
+    It is no field of `Generation`, which nodes of earlier releases would copy without it.
+    """
+    if epochs := [peer.epoch for peer in peers if peer.generation == generation]:
+        return max(own.epoch, *epochs)
+    return max(status.epoch for status in (own, *peers)) + 1
 
 
 def rank_disk(own: NodeStatus, others: Sequence[NodeStatus] = ()) -> Position:
@@ -174,6 +188,15 @@ def can_elect_leader(own: NodeStatus, peers: Sequence[NodeStatus]) -> bool:
     return len(voters) >= MAJORITY
 
 
+def _compute_priority(
+    own: NodeStatus, statuses: Sequence[NodeStatus]
+) -> tuple[Position, int, Position]:
+    """Of two promotions from one timeline, only the later can have confirmed a commit."""
+    assert own.disk is not None
+    rank = rank_disk(own, statuses)
+    return rank, own.lineage.epoch if rank != own.disk.position else 0, own.disk.position
+
+
 def _select_bootstrap_node(statuses: Sequence[NodeStatus]) -> int:
     damaged = [status.index for status in statuses if status.is_damaged and not status.is_sole_copy]
     disks = {s.index: s.disk for s in statuses if s.disk is not None and s.index not in damaged}
@@ -192,9 +215,7 @@ def _select_bootstrap_node(statuses: Sequence[NodeStatus]) -> int:
             f"the nodes hold different stores, with the system identifiers {system_ids}; "
             "empty the data directory of each node that has the wrong one"
         )
-    bootstrap_index = max(
-        disks, key=lambda index: (rank_disk(statuses[index], statuses), disks[index].position)
-    )
+    bootstrap_index = max(disks, key=lambda index: _compute_priority(statuses[index], statuses))
     if len(disks) < MAJORITY and not statuses[bootstrap_index].is_sole_copy:
         raise GateClosedError(
             f"only node {bootstrap_index} has usable data, which may lack confirmed writes; "

@@ -117,6 +117,7 @@ class Membership:
             nonce=secrets.token_hex(8),
             disk=inspection.state,
             lineage=settings.directory.read_lineage(),
+            epoch=settings.directory.read_epoch(),
             is_damaged=inspection.is_intact is False,
             is_sole_copy=settings.directory.sole_copy_marker.exists(),
         )
@@ -209,8 +210,8 @@ class Membership:
             for name, process in (("etcd", etcd_process), ("Patroni", self.patroni)):
                 if process is not None and process.poll() is not None:
                     is_start = process is self.patroni and not self._has_started
-                    # Without etcd, the failure says nothing about the data.
-                    is_start &= self._has_etcd_quorum
+                    # Without etcd, or after a signal, the exit says nothing about the data.
+                    is_start &= self._has_etcd_quorum and process.returncode > 0
                     raise (StartFailedError if is_start else RestartNeededError)(f"{name} exited")
             if self._failed_connection_count >= _MAX_FAILED_CONNECTION_COUNT:
                 raise RestartNeededError("PostgreSQL accepts no connection")
@@ -247,7 +248,7 @@ class Membership:
 
     async def _write_lineage(self, base_timeline: int | None) -> None:
         self._base_timeline = base_timeline
-        lineage = gate.Lineage(self._status.generation, base_timeline)
+        lineage = gate.Lineage(self._status.generation, base_timeline, self._status.epoch)
         await asyncio.to_thread(self._settings.directory.write_lineage, lineage)
 
     async def _confirm_timeline(self, own: NodeStatus, peers: list[NodeStatus]) -> None:
@@ -293,11 +294,10 @@ class Membership:
             if status.disk and gate.rank_disk(status, peers) == status.disk.position:
                 self._base_timeline = None
             try:
-                generation = status.generation = gate.find_generation(status, peers)
+                generation = gate.find_generation(status, peers)
             except gate.GateClosedError as error:
                 if joined := await self._try_to_join(peers):
-                    status.generation = joined
-                    return start_etcd(self._settings, joined, is_joining=True)
+                    return await self._start_etcd(joined, peers, is_joining=True)
                 if str(error) != previous_reason:
                     previous_reason = str(error)
                     _LOGGER.warning("waiting: %s", error)
@@ -305,8 +305,17 @@ class Membership:
             else:
                 _LOGGER.info("node %d has the newest disk", generation.bootstrap_index)
                 status.is_bootstrapping = generation.bootstrap_index == status.index
-                return start_etcd(self._settings, generation, is_joining=False)
+                return await self._start_etcd(generation, peers, is_joining=False)
         raise RestartNeededError("the data was unusable, which may have changed")
+
+    async def _start_etcd(
+        self, generation: gate.Generation, peers: list[NodeStatus], is_joining: bool
+    ) -> subprocess.Popen[bytes]:
+        """A promotion needs two members of etcd, so its epoch is on two disks by then."""
+        epoch = gate.compute_epoch(generation, self._status, peers)
+        self._status.generation, self._status.epoch = generation, epoch
+        await asyncio.to_thread(self._settings.directory.write_epoch, epoch)
+        return start_etcd(self._settings, generation, is_joining)
 
     async def _try_to_join(self, peers: list[NodeStatus]) -> gate.Generation | None:
         member = self._settings.member

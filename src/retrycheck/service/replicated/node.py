@@ -55,8 +55,6 @@ async def run_node(settings: NodeSettings, watchdog_pid: int) -> None:
 
     loop = asyncio.get_running_loop()
     loop.add_signal_handler(WATCHDOG_DEATH_SIGNAL, exit_without_watchdog)
-    # Patroni would take a zombie for a running PostgreSQL.
-    loop.add_signal_handler(signal.SIGCHLD, reap_children)
     exit_without_watchdog()
     directory = settings.directory
     with directory.lock():
@@ -92,6 +90,7 @@ class _Supervisor:
         self._failed_start_count = 0
 
     async def run(self) -> None:
+        asyncio.get_running_loop().add_signal_handler(signal.SIGCHLD, self._reap_children)
         runner = await self._start_server()
         try:
             with cancel_on_stop_signal():
@@ -102,6 +101,12 @@ class _Supervisor:
             kill_descendants()
             self._monitor.close()
             await runner.cleanup()
+
+    def _reap_children(self) -> None:
+        """Patroni would take a zombie for a running PostgreSQL."""
+        exit_codes = reap_children()
+        if self._membership is not None and (patroni := self._membership.patroni) is not None:
+            patroni.returncode = exit_codes.get(patroni.pid, patroni.returncode)
 
     async def _run_membership(self) -> None:
         settings = self._settings
