@@ -1,9 +1,13 @@
-"""Processes die during a cold start, and one node has an old disk."""
+"""Processes fail during a cold start, and one node has an old disk."""
 
 import psutil
 
-from tests.store.test_cold_start import start_until_message, write_without_node_c
-from tests.support.cluster import wait_until
+from tests.store.test_cold_start import (
+    assert_unavailable,
+    start_until_message,
+    write_without_node_c,
+)
+from tests.support.cluster import COMMAND, wait_until
 from tests.support.replicated_store import INDEXES, ReplicatedStore, Writer, query_node, run_query
 
 
@@ -43,4 +47,21 @@ def test_killed_patroni_does_not_make_the_newest_disk_count_as_damaged():
             patroni.kill()
             patroni.wait()
         store.wait_until_caught_up()
+        assert writer.find_lost_numbers() == set()
+
+
+def test_newest_disk_does_not_count_as_empty_while_it_refuses_writes():
+    with ReplicatedStore() as store:
+        writer, a, b, c = write_without_node_c(store)
+        store.kill(a, b)
+        store.restore_disk(b)
+        store.start(b, c)
+        store.command = ("prlimit", "--fsize=4096:unlimited", *COMMAND)
+        store.start(a)
+        store.wait_for_statuses(lambda statuses: len(statuses) >= 2)
+        assert_unavailable(store)
+
+        (supervisor,) = psutil.Process(store.processes[a].pid).children()
+        supervisor.rlimit(psutil.RLIMIT_FSIZE, (psutil.RLIM_INFINITY, psutil.RLIM_INFINITY))
+        assert store.wait_until_caught_up() == a
         assert writer.find_lost_numbers() == set()

@@ -19,7 +19,7 @@ from retrycheck.service.replicated.database import (
     DatabaseMonitor,
     build_local_parameters,
 )
-from retrycheck.service.replicated.directory import NodeDirectory, create_marker
+from retrycheck.service.replicated.directory import NodeDirectory, create_marker, remove_directory
 from retrycheck.service.replicated.gate import DatabaseState
 from retrycheck.service.replicated.identity import SUPERUSER
 from retrycheck.service.replicated.processes import kill_descendants, kill_processes
@@ -31,6 +31,9 @@ _REPLAY_SAMPLE_SECONDS = 1.0
 _STALLED_SAMPLE_COUNT = 45
 _VERIFICATION_ATTEMPT_COUNT = 3
 _VERIFICATION_RETRY_SECONDS = 1.0
+# Two segments of WAL.
+_MIN_FREE_MEBIBYTES = 32
+_FREE_SPACE_POLL_SECONDS = 2.0
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -78,6 +81,26 @@ def kill_abandoned_postgres(directory: NodeDirectory) -> None:
     )
 
 
+async def wait_for_free_space(directory: NodeDirectory) -> bool:
+    """Wait until PostgreSQL's account can write to the disk. Return whether that took a wait."""
+    has_waited = False
+    while not has_free_space(directory):
+        if not has_waited:
+            _LOGGER.error("waiting: cannot write %d MiB to %s", _MIN_FREE_MEBIBYTES, directory.path)
+        has_waited = True
+        await asyncio.sleep(_FREE_SPACE_POLL_SECONDS)
+    return has_waited
+
+
+def has_free_space(directory: NodeDirectory) -> bool:
+    """Unlike the statistics of the file system, a write also meets the account's quota."""
+    path = directory.state_path / "free-space-probe"
+    options = ("if=/dev/urandom", f"of={path}", "bs=1M", f"count={_MIN_FREE_MEBIBYTES}")
+    result = directory.programs.run_program("dd", *options, "conv=fsync")
+    path.unlink(missing_ok=True)
+    return result.returncode == 0
+
+
 async def inspect_disk(settings: NodeSettings) -> Inspection:
     """Replay all local WAL, and verify the data.
 
@@ -85,6 +108,8 @@ async def inspect_disk(settings: NodeSettings) -> Inspection:
     timeline, and an old copy of a primary would then diverge without a new timeline to show it.
     """
     directory = settings.directory
+    # The replay may need that space.
+    remove_directory(directory.etcd_path)
     if not directory.has_data():
         directory.discard_data()
         return Inspection()

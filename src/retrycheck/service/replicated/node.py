@@ -16,7 +16,13 @@ from aiohttp import web
 from retrycheck.service.child_processes import reap_children
 from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated.database import DatabaseMonitor
-from retrycheck.service.replicated.disk import DiskProbe, inspect_disk, kill_abandoned_postgres
+from retrycheck.service.replicated.disk import (
+    DiskProbe,
+    has_free_space,
+    inspect_disk,
+    kill_abandoned_postgres,
+    wait_for_free_space,
+)
 from retrycheck.service.replicated.identity import create_tls_context, issue_identity
 from retrycheck.service.replicated.members import Port
 from retrycheck.service.replicated.membership import (
@@ -113,6 +119,10 @@ class _Supervisor:
         inspection = await inspect_disk(settings)
         if self._failed_start_count >= _MAX_FAILED_START_COUNT:
             inspection = inspection._replace(is_intact=False)
+        is_suspect = not inspection.is_intact and settings.directory.has_data()
+        # PostgreSQL also fails on a full disk, which may be the only one with a confirmed commit.
+        if is_suspect and await wait_for_free_space(settings.directory):
+            return
         disk, timeout_seconds = inspection.state, self._stall_timeout_seconds
         _LOGGER.info("the disk is %s", f"at {disk.position}" if disk else "empty or unusable")
         self._membership = Membership(
@@ -123,6 +133,7 @@ class _Supervisor:
         except RestartNeededError as error:
             _LOGGER.warning("restarting: %s", error)
             has_failed = isinstance(error, StartFailedError) and settings.directory.has_data()
+            has_failed = has_failed and has_free_space(settings.directory)
             self._failed_start_count = self._failed_start_count + 1 if has_failed else 0
             if isinstance(error, SwitchoverError):
                 await self._shut_down_patroni()
