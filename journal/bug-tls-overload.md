@@ -26,6 +26,7 @@ without a reply of the plain runs. The versions alternated, at load averages of 
 | Threads | 29 | 8.5 | 8,081; 9,372 | 5.6 |
 | Processes | 27 | 19.3 | 8,877; 37 | 0.5 |
 | The newer commit, plain | 28 | 19.8 | 9,055; 1 | 1.8 |
+| Processes, 40 s; each had up to 65 MiB, with the shared pages | 40 | 23.3 | 16,578; 268 | 1.1 |
 | Processes, 150 s | 42 | 24.4 | 60,665; 277 | 1.5 |
 
 The commits also differ in the checker, so their capacities are no comparison of the two designs. At a load average of 56, the server's

@@ -40,3 +40,6 @@ A later attempt judged links when the median machine is stalled for 60% of the t
 Seeds 0 to 5 took 1.44 to 2.28 times at 80,000 bytes a second, and 1.50 to 3.16 at 60,000. In seed 5, whose routes have three hops, the slow
 machine was late toward only two others, below the threshold of three, so it was never excluded. The change would have passed the test and
 left the fault, and its false exclusions on real machines could not be measured, so it was withdrawn. A fix needs the latency of each link in the workers' reports.
+
+The pipeline's random models had lost reads by prefix and continuing subscribers. Without that filter, seeds 26 and 36 took minutes on a busy machine.
+`tests/differential/test_unfiltered_models.py` therefore runs the same six properties on unfiltered models within low limits. It compares 372 of 384 cases, and the others reach a limit.
