@@ -114,26 +114,36 @@ def start_until_message(store, index, message):
     wait_until(lambda: store.read_log(index).count(message) > count)
 
 
+def abandon_timeline(store):
+    """Interrupt two promotions of A, and set its disk aside. Return A, B, C."""
+    _, a, b, c = write_without_node_c(store)
+    store.kill(b)
+    query_node(store, a, "CHECKPOINT")
+    store.kill(a)
+    for _ in range(2):
+        start_until_message(store, a, "leader of a new generation")
+        store.kill(*INDEXES)
+    store.get_path(a).rename(store.path / f"old{a}")
+    return a, b, c
+
+
+def assert_commit_survives_former_disk(store, a):
+    with Writer(store.url) as writer:
+        run_query(store.url, "INSERT INTO numbers VALUES (-1)")
+        writer.confirmed.append(-1)
+    store.kill(*store.processes)
+    store.restore_disk(a)
+    store.start(*INDEXES)
+    assert writer.find_lost_numbers() == set()
+    assert store.wait_until_caught_up() != a
+
+
 def test_disk_on_an_abandoned_timeline_is_not_the_newest():
     with ReplicatedStore() as store:
-        _, a, b, _ = write_without_node_c(store)
-        store.kill(b)
-        query_node(store, a, "CHECKPOINT")
-        store.kill(a)
-        for _ in range(2):
-            start_until_message(store, a, "leader of a new generation")
-            store.kill(*INDEXES)
-        store.get_path(a).rename(store.path / f"old{a}")
+        a, _, _ = abandon_timeline(store)
         store.start(*INDEXES)
         store.wait_until_caught_up()
-        with Writer(store.url) as writer:
-            run_query(store.url, "INSERT INTO numbers VALUES (-1)")
-            writer.confirmed.append(-1)
-        store.kill(*INDEXES)
-        store.restore_disk(a)
-        store.start(*INDEXES)
-        assert writer.find_lost_numbers() == set()
-        assert store.wait_until_caught_up() != a
+        assert_commit_survives_former_disk(store, a)
 
 
 def test_node_that_dies_in_a_cold_start_stops_neither_of_the_others():
