@@ -80,6 +80,9 @@ def test_corpus_model_has_its_obligations_and_step_locations(path):
         ("- {call: psp, key: orderNumber}", "ambiguous-word", "input.<field>"),
         ("- {call: psp, key: [charge, order number]}", "ambiguous-word", "quote"),
         ("- {call: psp, key: [input.order_id, UUID]}", "ambiguous-word", "`fresh()`"),
+        ("- {call: psp, key: [input.order_id, uuid_generate_v4]}", "ambiguous-word", "`fresh()`"),
+        ("- {call: psp, key: [input.order_id, new_id]}", "ambiguous-word", "`fresh()`"),
+        ("- {call: psp, key: [input.order_id, currentTimeMillis]}", "ambiguous-word", "`fresh()`"),
         ("- {call: psp, key: [input.order_id, uuid4]}", "ambiguous-word", "`fresh()`"),
         ("- {call: psp, key: [input.order_id, NewGuid]}", "ambiguous-word", "`fresh()`"),
         ("- {call: psp, key: [input.order_id, randomUUID]}", "ambiguous-word", "`fresh()`"),
@@ -295,6 +298,8 @@ def test_invalid_declaration_has_one_error(text, code):
     [
         "- {call: psp, key: \"'uuid'\"}",
         "- {call: psp, key: [charge, input.order_id]}",
+        "- {call: psp, key: [new, input.order_id]}",
+        "- {call: psp, key: [v2, input.order_id]}",
         "- {call: psp, key: [pay_now, input.order_id]}",
         "- let: {now: fresh()}\n- {call: psp, key: now}",
         "- {read: payments, key: totals}",

@@ -10,10 +10,13 @@ from retrycheck.model.syntax.tokens import QUOTING_HINT
 
 KeyKind = Literal["table", "lock", "call", "identity"]
 
+_GENERATOR = (
+    r"uuid|guid|ulid|cuid|ksuid|nanoid|nonce|random|rand|now|timestamp|time"
+    r"|(?:new|gen|generated?)[_-]?id"
+)
+_QUALIFIER = r"new|generated?|gen|get|current|random|utc|date|millis|hex|id|key|[v\d_-]"
 _GENERATED_VALUE_PATTERN = re.compile(
-    r"(?:(?:new|gen|generate|random|current|utc)[_-]?){0,2}"
-    r"(?:(?:uuid|guid|ulid|nanoid)(?:[_-]?v?\d)?|random(?:[_-]?id)?|nonce|now|timestamp)",
-    re.IGNORECASE,
+    rf"(?:{_QUALIFIER})*(?:{_GENERATOR})(?:{_QUALIFIER})*", re.IGNORECASE
 )
 _IDENTIFIER_PATTERN = re.compile(r"id|key|.*(?:_id|Id|ID|_key|Key)")
 
