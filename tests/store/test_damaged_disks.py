@@ -156,7 +156,7 @@ def test_running_standby_replaces_a_damaged_file_that_it_has_read_before(store, 
 def test_flipped_bit_in_a_template_does_not_stop_a_clone(store):
     leader = store.wait_until_caught_up()
     index = (leader + 1) % len(INDEXES)
-    path = find_file(store, leader, "base/1/1259")
+    path = find_file(store, leader, "base/4/1255")
     path.write_bytes(flip_bit(path.read_bytes()))
     store.kill(index)
     store.empty_disk(index)

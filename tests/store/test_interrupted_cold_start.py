@@ -38,6 +38,21 @@ def test_killed_patroni_does_not_make_the_newest_disk_count_as_damaged():
         assert writer.find_lost_numbers() == set()
 
 
+def test_paused_patroni_is_no_failed_start():
+    with ReplicatedStore() as store:
+        writer, a, b, _ = write_without_node_c(store)
+        store.kill(a, b)
+        store.restore_disk(b)
+        store.start(*INDEXES)
+        patroni = wait_until(lambda: store.find_process(a, "-m patroni"))
+        patroni.suspend()
+        for _ in range(2):
+            assert_unavailable(store)
+        assert "PostgreSQL has not started" not in store.read_log(a)
+        patroni.resume()
+        assert writer.find_lost_numbers() == set()
+
+
 def test_newest_disk_does_not_count_as_empty_while_it_refuses_writes():
     with ReplicatedStore() as store:
         writer, a, b, c = write_without_node_c(store)

@@ -1,14 +1,18 @@
 """The leader keeps writing to damaged files, so its WAL carries the damage to the standbys."""
 
+import asyncio
 import contextlib
+import io
 import random
 
 import psycopg
 import pytest
 
 from retrycheck.service.storage import projects, runs, tokens
+from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, migrate_schema
-from retrycheck.service.storage.transactions import StoreError, StoreUnavailableError
+from retrycheck.service.storage.transactions import Mode, StoreError, StoreUnavailableError
+from retrycheck.service.storage.urls import open_database
 from tests.support.cluster import wait_until
 from tests.support.replicated_store import (
     INDEXES,
@@ -223,6 +227,26 @@ def test_lost_rows_are_read_and_backed_up_before_the_repair(nodes, store):
         damage_files(nodes, leader, f"{ORIGINALS} AND relname <> 'schema_migrations'", zero_file)
         assert query_node(nodes, leader, "SELECT count(ctid) FROM runs") == 0
         assert read_project() == expected
+
+
+def test_backup_whose_snapshot_precedes_a_repair_has_the_lost_rows(nodes, store):
+    store.write(migrate_schema)
+    write_rows(store, "old")
+    wait_for_copies(store)
+    leader, row_count = nodes.wait_until_caught_up(), count_backup_rows(store)
+    with contextlib.ExitStack() as delay:
+        delay.enter_context(delay_verification(nodes, leader))
+        damage_files(nodes, leader, "oid = 'projects'::regclass", zero_file)
+        with pytest.raises(StoreUnavailableError):
+            publish_project(store, "new")
+
+        def back_up_after_repair(transaction):
+            delay.close()
+            wait_until(lambda: query_node(nodes, leader, "SELECT count(ctid) FROM projects"), 300)
+            return write_backup(transaction, io.BytesIO())
+
+        with contextlib.closing(open_database(nodes.url, timeout_seconds=None)) as database:
+            assert asyncio.run(database.run(Mode.SNAPSHOT, back_up_after_repair)) == row_count
 
 
 @pytest.mark.parametrize("version", [1, 2])

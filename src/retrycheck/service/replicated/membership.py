@@ -27,6 +27,7 @@ from retrycheck.service.replicated.patroni import (
     start_patroni,
 )
 from retrycheck.service.replicated.peers import REQUEST_TIMEOUT_SECONDS, StatusClient
+from retrycheck.service.replicated.processes import is_stalled
 from retrycheck.service.replicated.settings import NodeSettings
 
 _POLL_SECONDS = 0.2
@@ -483,7 +484,8 @@ class Membership:
     def _detect_failed_bootstrap(self, own: NodeStatus) -> None:
         """The PID file exists during a replay of WAL, however long that takes."""
         self._has_started |= own.database is not None
-        is_expected = own.is_bootstrapping and self.patroni is not None and self._has_etcd_quorum
+        is_running = self.patroni is not None and not is_stalled(self.patroni.pid)
+        is_expected = own.is_bootstrapping and is_running and self._has_etcd_quorum
         is_down = is_expected and not self._settings.directory.pid_path.exists()
         if self._start_timer.measure_seconds(is_down) > _START_SECONDS:
             raise StartFailedError(f"PostgreSQL has not started in {_START_SECONDS:.0f} s")

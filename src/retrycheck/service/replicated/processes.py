@@ -52,6 +52,13 @@ def fork_supervisor(parent_pid: int | None) -> int | None:
     return exit_code if exit_code >= 0 else 128 - exit_code
 
 
+def is_stalled(pid: int) -> bool:
+    """Return whether the process is paused, or waits for a disk."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        return psutil.Process(pid).status() in (psutil.STATUS_STOPPED, psutil.STATUS_DISK_SLEEP)
+    return False
+
+
 def kill_descendants() -> None:
     while descendants := psutil.Process().children(recursive=True):
         kill_processes(descendants)

@@ -56,11 +56,11 @@ _TERMINATE_STALLED_SESSIONS = """
     AND application_name = current_setting('application_name')
     AND state = 'active' AND wait_event_type = 'Client' AND query_start < now() - interval '5s'
 """
-# The nodes of the replicated store create the copies, each with one more column.
+# The nodes of the replicated store create the copies, each with one more column. The result is NULL
+# for a copy that is newer than the snapshot, which `to_regclass` ignores.
 _HAS_COPY = """
-    SELECT 1 FROM pg_class AS original, pg_class AS copy
-    WHERE original.oid = to_regclass(?) AND copy.oid = to_regclass(?)
-    AND copy.relnatts > original.relnatts
+    SELECT copy_oid IS NOT NULL AND (SELECT relnatts FROM pg_class WHERE oid = copy_oid) > relnatts
+    FROM to_regclass(?) AS copy_oid, pg_class WHERE oid = to_regclass(?)
 """
 _WRITE_WAL = "SELECT pg_logical_emit_message(true, 'retrycheck', '')"
 _SET_IDLE_TIMEOUT = "SET LOCAL idle_in_transaction_session_timeout ="
@@ -124,7 +124,9 @@ class PostgresTransaction:
 
     def find_copy(self, table: str) -> str | None:
         copy = f"{COPY_SCHEMA}.{table}"
-        return copy if self.query(_HAS_COPY, table, copy) else None
+        if (rows := self.query(_HAS_COPY, copy, table)) == [(None,)]:
+            raise RolledBackError(f"the table {table} was repaired during this transaction")
+        return copy if rows == [(True,)] else None
 
     def get_time(self) -> float:
         return float(self.query("SELECT date_part('epoch', clock_timestamp())")[0][0])
