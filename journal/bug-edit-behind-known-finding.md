@@ -13,5 +13,8 @@
   a guard's write, which tests require to pass.
 - **Search for more.** Random mutants of the corpus that exit 1 were checked again with a faulty branch added to the base and the edit. Of 645, 7 passed: a new
   transient outcome of the external, and a `rejected` that was removed. The declarations of targets and the exits are now digested too.
+  In a second run, 6 of 988 passed: a further read, a lock, and a test of `expired()`. Their numbers are now digested.
+- **A test of the fix,** by another model, found the old default in two more places: the receivers of a known duplicate had only protections, and the steps behind a failed
+  dependency could lose a digest. Both now have all digests of a step (`receiver_edit_behind_known_duplicate`, `edit_behind_failed_dependency`).
 - **Cost.** A harmless edit of such a step exits 3, also the rename of a literal.
 - **Tests.** In tests/bugs/gate: `values_changed_behind_known_finding`, `guard_broken_behind_known_finding` and `bug_behind_senders_known_hazard`.

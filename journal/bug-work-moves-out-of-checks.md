@@ -10,3 +10,7 @@ Found by an independent test of the gate, by a model. Each exited 0.
 
 Counting the implicit return does not help, as another branch still reaches the end. Under the other opt-outs, only work that another operation loses is
 reported: many operations opt out of `race_freedom`, and each new step of theirs would need a review.
+
+A test of the fix, by another model, merged the debit into an existing `bookkeeping` write, and moved the charge to another provider. A further column, or an edit under an
+opt-out, now counts if checked work goes in the same edit (`work_merges_into_exempt_step`). It also found that an unrelated new table was compared with one that lost a write.
+The two must now have keys of one length, or a column in common.

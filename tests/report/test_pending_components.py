@@ -20,13 +20,19 @@ OPERATIONS = {
 }
 
 
-def render_project(edited_component=None):
+def render_project(edited_component=None, omitted_component=None):
     files = {"topics/a.json": {"topics": {"placed": MESSAGE}}}
     for name, operation in OPERATIONS.items():
         steps = [{"let": {"id": "input.id"}}] * (name == edited_component) + operation["steps"]
         service = {"operations": {"run": operation | {"steps": steps}}}
         files[f"{name}/a.json"] = {"services": {name: service}}
-    return render_files({name: json.dumps(file).encode() for name, file in files.items()})
+    return render_files(
+        {
+            name: json.dumps(file).encode()
+            for name, file in files.items()
+            if name != f"{omitted_component}/a.json"
+        }
+    )
 
 
 @pytest.mark.parametrize(
@@ -43,6 +49,12 @@ def test_gate_reports_the_edits_on_a_path_with_a_pending_component(edited, pendi
     settings = ViewSettings(pending_components=(pending,))
     comparison = create_view(render_project(edited), render_project(), settings).comparison
     assert [change.id for change in comparison.regressions] == expected_ids
+
+
+def test_gate_reports_a_new_use_of_a_declaration_of_a_pending_component():
+    settings = ViewSettings(pending_components=("topics",))
+    view = create_view(render_project("dispatch"), render_project(None, "mail"), settings)
+    assert [change.id for change in view.comparison.regressions] == ["mail.run"]
 
 
 def test_page_shows_the_regression_of_the_gate():

@@ -13,13 +13,14 @@ from msgspec.structs import astuple
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.locations import OperationLocations
-from retrycheck.model.steps import Call, Insert, Publish, Step, get_expressions
+from retrycheck.model.steps import Call, Insert, Publish, Step, Write, get_expressions
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import get_output_channel, is_send
 from retrycheck.plan.index import ModelIndex
 from retrycheck.report.digests import compute_short_digest
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import get_declaration_key
+from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.report.step_signatures import iter_written_steps
 from retrycheck.schema.findings import ExposedSteps, FindingStep
 from retrycheck.schema.goals import StepReference
@@ -131,14 +132,21 @@ def _describe_steps(
     locations: OperationLocations,
 ) -> tuple[FindingStep, ...]:
     """A protection that reads one of `varying_fields` does not hold across the inputs."""
+    if not steps:
+        return ()
     finder, flow, described = ProtectionFinder(receiver), DataFlow(receiver), []
     varying_references = {("", field) for field in varying_fields}
+    tables = index.profiles[get_service_name(receiver.name)].service.tables
+    definition_finder = DefinitionFinder(receiver, tables, index.model.externals)
     for step in steps:
         named = {
             protection.named
             for protection in finder.collect_protections(step)
             if protection.named and varying_references.isdisjoint(protection.named.references)
         }
+        # A send that nothing protects repeats already, whatever an edit does to it.
+        can_absorb = bool(named) or isinstance(step, Write)
+        definitions = definition_finder.list_all_digests(step) if can_absorb else ()
         target = get_declaration_key(get_service_name(receiver.name), step), ""
         named.add(NamedDigest(compute_short_digest(type(step).__name__), (target,)))
         if _creates_input(step):
@@ -146,5 +154,6 @@ def _describe_steps(
             if not any(_can_vary(flow, values[name], varying_fields) for name in identity):
                 named.add(NamedDigest(compute_short_digest("stable identity")))
         protections = tuple(sorted(named, key=astuple))
-        described.append(FindingStep(locations.steps[step.index], (), False, protections))
+        location = locations.steps[step.index]
+        described.append(FindingStep(location, (), False, protections, definitions=definitions))
     return tuple(described)

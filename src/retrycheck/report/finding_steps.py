@@ -128,7 +128,7 @@ class FindingStepLister:
 
     def _get_definition_finder(self, operation: Operation) -> DefinitionFinder:
         if operation.name not in self._definition_finders:
-            finder = DefinitionFinder(operation, self._get_finder(operation))
+            finder = DefinitionFinder(operation, self._slice.tables, self._slice.externals)
             self._definition_finders[operation.name] = finder
         return self._definition_finders[operation.name]
 
@@ -141,7 +141,8 @@ class FindingStepLister:
         if not (is_duplicate := finding.kind == "duplicate-work"):
             tables |= own_tables
             yield from finder.iter_exit_digests()
-        yield from finder.iter_declaration_digests(step, self._slice)
+            yield finder.digest_context(own_tables)
+        yield from finder.iter_declaration_digests(step, tables | own_tables)
         yield from finder.iter_step_digests(step)
         yield from finder.iter_write_digests(tables, cited_indexes, is_duplicate)
         lock_names = finder.collect_lock_names(step)

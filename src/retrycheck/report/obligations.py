@@ -18,7 +18,6 @@ from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.digests import compute_short_digest
 from retrycheck.report.finding_steps import FindingStepLister
 from retrycheck.report.findings import build_findings, describe_chain, get_check_cause, locate_steps
-from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.schema.findings import MissingFact
 from retrycheck.schema.report import Dependency, ObligationReport
@@ -71,7 +70,7 @@ def _list_assuming_steps(status: ObligationStatus) -> tuple[NamedDigest, ...] | 
             targets.update(name for name, table in slice_.tables.items() if table.invariant)
     if not (fields or targets):
         return None
-    finder = DefinitionFinder(slice_.operation, ProtectionFinder(slice_.operation))
+    finder = DefinitionFinder(slice_.operation, slice_.tables, slice_.externals)
     return tuple(finder.iter_dependent_steps(fields, targets))
 
 

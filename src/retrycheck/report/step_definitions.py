@@ -4,15 +4,19 @@ The protections of a step cover the usual ways to prevent a violation. Any other
 too, so a comparison also requires each of these digests of the base.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Mapping
 
-from retrycheck.model.declarations import Operation
+from msgspec.structs import astuple
+
+from retrycheck.model.declarations import External, Operation, Table
+from retrycheck.model.expressions import Expired, iter_nodes
 from retrycheck.model.steps import (
     Fail,
     If,
     Insert,
     Lock,
     PrefixRead,
+    Read,
     Step,
     TableStatement,
     Write,
@@ -21,11 +25,11 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
-from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import ReferenceResolver, get_declaration_key, get_input_key
 from retrycheck.report.step_paths import describe_condition, ends_attempt, map_step_paths
+from retrycheck.report.step_relations import RelationFinder
 from retrycheck.report.step_signatures import iter_roles, iter_written_steps, join_digests
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import NamedDigest
@@ -34,8 +38,11 @@ _OPTIONS = ("on_conflict", "lagging", "retry", "rollback", "status")
 
 
 class DefinitionFinder:
-    def __init__(self, operation: Operation, protections: ProtectionFinder) -> None:
-        self._operation, self._protections = operation, protections
+    def __init__(
+        self, operation: Operation, tables: Mapping[str, Table], externals: Mapping[str, External]
+    ) -> None:
+        self._operation, self._tables, self._externals = operation, tables, externals
+        self._protections, self._relations = ProtectionFinder(operation), RelationFinder(operation)
         self._service = get_service_name(operation.name)
         self._flow, self._paths = DataFlow(operation), map_step_paths(operation)
         self._parts: list[list[NamedDigest]] = []
@@ -46,6 +53,34 @@ class DefinitionFinder:
             if isinstance(step, If):
                 self._branches[step.index] = {describe_condition(step, i, resolver) for i in (0, 1)}
             resolver.define_bindings(step)
+
+    def list_all_digests(self, step: Step) -> tuple[NamedDigest, ...]:
+        """Describe `step` with its protections, its guards, and its handlers of faults."""
+        protections = self._protections.collect_protections(step)
+        tables = self.collect_read_tables(step).union(*(each.tables for each in protections))
+        digests = {
+            *(each.named or NamedDigest(each.digest) for each in protections),
+            *self.iter_step_digests(step),
+            *self.iter_declaration_digests(step, tables),
+            *self.iter_write_digests(tables, (), can_gain_columns=True),
+            *self._relations.iter_handler_digests(step),
+            *self._relations.iter_write_digests(step, tables, ()),
+        }
+        return tuple(sorted(digests, key=astuple))
+
+    def digest_context(self, tables: Collection[str]) -> NamedDigest:
+        """Count the locks, the calls of `expired()`, and the reads of `tables`.
+
+        A further one can cause a violation of a step that does not depend on it.
+        """
+        steps = list(iter_written_steps(self._flow.steps))
+        nodes = iter_nodes(each for step in steps for each in get_expressions(step))
+        counts = (
+            sum(isinstance(step, Lock) for step in steps),
+            sum(isinstance(node, Expired) for node in nodes),
+            sum(isinstance(step, Read | PrefixRead) and step.table in tables for step in steps),
+        )
+        return NamedDigest(compute_short_digest(counts))
 
     def iter_step_digests(self, step: Step) -> Iterator[NamedDigest]:
         """Yield the digests of `step`, of the types that it reads, and of its dependencies."""
@@ -91,16 +126,19 @@ class DefinitionFinder:
                 kind = NamedDigest(type(step).__name__)
                 yield join_digests([kind, *self._paths[step.index].conditions])
 
-    def iter_declaration_digests(self, step: Step, slice_: Slice) -> Iterator[NamedDigest]:
-        """Yield a digest of the external or the table of `step`, and of each dependency."""
+    def iter_declaration_digests(
+        self, step: Step, tables: Collection[str]
+    ) -> Iterator[NamedDigest]:
+        """Digest each of `tables`, and the externals of `step` and its dependencies."""
         for each in (step, *self._flow.list_dependencies(step)):
-            members: object = slice_.externals.get(getattr(each, "target", ""))
-            if table := slice_.tables.get(getattr(each, "table", "")):
-                values = sorted(map(repr, table.initial_values.values()))
-                members = table.initial, values, table.unique, table.retention
-            if members:
+            if external := self._externals.get(getattr(each, "target", "")):
                 reference = get_declaration_key(self._service, each), ""
-                yield NamedDigest(compute_short_digest(members), (reference,))
+                yield NamedDigest(compute_short_digest(external), (reference,))
+        for name in tables:
+            table, reference = self._tables[name], (f"table {self._service}.{name}", "")
+            values = sorted(map(repr, table.initial_values.values()))
+            members = table.initial, values, table.unique, table.retention
+            yield NamedDigest(compute_short_digest(members), (reference,))
 
     def iter_dependent_steps(self, fields: set[str], targets: set[str]) -> Iterator[NamedDigest]:
         """Identify each step with work, and each exit, that rests on `fields` or on `targets`."""
@@ -110,8 +148,10 @@ class DefinitionFinder:
             members = (step, *self._flow.list_dependencies(step))
             read_fields = self._flow.collect_fields(e for s in members for e in get_expressions(s))
             if fields & read_fields or not targets.isdisjoint(map(get_step_target, members)):
-                conditions = self._paths[step.index].conditions
-                yield from (join_digests([part, *conditions]) for part in self._parts[step.index])
+                digests = self.list_all_digests(step)
+                # This one changes also if a digest is gone.
+                yield NamedDigest(compute_short_digest([each.digest for each in digests]))
+                yield from digests
 
     def collect_read_tables(self, step: Step) -> set[str]:
         """Return the tables whose rows decide whether `step` does work, or give it a binding."""

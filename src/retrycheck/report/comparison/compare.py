@@ -224,8 +224,14 @@ class _Comparer:
 
     def _iter_pending_dependencies(self) -> Iterator[tuple[str, str]]:
         names = self._renames.new if self._pending_components else ()
-        if edited := list(filter(self._causes.is_edited, names)):
-            yield from iter_pending_dependencies(self._report, edited, self._pending_components)
+        targets = {}
+        for name in filter(self._causes.is_edited, names):
+            old = self._renames.old.get(self._renames.operations.get(name, ""))
+            targets[name] = {*self._renames.new[name].targets}.difference(
+                old.targets if old else ()
+            )
+        if targets:
+            yield from iter_pending_dependencies(self._report, targets, self._pending_components)
 
     def _iter_declaration_weakenings(self) -> Iterator[Change]:
         base, report = self._base, self._report

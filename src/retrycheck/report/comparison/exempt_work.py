@@ -1,5 +1,6 @@
 """Finds the work that an edit puts under an opt-out or the mark of a table that the base has."""
 
+import operator
 from collections import Counter
 from collections.abc import Iterator
 
@@ -14,25 +15,33 @@ def iter_exempt_work(report: LazyReport, renames: Renames, name: str) -> Iterato
     old, new = renames.old[renames.operations[name]], renames.new[name]
     inboxes = {f"table {get_service_name(name)}.{m.target}" for m in new.marks if m.is_inbox}
     old_counts, counts = _count_work(renames, name)
-    for key in counts - old_counts if old.statement_counts else ():
+    old_uses = {renames.new_keys.get(key, key): uses for key, uses in old.field_uses}
+    for key in +counts if old.statement_counts and old.shape != new.shape else ():
         members = declaration.members if (declaration := report.get_declaration(key)) else {}
+        has_new_step = counts[key] > old_counts[key]
         if members.get("bookkeeping"):
-            if old_counts[key] and key not in inboxes:
-                yield f"a further step writes the `bookkeeping` {key}"
+            has_new_column = len(dict(new.field_uses).get(key, ())) > len(old_uses.get(key, ()))
+            is_merged = has_new_column and bool(old_counts - counts)
+            if old_counts[key] and key not in inboxes and (has_new_step or is_merged):
+                yield f"further work goes to the `bookkeeping` {key}"
         elif members.get("idempotency") != "read_only":
             for requirement in (each for each in new.opt_outs if each in old.opt_outs):
-                if requirement == "idempotency" or _was_checked(renames, key, requirement):
-                    yield f"a new step works on {key}, and the operation opts out of {requirement}"
+                lost_keys = _collect_lost_targets(renames, requirement)
+                if key in lost_keys or (
+                    has_new_step and (lost_keys or requirement == "idempotency")
+                ):
+                    yield f"it may have further work on {key}, and opts out of {requirement}"
 
 
-def _was_checked(renames: Renames, key: str, requirement: str) -> bool:
-    """Return whether an operation with `requirement` has lost work on the target `key`."""
-    return any(
-        old_counts[key] > counts[key]
+def _collect_lost_targets(renames: Renames, requirement: str) -> set[str]:
+    """Return the targets on which an operation with `requirement` has fewer steps now."""
+    return {
+        key
         for name, old_name in renames.operations.items()
         if requirement not in renames.old[old_name].opt_outs
-        for old_counts, counts in [_count_work(renames, name)]
-    )
+        and renames.old[old_name].shape != renames.new[name].shape
+        for key in operator.sub(*_count_work(renames, name))
+    }
 
 
 def _count_work(renames: Renames, name: str) -> tuple[Counter[str], Counter[str]]:

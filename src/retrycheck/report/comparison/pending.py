@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from retrycheck.report.reading import LazyReport
+from retrycheck.schema.locations import Location
 from retrycheck.schema.summaries import OperationSummary
 
 # Its nodes are the declaration keys of operations, topics and polled tables.
@@ -11,11 +12,12 @@ _Graph = defaultdict[str, list[str]]
 
 
 def iter_pending_dependencies(
-    report: LazyReport, edited_names: Collection[str], components: Iterable[str]
+    report: LazyReport, new_targets: Mapping[str, Collection[str]], components: Iterable[str]
 ) -> Iterator[tuple[str, str]]:
-    """Yield each of `edited_names` that sends to one of `components`, or gets its inputs from one.
+    """Yield each edited operation that rests on one of `components`, with a phrase.
 
-    Each comes with a phrase. The path may lead through other operations, as dependencies do.
+    It sends to the component or gets its inputs from it, also through other operations, or starts
+    to use one of its declarations. `new_targets` has the keys that each starts to use.
     """
     report = report.get_whole_report()
     services = report.list_services(report.encoded_services)
@@ -28,14 +30,22 @@ def iter_pending_dependencies(
         keys = [
             f"operation {name}"
             for name, each in operations.items()
-            if each.location and each.location.file.partition("/")[0] == component
+            if _is_in_component(each.location, component)
         ]
         reached = _collect_reachable(receivers, keys) | _collect_reachable(senders, keys)
         text = (
             f"it is checked against outdated files of {component}, whose latest publication is "
             "pending; check again once that is in the head"
         )
-        yield from ((name, text) for name in edited_names if f"operation {name}" in reached)
+        for name, targets in new_targets.items():
+            declarations = filter(None, map(report.get_declaration, targets))
+            is_user = any(_is_in_component(each.location, component) for each in declarations)
+            if is_user or f"operation {name}" in reached:
+                yield name, text
+
+
+def _is_in_component(location: Location | None, component: str) -> bool:
+    return location is not None and location.file.partition("/")[0] == component
 
 
 def _iter_edges(operations: Mapping[str, OperationSummary]) -> Iterator[tuple[str, str]]:

@@ -14,6 +14,7 @@ from retrycheck.report.comparison.declarations import list_declaration_weakening
 from retrycheck.report.comparison.field_renames import (
     FieldUses,
     drop_unused_fields,
+    get_field_types,
     map_fields,
     rename_fields,
 )
@@ -229,8 +230,17 @@ class Renames:
         for key in new.targets[1:]:
             self.replaced_keys[key].update(k for k in dropped if self._can_replace(k, key))
         for old_key, key in _iter_moved_statements(old, new):
-            if key.startswith("table ") and self._can_replace(old_key, key):
+            if self._can_replace(old_key, key) and self._are_similar_tables(old_key, key):
                 self.replaced_keys[key].add(old_key)
+
+    def _are_similar_tables(self, old_key: str, key: str) -> bool:
+        """Return whether the keys have one length, or the columns have a name in common."""
+        old, new = self._base.get_declaration(old_key), self._report.get_declaration(key)
+        if not (old and new and key.startswith("table ")):
+            return False
+        with reject_malformed_declaration(key):
+            shared_names = get_field_types(old.members).keys() & get_field_types(new.members)
+            return bool(shared_names) or len(old.members["key"]) == len(new.members["key"])
 
     def _can_replace(self, old_key: str, key: str) -> bool:
         kinds = {name.partition(" ")[0].replace("request", "topic") for name in (old_key, key)}
