@@ -7,6 +7,8 @@
 - **Cost.** A repeated submission takes a place in the queue and a run from cached results. Reusing a run with equal rules and an equal base was not
   built: the base is the newest equal run, so its identifier changes.
 - **Test.** `test_finished_run_of_the_same_files_excuses_no_foreign_edit` in tests/service/test_ownership.py.
+- **The same mistake elsewhere,** found by a test of the gate, by a model: a submission skipped the check if the files of its head were damaged. It is now judged
+  as a first one, as a publication is (`test_damaged_head_excuses_no_foreign_edit`).
 - **Left open then,** and fixed in bug-new-publisher-takes-over.md and bug-pending-component-passes-gate.md.
   - The only publisher of a topic owns its facts and replaces its outside senders. A model cannot say that a topic has both kinds of sender.
     Giving the facts to the declarer fails, as any component may repeat a declaration. Keeping `excludes_null` for a topic with publishers would

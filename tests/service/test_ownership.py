@@ -1,11 +1,18 @@
 """What the token of one component may declare, given the head and the other components."""
 
+import asyncio
 import contextlib
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from retrycheck.model.errors import InvalidModelError
 from retrycheck.model.syntax.parsing import parse_file
 from retrycheck.service.planner.ownership import list_foreign_edits, list_imposed_edits
+from retrycheck.service.planner.session import PlannerMemory, PlannerSession
+from retrycheck.service.storage.runs import Ownership
+from retrycheck.service.storage.transactions import DamagedDataError
 from tests.service.test_projects import (
     DUPLICATING_SUBSCRIBER,
     PUBLISHER,
@@ -251,3 +258,17 @@ def test_stronger_fact_of_a_shared_topic_needs_the_project_scope_once(cluster):
     assert orders.wait_for_error(orders.submit("orders", text)["id"]) == error
     assert "error" not in project.publish("orders", text)
     assert "error" not in orders.publish("orders", f"{text}\n#")
+
+
+def test_damaged_head_excuses_no_foreign_edit():
+    class Files:
+        async def read_files(self, channel, manifest, frames):
+            if manifest == b"head":
+                raise DamagedDataError("a stored file is damaged")
+            return {"billing/a.yaml": (ORDERS + BILLING).encode(), "mail/a.yaml": OPT_OUT.encode()}
+
+    run = SimpleNamespace(
+        manifest=b"run", head_manifest=b"head", frames={}, ownership=Ownership("mail", ["mail"])
+    )
+    with pytest.raises(InvalidModelError, match="this token may not"):
+        asyncio.run(PlannerSession(mock.Mock(), PlannerMemory(files=Files()))._check_ownership(run))

@@ -144,11 +144,11 @@ class PlannerSession:
         parts = self._list_parts(await read_files(self.channel, run.manifest, run.frames), "")
         diagnostics = list_imposed_edits(prefix, parts, restricted)
         if prefix in restricted:
-            # Without the head, only the publication can tell what the component has changed.
+            # With a damaged head, the component is judged as a first one, as in a publication.
+            head_files = {}
             with contextlib.suppress(DamagedDataError):
                 head_files = await read_files(self.channel, run.head_manifest, run.frames)
-                head_parts = self._list_parts(head_files, prefix)
-                diagnostics += list_foreign_edits(prefix, parts, head_parts)
+            diagnostics += list_foreign_edits(prefix, parts, self._list_parts(head_files, prefix))
         if diagnostics:
             raise InvalidModelError(diagnostics)
 
