@@ -18,3 +18,7 @@ them only for exhaustive searches.
 With seed 6000093, the plain search meets a violation after 1,351 states, and independence alone exceeds the budget of 2 GiB. The likely cause is
 that it explores a large space in another order, but that is not confirmed. The seed still fails. It has no expected failure, which
 would take 40 s and that memory.
+
+After these fixes, new seeds from 9100000 and 9200000 ran on a loaded machine until a time limit, without a failure: 96 for each comparison of
+random models in `test_kernel.py`, `test_rules.py` and `test_solver.py`, 74 batches of the solver's rare cases, 19 in `test_edit_sequences.py`, and 32 for
+each of six tests of `test_pipeline.py`, which skipped 5 of their 24 batches.

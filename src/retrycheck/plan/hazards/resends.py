@@ -9,20 +9,25 @@ from retrycheck.model.expressions import (
     BindingMember,
     Constant,
     Expired,
+    Expression,
+    Fresh,
     RowColumn,
+    iter_conjuncts,
     iter_nodes,
 )
 from retrycheck.model.steps import (
     Call,
+    Insert,
     Lookup,
     Publish,
+    Read,
     Step,
-    TableStatement,
     Write,
     get_step_target,
     iter_steps,
 )
 from retrycheck.plan.collisions import is_key_stored
+from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import get_output_channel, is_send
 from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.hazards.remote_marks import is_guarded_by
@@ -33,6 +38,7 @@ from retrycheck.plan.hazards.repeated_jobs import (
     map_row_values,
 )
 from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.hazards.version_guards import is_increment
 from retrycheck.plan.index import Relations
 from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.plan.routes import CalledStep, RouteFinder
@@ -89,11 +95,10 @@ class Resends:
                 if not is_send(first.step) or not flow.can_both_run(start.step, first.step):
                     continue
                 for second in self._list_own_steps(poller.name):
-                    if _are_same_kind(first.step, second.step):
-                        cause = f"If {poller.name} sends to {get_step_target(first.step)} again"
-                        for repeat in self._iter_duplicates(
-                            name, first.step, poller.name, second.step, row
-                        ):
+                    cause = f"If {poller.name} sends to {get_step_target(second.step)} again"
+                    repeats = self._iter_duplicates(name, first.step, poller.name, second.step, row)
+                    for repeat in repeats if isinstance(second.step, Publish | Call) else ():
+                        if _are_same_kind(first.step, second.step) or _names_work(repeat.step):
                             yield _create_hazard(name, cause, repeat)
 
     def _list_own_steps(self, name: str) -> list[CalledStep]:
@@ -121,20 +126,34 @@ class Resends:
             if not isinstance(step, Call | Write) or step.bookkeeping or step.compensates:
                 continue
             if isinstance(step, Write):
-                service = get_service_name(called.operation)
-                for column, value in get_assignments(step).items():
-                    if isinstance(value, Binary) and value.left == RowColumn(column):
-                        amount = self._finder.resolve_terms(called, [value.right])
-                        label = service, step.table, column, value.operator, amount
-                        work[repr(label)].append(called)
+                for label in self._iter_additions(called, step):
+                    work[repr((get_service_name(called.operation), step.table, label))].append(
+                        called
+                    )
             elif not step.calls_operation and (
                 self._relations.externals[step.target].idempotency in ("none", "by_key")
             ):
                 work[repr(get_label(self._finder, called))].append(called)
         return work
 
+    def _iter_additions(self, called: CalledStep, write: Write) -> Iterator[object]:
+        """Yield a label for each increment of `write`, and for a row that each run adds."""
+        profile = self._finder.get_profile(called.operation)
+        flow = profile.get_data_flow(called.operation)
+        for column, value in get_assignments(write).items():
+            total = flow.resolve_binding(value)
+            if isinstance(total, Binary) and is_increment(flow, column, total):
+                yield column, total.operator, self._finder.resolve_terms(called, [total.right])
+        if isinstance(write, Insert) and (
+            Fresh in map(type, flow.iter_nodes(write.key))
+            or not profile.service.tables[write.table].unique
+        ):
+            terms = self._finder.resolve_terms(called, write.values.values())
+            yield [*write.values, *(term for term in terms if not isinstance(term, LocalValue))]
+
     def _is_absorbed(self, original: CalledStep, repeat: CalledStep, fields: _Fields) -> bool:
         """Tell whether the two share an input, a provider key, or a row that guards them."""
+        is_same_step = original.step is repeat.step
         return any(
             scope == other_scope
             and len(key) == len(other_key)
@@ -142,12 +161,17 @@ class Resends:
                 _can_be_equal(part, other if fields is None else substitute_term(other, fields))
                 for part, other in zip(key, other_key, strict=True)
             )
-            for scope, key in self._iter_keys(original)
-            for other_scope, other_key in self._iter_keys(repeat)
+            for scope, key in self._iter_keys(original, is_same_step)
+            for other_scope, other_key in self._iter_keys(repeat, is_same_step)
         )
 
-    def _iter_keys(self, called: CalledStep) -> Iterator[tuple[object, tuple[Term, ...]]]:
-        """Yield each key that can deduplicate the work of `called`, after what holds that key."""
+    def _iter_keys(
+        self, called: CalledStep, follows_reads: bool
+    ) -> Iterator[tuple[object, tuple[Term, ...]]]:
+        """Yield each key that can deduplicate the work of `called`, after what holds that key.
+
+        With `follows_reads`, the key of a row stands for a provider key that is read from it.
+        """
         finder, name, work = self._finder, called.operation, called.step
         profile = finder.get_profile(name)
         flow, identity = (
@@ -156,17 +180,50 @@ class Resends:
         )
         yield ("operation", name), tuple(called.fields[field] for field in identity)
         if isinstance(work, Call) and work.key:
-            key = finder.resolve_terms(called, work.key)
+            parts = _iter_key_sources(flow, work.key) if follows_reads else work.key
+            key = finder.resolve_terms(called, parts)
             has_lookup = any(isinstance(step, Lookup) for step in flow.list_dependencies(work))
             is_stored = is_key_stored(self._relations.externals[work.target])
             if is_stored or has_lookup or work is called.entry:
                 yield ("external", work.target), key
         for step in flow.steps:
-            if isinstance(step, TableStatement) and is_guarded_by(flow, work, step.table):
+            if (
+                isinstance(step, Write)
+                and profile.service.tables[step.table].unique
+                and Fresh not in map(type, flow.iter_nodes(step.key))
+                and _is_mark(flow, step)
+                and is_guarded_by(flow, work, step.table)
+            ):
                 yield (
                     (profile.service.name, "table", step.table),
                     finder.resolve_terms(called, step.key),
                 )
+
+
+def _iter_key_sources(flow: DataFlow, key: tuple[Expression, ...]) -> Iterator[Expression]:
+    for part in map(flow.resolve_binding, key):
+        read = flow.find_definition(part.binding) if isinstance(part, BindingMember) else None
+        yield from read.key if isinstance(read, Read) else [part]
+
+
+def _is_mark(flow: DataFlow, write: Write) -> bool:
+    """Tell whether `write` can stop a repeat. A mere increment can only as a compare-and-set."""
+    assignments = get_assignments(write)
+    return (
+        not assignments
+        or not all(is_increment(flow, column, value) for column, value in assignments.items())
+        or any(
+            isinstance(test, Binary)
+            and test.operator == "=="
+            and not {test.left, test.right}.isdisjoint(map(RowColumn, assignments))
+            for test in iter_conjuncts(write.where)
+        )
+    )
+
+
+def _names_work(step: Step) -> bool:
+    """Tell whether the `values` of a call say what it does, and no literal in its key does."""
+    return isinstance(step, Call) and bool(step.values) and Constant not in map(type, step.key)
 
 
 def _are_same_kind(first: Publish | Call, second: Step) -> bool:

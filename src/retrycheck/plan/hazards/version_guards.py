@@ -8,16 +8,35 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Binary, BindingMember, Expression, InputField, RowColumn
-from retrycheck.model.steps import Call, Insert, Return, Step, Update, Write, get_step_target
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    Constant,
+    Expression,
+    InputField,
+    RowColumn,
+)
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Publish,
+    Return,
+    Step,
+    Update,
+    Write,
+    get_step_target,
+    ignores_rejection,
+)
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
-from retrycheck.plan.footprints import get_output_channel, is_send
+from retrycheck.plan.footprints import get_input_channel, get_output_channel, is_send
 from retrycheck.plan.hazards.cell_accesses import get_assignments
+from retrycheck.plan.hazards.repeated_jobs import list_subscribers
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.routing_keys import find_nullable_field
 from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
+from retrycheck.schema.requirements import get_service_name
 
 _ORDER_OPERATORS = ("<", "<=", ">", ">=")
 _VERSION_NAME = re.compile(
@@ -49,14 +68,10 @@ class _VersionGuard(NamedTuple):
 def iter_version_guards(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
-    """A request that has several statuses can tell its caller that it was skipped."""
-    operation, footprint = profile.service.operations[name], profile.footprints[name]
-    if operation.poll or (
-        footprint.is_request
-        and any(isinstance(step, Return) and step.status != "ok" for step in footprint.steps)
-    ):
-        return
-    for guard in _iter_guards(profile, name):
+    operation = profile.service.operations[name]
+    for guard in () if operation.poll else _iter_guards(profile, name):
+        if _reports_skip(relations, operation, guard):
+            continue
         skip = f"A newer {guard.write.table}.{guard.column} makes it skip a late input"
         for target in map(get_step_target, _iter_unreplaced_work(relations, operation, guard)):
             reason = (
@@ -75,13 +90,35 @@ def iter_version_guards(
                 yield Hazard(name, "owns_marks", table, reason)
 
 
+def _reports_skip(relations: Relations, operation: Operation, guard: _VersionGuard) -> bool:
+    """Tell whether the guard decides the status of a request, which no caller then ignores."""
+    channel = get_input_channel(operation)
+    if channel.is_topic or not any(
+        isinstance(step, Return)
+        and step.status != "ok"
+        and _needs_newer_version(guard.flow, step, guard.column, InputField(guard.field))
+        for step in guard.flow.steps
+    ):
+        return False
+    profiles = (relations.profiles[each] for each in relations.sending_services.get(channel, ()))
+    return not any(
+        isinstance(call, Call) and ignores_rejection(profile.service.operations[caller].steps, call)
+        for profile in profiles
+        for caller in profile.senders[channel]
+        for call in profile.footprints[caller].sends[channel]
+    )
+
+
 def _iter_guards(profile: ServiceProfile, name: str) -> Iterator[_VersionGuard]:
     writes = [s for s in profile.footprints[name].steps if isinstance(s, Insert | Update)]
     computed_fields = profile.footprints[name].field_uses.computed
     for write in writes:
         for column, value in get_assignments(write).items():
             flow = profile.get_data_flow(name)
-            field = flow.resolve_value(value)
+            stored = flow.resolve_binding(value)
+            if isinstance(stored, Binary) and isinstance(stored.right, Constant):
+                stored = stored.left
+            field = flow.resolve_value(stored)
             if not isinstance(field, InputField) or field.name not in computed_fields:
                 continue
             if _needs_newer_version(flow, write, column, field):
@@ -137,40 +174,61 @@ def _iter_unreplaced_work(
         or _VERSION_NAME.search(guard.field)
     )
     keeps_fields = is_maximum or any(
-        flow.collect_fields([value]) - key_fields and not _is_increment(flow, column, value)
+        flow.collect_fields([value]) - key_fields and not is_increment(flow, column, value)
         for step in guard.guarded_writes
         if flow.collect_fields(step.key) <= key_fields
         for column, value in get_assignments(step).items()
     )
+    row_fields = key_fields if is_ordered else key_fields - {guard.field}
     for write in guard.guarded_writes:
-        amounts = [v for c, v in get_assignments(write).items() if _is_increment(flow, c, v)]
+        amounts = [v for c, v in get_assignments(write).items() if is_increment(flow, c, v)]
         if (
             (write is guard.write or not is_ordered)
             and flow.collect_fields(amounts) - {guard.field}
             if keeps_fields
-            else amounts or not flow.collect_fields(write.key) <= key_fields
+            else amounts or not flow.collect_fields(write.key) <= row_fields
         ):
             yield write
     for step in () if keeps_fields else filter(is_marked_as_work, flow.steps):
         key: Sequence[Expression] = ()
         if is_send(step):
-            # A message with the version forwards the newest state.
-            if not is_ordered and guard.field not in flow.collect_fields(step.values.values()):
+            # A message with the version forwards the newest state, unless a receiver adds it up.
+            is_state = guard.field in flow.collect_fields(step.values.values())
+            if not is_ordered and (not is_state or _is_added_up(relations, step)):
                 identity = relations.get_message(get_output_channel(step)).identity
                 key = [step.values[name] for name in identity]
         elif isinstance(step, Call) and relations.externals[step.target].idempotency != "read_only":
             key = step.key
-        if not flow.collect_fields(key) <= key_fields and _needs_newer_version(
-            flow, step, guard.column, InputField(guard.field)
-        ):
+        if not flow.collect_fields(key) <= (
+            row_fields if is_send(step) else key_fields
+        ) and _needs_newer_version(flow, step, guard.column, InputField(guard.field)):
             yield step
 
 
-def _is_increment(flow: DataFlow, column: str, value: Expression) -> bool:
-    """An amount that uses another stored value is a difference, which the newer input includes."""
+def _is_added_up(relations: Relations, send: Publish | Call) -> bool:
+    """Tell whether a receiver of `send` increments a column by a field."""
+    names = [send.target] if isinstance(send, Call) else list_subscribers(relations, send.topic)
+    flows = (relations.profiles[get_service_name(name)].get_data_flow(name) for name in names)
+    return any(
+        is_increment(flow, column, value) and flow.collect_fields([value])
+        for flow in flows
+        for step in flow.steps
+        if isinstance(step, Write) and not step.bookkeeping
+        for column, value in get_assignments(step).items()
+    )
+
+
+def is_increment(flow: DataFlow, column: str, value: Expression) -> bool:
+    """An amount that uses a column which the operation replaces is a difference of two states."""
+    if getattr(flow.resolve_binding(value), "operator", "") not in ("+", "-"):
+        return False
     stored = {n for n in flow.iter_nodes([value]) if isinstance(n, RowColumn | BindingMember)}
     names = [node.name if isinstance(node, RowColumn) else node.member for node in stored]
-    return names == [column] and getattr(flow.resolve_binding(value), "operator", "") in ("+", "-")
+    if column not in names:
+        return False
+    names.remove(column)
+    writes = (step for step in flow.steps if names and isinstance(step, Write))
+    return all(get_assignments(write).keys().isdisjoint(names) for write in writes)
 
 
 def _iter_partial_updates(
