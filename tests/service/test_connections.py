@@ -211,6 +211,22 @@ def test_burst_beyond_the_channel_to_the_tls_processes_gets_hints(endpoint):
         assert all(int(response.headers["Retry-After"]) for response, _, _ in replies)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a hint needs a completed handshake")
+@pytest.mark.parametrize("endpoint", ["tls"], indirect=True)
+def test_client_gets_a_hint_while_the_tls_processes_get_no_cpu(endpoint):
+    endpoint.start_server(REFUSE_WITHOUT_BURST)
+    supervisor = endpoint.list_tls_processes()[0]
+    supervisor.suspend()
+    endpoint.callback(supervisor.resume)
+    wait_until(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+    for process in (processes := supervisor.children()):
+        process.suspend()
+        endpoint.callback(process.resume)
+    wait_until(lambda: all(process.status() == psutil.STATUS_STOPPED for process in processes))
+    (connection := endpoint.create_connection()).timeout = 3
+    assert int(endpoint.submit_run(connection)[0].headers["Retry-After"])
+
+
 @pytest.mark.parametrize("endpoint", ["tls"], indirect=True)
 def test_clients_that_never_close_are_bounded_in_the_tls_processes(endpoint):
     prelude = "from retrycheck.service.http import tls_relay\n"

@@ -108,6 +108,15 @@ def find_ended_run(client, run_ids):
     return next((run_id for run_id in run_ids if client.get_status(run_id).has_ended), None)
 
 
+def wait_for_run_end(client, run_id, timeout_seconds):
+    """Raise `TimeoutError`, so that an expected failure does not hide a failed assertion."""
+    try:
+        wait_until(lambda: client.get_status(run_id).has_ended, timeout_seconds)
+    except AssertionError as error:
+        state = client.get_status(run_id).state
+        raise TimeoutError(f"{run_id} is {state} after {timeout_seconds} s") from error
+
+
 @pytest.fixture
 def server(deployment, tmp_path):
     return LoggedServer(deployment, tmp_path / "first").start()
@@ -127,6 +136,28 @@ def test_large_runs_wait_for_one_cold_load_and_small_runs_pass(deployment, serve
         assert_proven(server.client, run_id)
     server.wait_for_forks()
     assert server.count_cold_loads() == 1
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a planner loads one model at a time")
+def test_small_run_passes_the_cold_load_of_the_only_planner(sqlite_deployment, tmp_path):
+    log_path, gate_path = tmp_path / "loads", tmp_path / "gate"
+    gate_path.touch()
+    prelude = LOG_LOADS.format(log_path=str(log_path), gate_path=str(gate_path))
+    node = sqlite_deployment.start_server("--planners=1", prelude=prelude)
+    client = sqlite_deployment.create_client(node)
+    client.submit_run(create_large_files())
+    wait_until(log_path.exists)
+    wait_for_run_end(client, client.submit_run(create_unique_files(), deadline_seconds=0.01).id, 10)
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the deadline starts on a planner")
+def test_queued_run_ends_soon_after_its_deadline(sqlite_deployment):
+    prelude = "from retrycheck.service import coordinator\ncoordinator._ACTIVE_RUNS_PER_PLANNER = 1"
+    client = sqlite_deployment.create_client(sqlite_deployment.start_server(prelude=prelude))
+    # Without workers, this run holds the only execution slot until its deadline.
+    blocking_id = client.submit_run(create_unique_files(), deadline_seconds=600).id
+    wait_until(lambda: client.get_status(blocking_id).state == "running")
+    wait_for_run_end(client, client.submit_run(create_unique_files(), deadline_seconds=0.01).id, 10)
 
 
 def test_no_run_is_given_to_a_planner_that_another_run_blocks(deployment, server):
