@@ -179,6 +179,10 @@ def _is_owed(
         is_ignored = mark.on_conflict == "ignore" and not _is_tested(flow, mark)
         is_partial_identity = not key_fields.isdisjoint(slice_.operation.input.identity)
         return (has_send or is_partial_identity) and is_ignored and bool(entity_fields & stored)
+    if _is_claim(flow, mark, set(slice_.operation.input.identity) - key_fields) and _ends_join(
+        flow, step
+    ):
+        return False
     sums = _list_sums(flow, step)
     added = flow.collect_fields(sums)
     if added & key_fields or (mark.bookkeeping and added and _adds_to_key(flow, step, key_fields)):

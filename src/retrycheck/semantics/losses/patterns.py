@@ -49,6 +49,7 @@ from retrycheck.semantics.losses.paths import (
     list_reached_steps,
     simplify_expression,
 )
+from retrycheck.semantics.losses.stored_values import iter_bypassed_copies
 from retrycheck.semantics.properties.endings import find_steps_before_ending
 from retrycheck.semantics.properties.findings import Executable, get_step_target
 
@@ -61,6 +62,7 @@ def describe_loss_pattern(slice_: Slice) -> str | None:
         _iter_own_conflicts,
         _iter_merged_elements,
         _iter_repeated_queries,
+        iter_bypassed_copies,
         _iter_merged_jobs,
         _iter_rejected_jobs,
         _iter_null_operands,
@@ -177,7 +179,7 @@ def _iter_merged_elements(slice_: Slice) -> Iterator[str]:
 
 
 def _iter_repeated_queries(slice_: Slice) -> Iterator[str]:
-    """Two steps take one member from two equal calls of a `read_only` external."""
+    """Two steps take one member, other than an access token, from two equal `read_only` calls."""
     operation = slice_.operation
     requests = {
         step.index: (step.target, _simplify_all(operation, get_expressions(step), {}))
@@ -191,7 +193,7 @@ def _iter_repeated_queries(slice_: Slice) -> Iterator[str]:
         (step, use)
         for step in list_working_steps(slice_, operation)
         for use in sorted(flow.collect_uses(get_expressions(step)))
-        if use.step_index in requests
+        if use.step_index in requests and "token" not in use.member.lower()
     ]
     for (first, one), (second, other) in combinations(uses, 2):
         is_equal = (
