@@ -33,6 +33,12 @@ def describe_early_reply(slice_: Slice) -> LocalResult:
     path = create_early_input_fact(slice_).path
     if loss := _describe_unset_column(slice_):
         reason = f"{loss} Test for that state and `fail` on it, or return with `abandoned` there"
+    elif _has_early_input(slice_):
+        reason = (
+            "An input may be acknowledged without its work if it overtakes an earlier message of "
+            "its topic that is still running or was requeued. Run the messages of one key one by "
+            "one with `after_failure: block`, or let the operation `fail` on the earlier state"
+        )
     else:
         reason = (
             "An input may be acknowledged without its work if it overtakes the write that a poller "

@@ -64,7 +64,7 @@ def find_first_attempt_violation(slice_: Slice, semantics: Semantics) -> Explora
     try:
         trace = (
             _find_failing_input(search, budget)
-            or next(_iter_early_inputs(search, budget), None)
+            or next((t for t in _iter_early_inputs(search, budget) if _can_start(search, t)), None)
             or search_mixed_values(search, budget)
         )
     except UndecidedError as error:
@@ -72,7 +72,14 @@ def find_first_attempt_violation(slice_: Slice, semantics: Semantics) -> Explora
     return ExplorationSummary(violation=trace)
 
 
+def _can_start(search: ScenarioSearch, trace: Trace) -> bool:
+    """On an ordered topic, the later input starts only after the earlier one has started."""
+    interpreter = Interpreter(search.slice, search.semantics, trace.scenario)
+    return trace.actions[0] in interpreter.iter_actions(interpreter.get_initial_state())
+
+
 def may_have_early_input(slice_: Slice) -> bool:
+    """Also count an input that can overtake only a started one, and so has no counterexample."""
     search = ScenarioSearch(slice_, "may", use_reductions=False)
     try:
         return any(_iter_early_inputs(search, Budget(search.limits.solver_resource_count)))

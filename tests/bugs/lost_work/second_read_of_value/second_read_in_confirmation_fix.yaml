@@ -1,5 +1,6 @@
 # Correct counterpart of: The confirmation of a charge records the current total as paid.
 # expect app.collect/recoverability: proven
+# expect app.collect/race_freedom: proven
 topics:
   charges:
     fields: {invoice_id: string, amount: int}
