@@ -6,3 +6,4 @@
 - **Fix.** `plan/hazards/version_guards.py`. Counting every increment behind a guard was built first, and hit 42 operations of the generated company (seed 1) that store a snapshot and keep a total beside it. Such a total is now exempt if the operation requires `ordering`, although a late input does lose its amount: that is an expected failure. Requiring `publish_order` for every field made two correct designs with a broker's offset unknown, so such names need none.
 - **Test.** `tests/bugs/lost_work/high_water_mark_drops_work`.
 - **Second test.** An independent test of the fix, by a model, had six more forms proven: a stored `version + 1`, two statuses that report nothing, an amount from another table, a delta that is forwarded with its version, and a row under the version. All six are now tests.
+- **False alarms.** The same test had three correct designs unknown: a row's own version counter, a tombstone with `deleted_by`, and a status that branches choose. The first two are told apart only by the names of their columns.

@@ -227,7 +227,7 @@ def test_rules_prove_wide_handler(seed):
     obligations = [name for name in wide_model.verdicts if ".process_" in name]
     assert obligations
     for name in obligations:
-        assert wide_model.verdicts[name] in ("proven", "not_disproven")
+        assert wide_model.verdicts[name] == "proven"
         result = apply_rules(build_requirement_slice(model, name))
         if (seed, name) == (233, "freight.process_declaration_case/recoverability"):
             # This handler has an insert that always ignores the row of the preceding one.

@@ -5,6 +5,7 @@ See "Version guards" in docs/dependencies.md.
 
 import re
 from collections.abc import Iterator, Sequence
+from itertools import combinations
 from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
@@ -42,6 +43,8 @@ _ORDER_OPERATORS = ("<", "<=", ">", ">=")
 _VERSION_NAME = re.compile(
     r"version|seq|revision|offset|position|index|lsn|time|_at$", re.IGNORECASE
 )
+_ROW_VERSION_NAME = re.compile(r"version|revision", re.IGNORECASE)
+_TOMBSTONE_NAME = re.compile(r"deleted|removed", re.IGNORECASE)
 # The broker assigns such a field, so it increases within the topic whatever `publish_order` is.
 _TOPIC_POSITION = re.compile(r".*(offset|position|index|lsn)", re.IGNORECASE)
 
@@ -75,8 +78,8 @@ def iter_version_guards(
         skip = f"A newer {guard.write.table}.{guard.column} makes it skip a late input"
         for target in map(get_step_target, _iter_unreplaced_work(relations, operation, guard)):
             reason = (
-                f"{skip}, whose work on {target} the newer one does not replace. Deduplicate with "
-                "an inbox row, or `fail` unless the version is the next one."
+                f"{skip}, whose work on {target} the newer one does not replace. Guard that work "
+                "by an inbox row instead, or `fail` unless the version is the next one."
             )
             yield _create_hazard(relations, profile, name, guard, target, reason)
         for peer, (table, column) in _iter_partial_updates(profile, guard):
@@ -173,15 +176,23 @@ def _iter_unreplaced_work(
         or guard.field in operation.input.identity
         or _VERSION_NAME.search(guard.field)
     )
-    keeps_fields = is_maximum or any(
-        flow.collect_fields([value]) - key_fields and not is_increment(flow, column, value)
-        for step in guard.guarded_writes
-        if flow.collect_fields(step.key) <= key_fields
-        for column, value in get_assignments(step).items()
+    keeps_fields = (
+        is_maximum
+        or _chooses_status(guard, key_fields)
+        or any(
+            flow.collect_fields([value]) - key_fields and not is_increment(flow, column, value)
+            for step in guard.guarded_writes
+            if flow.collect_fields(step.key) <= key_fields
+            for column, value in get_assignments(step).items()
+        )
     )
     row_fields = key_fields if is_ordered else key_fields - {guard.field}
     for write in guard.guarded_writes:
-        amounts = [v for c, v in get_assignments(write).items() if is_increment(flow, c, v)]
+        amounts = [
+            v
+            for c, v in get_assignments(write).items()
+            if is_increment(flow, c, v) and not _ROW_VERSION_NAME.search(c)
+        ]
         if (
             (write is guard.write or not is_ordered)
             and flow.collect_fields(amounts) - {guard.field}
@@ -203,6 +214,20 @@ def _iter_unreplaced_work(
             row_fields if is_send(step) else key_fields
         ) and _needs_newer_version(flow, step, guard.column, InputField(guard.field)):
             yield step
+
+
+def _chooses_status(guard: _VersionGuard, key_fields: set[str]) -> bool:
+    """Tell whether two branches store different literals in one column of the guard's entity."""
+    writes = [s for s in guard.guarded_writes if guard.flow.collect_fields(s.key) <= key_fields]
+    return any(
+        isinstance(value, Constant)
+        and isinstance(other := get_assignments(second).get(column), Constant)
+        and value != other
+        for first, second in combinations(writes, 2)
+        if first.table == second.table and not guard.flow.can_both_run(first, second)
+        if not any(isinstance(step, Call) for step in guard.flow.list_dependencies(first))
+        for column, value in get_assignments(first).items()
+    )
 
 
 def _is_added_up(relations: Relations, send: Publish | Call) -> bool:
@@ -239,12 +264,17 @@ def _iter_partial_updates(
     One that sets only a subset of the columns, as a tombstone does, replaces the row.
     """
     own = guard.map_assignments()
-    copied = [column for column, value in own.items() if guard.flow.collect_fields([value])]
+    copied = [
+        column
+        for column, value in own.items()
+        if guard.flow.collect_fields([value]) and not _TOMBSTONE_NAME.search(column[1])
+    ]
     for peer in sorted({writer for writer, _ in profile.table_writers[guard.write.table]}):
         for other in _iter_guards(profile, peer) if copied else ():
             if (other.write.table, other.column) == (guard.write.table, guard.column):
                 assigned = other.map_assignments()
-                if other.flow.collect_fields(v for c, v in assigned.items() if c not in own):
+                further = (c for c in assigned.keys() - own if not _TOMBSTONE_NAME.search(c[1]))
+                if other.flow.collect_fields(assigned[column] for column in further):
                     yield from ((peer, column) for column in copied if column not in assigned)
 
 

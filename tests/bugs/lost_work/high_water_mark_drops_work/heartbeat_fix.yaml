@@ -1,0 +1,24 @@
+# A heartbeat keeps the newest time, and raises the row's own version.
+# expect app.h/recoverability: proven
+topics:
+  t:
+    fields: {event_id: string, seen_at: sequence, device_id: string}
+    identity: [event_id]
+services:
+  app:
+    tables:
+      devices:
+        key: [device_id]
+        columns: {seen_at: int, lock_version: int}
+        initial: present
+    operations:
+      h:
+        subscribe: t
+        steps:
+        - update: devices
+          where: row.seen_at < input.seen_at
+          set: {seen_at: input.seen_at, lock_version: row.lock_version + 1}
+          key: [input.device_id]
+runtime:
+  operations:
+    app.h: {routing: round_robin, delivery: at_least_once}
