@@ -19,7 +19,7 @@ services:
               - {insert: waiting, key: input.shipment_id, on_conflict: ignore}
               - return: ok
           - {call: carrier, key: input.shipment_id}
-          - {insert: slots, key: input.depot, values: {shipment_id: input.shipment_id}, on_conflict: ignore}
+          - {insert: slots, key: input.depot, values: {shipment_id: input.shipment_id}, on_conflict: update}
 runtime:
   pools:
     workers: {concurrency: 1, handoff: exclusive}
