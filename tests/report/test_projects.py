@@ -128,6 +128,17 @@ def test_edit_that_rests_on_a_pending_component_is_a_weakening(project):
     assert project.send("submit", "orders", SHIPPING).returncode == 0
 
 
+@pytest.mark.xfail(strict=True, reason="The paths to a pending component are those of the head.")
+def test_edit_that_reaches_a_subscriber_of_pending_files_is_a_weakening(project):
+    project.send("publish", "orders")
+    invalid = {"topics/shipments/fields/weight": "int"}
+    exit_codes = [
+        project.send("publish", "mail", invalid).returncode,
+        project.send("submit", "orders", SHIPPING).returncode,
+    ]
+    assert exit_codes == [2, 3]
+
+
 def test_pull_writes_the_model_of_the_head_or_of_a_run(project):
     project.send("publish", "orders")
     run_id = project.send("publish", "dispatch", None, "--no-wait").stdout.strip()
