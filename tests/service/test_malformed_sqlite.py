@@ -1,6 +1,8 @@
 """A SQLite file with a damaged page is built again from the copies of its tables."""
 
+import asyncio
 import contextlib
+import io
 import shutil
 import sqlite3
 from pathlib import Path
@@ -8,9 +10,10 @@ from pathlib import Path
 import pytest
 
 from retrycheck.service.storage import tokens
+from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.migrations import migrate_schema
-from retrycheck.service.storage.transactions import StoreError
-from tests.support.stores import Store, count_backup_rows
+from retrycheck.service.storage.transactions import Mode, StoreError
+from tests.support.stores import Store, count_backup_rows, create_run
 
 TABLES = ("runs", "blobs", "report_pages", "tokens", "servers", "schema_migrations")
 
@@ -74,6 +77,38 @@ def test_row_that_a_cell_count_hides_is_read_and_backed_up(tmp_path, name):
     flip_bits(path, offsets[name] + 4, offsets[f"sqlite_autoindex_{name}_1"] + 4)
     with open_store(path) as store:
         assert (count_backup_rows(store), store.read_report(run_id)) == (row_count, b"report")
+
+
+def zero_last_sector(path, name):
+    with path.open("r+b") as file:
+        file.seek(find_root_offsets(path)[name] + 4096 - 512)
+        file.write(bytes(512))
+
+
+def test_zeroed_sector_and_damaged_frame_reach_no_backup(tmp_path):
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        run_id = store.finish_run([b"the report"])
+    flip_bits(path, path.read_bytes().index(b"the report"))
+    zero_last_sector(path, "runs")
+    with open_store(path) as store, open_store(tmp_path / "restored") as restored:
+        asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, file := io.BytesIO()))
+        restored.write(restore_backup, file)
+        assert store.read_report(run_id) == restored.read_report(run_id) == b"the report"
+
+
+@pytest.mark.parametrize(
+    "is_restarted",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no periodic check"))],
+)
+def test_zeroed_sector_of_an_index_keeps_an_idempotency_key(tmp_path, is_restarted):
+    with open_store(path := tmp_path / "store") as store, open_store(path) as successor:
+        store.write(migrate_schema)
+        store.admit_run(run := create_run())
+        with contextlib.closing(sqlite3.connect(path)) as connection:
+            connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+        zero_last_sector(path, "sqlite_autoindex_runs_2")
+        assert not (successor if is_restarted else store).admit_run(run._replace(id="new")).is_new
 
 
 def test_open_connection_of_another_server_sees_the_rebuilt_file(path):

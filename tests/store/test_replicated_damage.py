@@ -60,7 +60,7 @@ def store(nodes):
 def wait_for_copies(store):
     count = "SELECT sum(relnatts + {}) FROM pg_class WHERE {}"
     query = f"SELECT ({count.format(1, ORIGINALS)}) = ({count.format(0, COPIES)})"
-    wait_until(lambda: store.query(query) == [(True,)], 300)
+    wait_until(lambda: store.query(query) == [(True,)])
 
 
 def publish_project(store, name):
@@ -148,7 +148,7 @@ def wait_for_standby(nodes, leader):
 
 def wait_for_rows(nodes, expected_rows):
     assert expected_rows
-    wait_until(lambda: all(read_rows(nodes, index) >= expected_rows for index in INDEXES), 300)
+    wait_until(lambda: all(read_rows(nodes, index) >= expected_rows for index in INDEXES), 240)
     nodes.wait_for_statuses(
         lambda found: not any(s.is_damaged or s.repairable_tables for s in found.values())
     )
@@ -227,6 +227,8 @@ def test_lost_rows_are_read_and_backed_up_before_the_repair(nodes, store):
         damage_files(nodes, leader, f"{ORIGINALS} AND relname <> 'schema_migrations'", zero_file)
         assert query_node(nodes, leader, "SELECT count(ctid) FROM runs") == 0
         assert read_project() == expected
+        with pytest.raises(StoreUnavailableError, match="tokens is damaged"):
+            store.write(tokens.revoke_tokens, "old")
 
 
 def test_backup_whose_snapshot_precedes_a_repair_has_the_lost_rows(nodes, store):

@@ -182,10 +182,10 @@ class TableRepairer(_ThreadedConnection):
         return await self._run_in_thread(repairs.find_tables_to_repair)
 
     async def repair_tables(
-        self, names: Collection[str], copy_oids: Collection[int]
+        self, names: Collection[str], copy_oids: Collection[int], is_bootstrap: bool
     ) -> bool | None:
         return await self._run_in_thread(
-            lambda connection: repairs.repair_tables(connection, names, copy_oids)
+            lambda connection: repairs.repair_tables(connection, names, copy_oids, is_bootstrap)
         )
 
 

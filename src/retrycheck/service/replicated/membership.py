@@ -196,7 +196,8 @@ class Membership:
     async def _repair_tables(self, names: set[str] | None) -> bool:
         """Return False if no table needed a repair."""
         copy_oids = {*self._monitor.repairable_tables.values(), *(self._repair_requests or ())}
-        return await self._repairer.repair_tables(names or (), copy_oids) is not False
+        is_bootstrap = self._status.is_bootstrapping
+        return await self._repairer.repair_tables(names or (), copy_oids, is_bootstrap) is not False
 
     def _collect_repair_requests(self, own: NodeStatus, peers: list[NodeStatus]) -> None:
         """A new leader starts a pass at once, because the WAL of the old one may have done harm."""

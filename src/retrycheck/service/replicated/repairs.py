@@ -6,6 +6,7 @@ caller first verifies the leader's own files. The connection has the servers' un
 because the owner of a table can attach code to it.
 """
 
+import contextlib
 import logging
 from collections.abc import Collection
 
@@ -57,6 +58,11 @@ _INSERT_LOST_ROWS = """
     INSERT INTO {table} ({copied_columns}) SELECT {copied_columns} FROM {copy} AS copy
     WHERE NOT EXISTS (SELECT FROM {table} AS original WHERE ({original_key}) = ({copy_key}))
 """
+_TERMINATE_LOCK_HOLDERS = """
+    SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE usename = current_user AND pid <> pg_backend_pid()
+    AND pid IN (SELECT pid FROM pg_locks JOIN pg_class ON oid = relation WHERE relname = %s)
+"""
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -66,13 +72,13 @@ def find_tables_to_repair(connection: Connection) -> set[str]:
 
 
 def repair_tables(
-    connection: Connection, names: Collection[str], copy_oids: Collection[int]
+    connection: Connection, names: Collection[str], copy_oids: Collection[int], is_bootstrap: bool
 ) -> bool:
     """Repair the tables with one of `names` or `copy_oids`, and return whether there were any."""
     tables = [t for t in list_tables(connection) if t.name in names or t.copy_oid in copy_oids]
     for table in tables:
         try:
-            _repair_table(connection, table)
+            (_repair_blocked_table if is_bootstrap else _repair_table)(connection, table)
         except psycopg.Error as error:
             _LOGGER.warning("cannot copy or repair the table %s yet: %s", table.name, error)
     return bool(tables)
@@ -91,6 +97,14 @@ def _needs_repair(connection: Connection, table: Table) -> bool:
         if is_damage(error):
             return True
         raise
+
+
+def _repair_blocked_table(connection: Connection, table: Table) -> None:
+    """Without a standby, a commit keeps its locks. What it has read must not be confirmed."""
+    while True:
+        connection.execute(_TERMINATE_LOCK_HOLDERS, [table.name])
+        with contextlib.suppress(psycopg.errors.LockNotAvailable, psycopg.errors.DeadlockDetected):
+            return _repair_table(connection, table)
 
 
 def _repair_table(connection: Connection, table: Table) -> None:

@@ -11,7 +11,9 @@ from typing import IO, Literal
 import msgspec
 import zstandard
 
+from retrycheck.service.storage.blobs import get_intact_frames
 from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
+from retrycheck.service.storage.reports import get_intact_pages
 from retrycheck.service.storage.reservations import reserve_versions
 from retrycheck.service.storage.transactions import Row, StoreError, Transaction
 
@@ -133,13 +135,22 @@ def _iter_batches(transaction: Transaction, table: str) -> Iterator[_Rows]:
     row_count = 0
     for rows in transaction.iter_row_batches(sql, _BATCH_ROW_COUNT):
         row_count += len(rows)
-        yield _Rows(table, columns, rows)
+        yield _Rows(table, columns, _replace_damaged_contents(transaction, table, rows))
     # A damaged page can hide rows without an error.
     copy = transaction.find_copy(table)
     if copy and transaction.query(f"SELECT count(*) FROM {copy}")[0][0] > row_count:
         sql = f"SELECT {', '.join(columns)} FROM {copy} EXCEPT {sql}"
         for rows in transaction.iter_row_batches(sql, _BATCH_ROW_COUNT):
             yield _Rows(table, columns, rows)
+
+
+def _replace_damaged_contents(transaction: Transaction, table: str, rows: list[Row]) -> list[Row]:
+    """A row of these tables starts with the digest of its last column, which has a copy."""
+    read_contents = {"blobs": get_intact_frames, "report_pages": get_intact_pages}.get(table)
+    if read_contents is None:
+        return rows
+    contents = read_contents(transaction, [row[0] for row in rows])
+    return [(*row[:-1], contents.get(row[0], row[-1])) for row in rows]
 
 
 def _verify_frame(file: IO[bytes]) -> None:

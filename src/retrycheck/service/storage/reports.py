@@ -53,7 +53,7 @@ def build_pages(chunk_digests: Sequence[bytes]) -> ReportPages:
 
 async def find_missing_chunks(database: Database, pages: ReportPages) -> set[bytes]:
     """Return the chunks of `pages` that are not durably stored."""
-    stored = await database.look_up(Mode.READ, _get_intact_pages, [digest for digest, _ in pages])
+    stored = await database.look_up(Mode.READ, get_intact_pages, [digest for digest, _ in pages])
     digests = _list_chunks([page for page in pages if page[0] not in stored])
     states = await database.look_up(Mode.READ, get_blob_states, digests)
     return {digest for digest in digests if digest not in states or not states[digest].is_pinned}
@@ -78,15 +78,15 @@ async def read_chunk_digests(
     database: Database, page_digests: Collection[bytes]
 ) -> dict[bytes, list[bytes]]:
     """Return the verified listing of each stored page, or raise `DamagedDataError`."""
-    pages = await database.look_up(Mode.UNCONFIRMED, _get_intact_pages, page_digests)
-    pages |= await database.look_up(Mode.READ, _get_intact_pages, set(page_digests) - pages.keys())
+    pages = await database.look_up(Mode.UNCONFIRMED, get_intact_pages, page_digests)
+    pages |= await database.look_up(Mode.READ, get_intact_pages, set(page_digests) - pages.keys())
     if damaged_digests := sorted(set(page_digests) - pages.keys()):
         await database.run(Mode.WRITE, _delete_damaged_pages, damaged_digests)
         raise DamagedDataError(f"the stored report page {damaged_digests[0].hex()} is damaged")
     return {digest: split_digests(listing) for digest, listing in pages.items()}
 
 
-def _get_intact_pages(transaction: Transaction, digests: Sequence[bytes]) -> dict[bytes, bytes]:
+def get_intact_pages(transaction: Transaction, digests: Sequence[bytes]) -> dict[bytes, bytes]:
     def is_intact(row: Row) -> bool:
         return bool(hashlib.sha256(row[1]).digest() == row[0])
 
@@ -96,7 +96,7 @@ def _get_intact_pages(transaction: Transaction, digests: Sequence[bytes]) -> dic
 
 def _delete_damaged_pages(transaction: Transaction, digests: Sequence[bytes]) -> None:
     """The next report that has one of the pages stores it again."""
-    damaged_digests = sorted(set(digests) - _get_intact_pages(transaction, digests).keys())
+    damaged_digests = sorted(set(digests) - get_intact_pages(transaction, digests).keys())
     if transaction.query_keys(
         "DELETE FROM report_pages WHERE digest IN {keys} RETURNING 1", damaged_digests
     ):

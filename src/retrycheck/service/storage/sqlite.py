@@ -22,7 +22,12 @@ from pathlib import Path
 from typing import TypeVar
 
 from retrycheck.batching import iter_batches
-from retrycheck.service.storage.sqlite_copies import create_copies, find_copy, rebuild_file
+from retrycheck.service.storage.sqlite_copies import (
+    create_copies,
+    find_copy,
+    is_intact,
+    rebuild_file,
+)
 from retrycheck.service.storage.transactions import (
     DialectStatement,
     Mode,
@@ -105,11 +110,12 @@ class SqliteTransaction:
 
 
 class SqliteSession:
-    def __init__(self, path: Path, has_copies: bool = True) -> None:
+    def __init__(self, path: Path, has_copies: bool = True, should_verify: bool = False) -> None:
         self._path = path
         self._has_copies = has_copies
         self._copied_schema_version: list[Row] = []
         self._next_rebuild_time = 0.0
+        self._is_verified = not should_verify
         self._connection: sqlite3.Connection | None = None
         self._is_interrupted = False
 
@@ -148,6 +154,8 @@ class SqliteSession:
     ) -> _Result:
         connection = self._connection = self._connection or self._connect()
         try:
+            if mode is Mode.SNAPSHOT or (mode is Mode.WRITE and not self._is_verified):
+                self._verify_file(connection)
             return self._run_statements(connection, mode, function)
         except sqlite3.DatabaseError as error:
             error_name = getattr(error, "sqlite_errorname", "")
@@ -156,6 +164,12 @@ class SqliteSession:
             elif error_name != "SQLITE_CORRUPT" or not self._rebuild_file(connection):
                 raise
         return self._run_statements(connection, mode, function)
+
+    def _verify_file(self, connection: sqlite3.Connection) -> None:
+        """SQLite reads a zeroed cell as a row of NULLs, without an error."""
+        if self._has_copies and not is_intact(connection, None):
+            self._rebuild_file(connection)
+        self._is_verified = True
 
     def _rebuild_indexes(self, connection: sqlite3.Connection) -> None:
         # One row that differs from its index entry would fail every transaction that changes it.

@@ -43,7 +43,7 @@ def create_copies(connection: sqlite3.Connection) -> None:
         key = _list_columns(connection, table, "pk > 0 ORDER BY pk")
         if table == _RECOMPUTABLE_TABLE or not key or find_copy(connection, table):
             continue
-        if not _is_intact(connection, table):
+        if not is_intact(connection, table):
             _LOGGER.error("the table %s is damaged, and has no copy", table)
             continue
         script = _CREATE_COPY.format(
@@ -61,15 +61,15 @@ def create_copies(connection: sqlite3.Connection) -> None:
 
 def rebuild_file(connection: sqlite3.Connection) -> bool:
     """Replace all pages in one transaction. Return False instead if that could lose a row."""
-    if _is_intact(connection, None):
+    if is_intact(connection, None):
         return True
     sources = {}
     for table in set(_list_tables(connection)) - {_RECOMPUTABLE_TABLE}:
         pair = filter(None, (table, find_copy(connection, table)))
-        if not (source := next((name for name in pair if _is_intact(connection, name)), None)):
+        if not (source := next((name for name in pair if is_intact(connection, name)), None)):
             return False
         sources[table] = source
-    if _is_intact(connection, _RECOMPUTABLE_TABLE):
+    if is_intact(connection, _RECOMPUTABLE_TABLE):
         sources[_RECOMPUTABLE_TABLE] = _RECOMPUTABLE_TABLE
     # SQLite deletes the file of a database without a name, even after a crash.
     with contextlib.closing(sqlite3.connect("")) as rebuilt:
@@ -79,14 +79,24 @@ def rebuild_file(connection: sqlite3.Connection) -> bool:
         for name, statement in connection.execute(schema).fetchall():
             if _COPY_PREFIX not in name:
                 rebuilt.execute(statement)
-        with rebuilt:
-            for table, source in sources.items():
-                placeholders = ",".join("?" * len(_list_columns(connection, table)))
-                rows = connection.execute(f"SELECT * FROM {source}")
-                rebuilt.executemany(f"INSERT INTO {table} VALUES ({placeholders})", rows)
+        for table, source in sources.items():
+            _copy_rows(connection, source, rebuilt, table)
         create_copies(rebuilt)
+        # `integrity_check` passes a damaged value, whose copy must stay.
+        for table in sources:
+            if (copy := find_copy(connection, table)) and is_intact(connection, copy):
+                _copy_rows(connection, copy, rebuilt, copy)
         rebuilt.backup(connection)
     return True
+
+
+def _copy_rows(
+    connection: sqlite3.Connection, source: str, rebuilt: sqlite3.Connection, table: str
+) -> None:
+    placeholders = ",".join("?" * len(_list_columns(connection, table)))
+    rows = connection.execute(f"SELECT * FROM {source}")
+    with rebuilt:
+        rebuilt.executemany(f"INSERT OR REPLACE INTO {table} VALUES ({placeholders})", rows)
 
 
 def _list_tables(connection: sqlite3.Connection) -> list[str]:
@@ -99,7 +109,7 @@ def _list_columns(connection: sqlite3.Connection, table: str, clause: str = "tru
     return [name for (name,) in rows]
 
 
-def _is_intact(connection: sqlite3.Connection, table: str | None) -> bool:
+def is_intact(connection: sqlite3.Connection, table: str | None) -> bool:
     """Check `table` with its indexes, or the whole file."""
     try:
         return connection.execute(f"PRAGMA integrity_check({table or 1})").fetchall() == [("ok",)]

@@ -8,7 +8,7 @@ from fnmatch import fnmatchcase
 from typing import NamedTuple
 
 from retrycheck.client.names import check_name
-from retrycheck.service.storage.transactions import Transaction
+from retrycheck.service.storage.transactions import StoreUnavailableError, Transaction
 
 READ_SCOPE, SUBMIT_SCOPE, PUBLISH_PREFIX = "read", "submit", "publish:"
 # The tokens of the first release have no stored scopes.
@@ -110,6 +110,12 @@ def list_tokens(transaction: Transaction, has_scopes: bool = True) -> dict[bytes
 
 def revoke_tokens(transaction: Transaction, id_or_submitter: str) -> int:
     """Revoke one token by its identifier, or all tokens of a submitter. Return their number."""
+    if (copy := transaction.find_copy("tokens")) and transaction.query(
+        f"SELECT secret_digest, submitter FROM {copy} WHERE submitter = ? "
+        "EXCEPT SELECT secret_digest, submitter FROM tokens",
+        id_or_submitter,
+    ):
+        raise StoreUnavailableError("the table tokens is damaged, and not yet repaired")
     digests = [
         digest
         for digest, token in list_tokens(transaction, has_scope_columns(transaction)).items()

@@ -19,10 +19,12 @@ def open_database(
     thread_count: int = 1,
     timeout_seconds: float | None = TRANSACTION_TIMEOUT_SECONDS,
     is_cache: bool = False,
+    should_verify: bool = False,
 ) -> Database:
     """Return a pool of at most `2 * thread_count` connections, which are opened on first use.
 
-    A SQLite file that `is_cache` keeps no copies of its tables.
+    A SQLite file that `is_cache` keeps no copies of its tables. With `should_verify`, the whole
+    file is checked before the first write.
     """
     if url.startswith(SQLITE_PREFIX):
         if sqlite3.sqlite_version_info < _MIN_SQLITE_VERSION:
@@ -33,7 +35,12 @@ def open_database(
         # SQLite would create the file readable by everyone, and it holds the users' models.
         if not path.exists():
             path.touch(mode=0o600)
-        return Database(lambda: SqliteSession(path, not is_cache), 1, thread_count, timeout_seconds)
+        return Database(
+            lambda: SqliteSession(path, not is_cache, should_verify),
+            1,
+            thread_count,
+            timeout_seconds,
+        )
     if url.startswith(_POSTGRES_PREFIXES):
         # A server on SQLite does not pay for importing psycopg.
         from retrycheck.service.storage.postgres import PostgresSession
