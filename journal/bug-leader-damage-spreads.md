@@ -21,7 +21,8 @@
   refuse writes that build on a loss. The leader compares and repairs (`repairs.py`), at once after a
   promotion and before a cold start confirms anything. An index with valid pages but wrong entries no
   longer disqualifies a node, since all three can have it. Lookups and backups fall back to the copy
-  (`storage/table_copies.py`). The schema version is unchanged.
+  (`storage/table_copies.py`). The schema version is unchanged. One run of the test showed that a server's
+  commit, which waits for a standby, blocked the repair of a cold start, so that repair ends such sessions.
 - **Cost.** Twice the size. In three alternating runs, one run's transactions took 25.9, 23.4 and 47.8 ms
   against 18.6, 24.2 and 23.4, and a cached result 61, 56 and 86 µs against 24, 25 and 25. A first
   measurement showed no cost, because it ran before the copies existed. The pause between passes is

@@ -18,8 +18,8 @@ from tests.support.stores import Store, count_backup_rows, create_run
 TABLES = ("runs", "blobs", "report_pages", "tokens", "servers", "schema_migrations")
 
 
-def open_store(path):
-    return contextlib.closing(Store(f"sqlite:{path}"))
+def open_store(path, **options):
+    return contextlib.closing(Store(f"sqlite:{path}", **options))
 
 
 @pytest.fixture
@@ -102,7 +102,10 @@ def test_zeroed_sector_and_damaged_frame_reach_no_backup(tmp_path):
     [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no periodic check"))],
 )
 def test_zeroed_sector_of_an_index_keeps_an_idempotency_key(tmp_path, is_restarted):
-    with open_store(path := tmp_path / "store") as store, open_store(path) as successor:
+    with (
+        open_store(path := tmp_path / "store") as store,
+        open_store(path, should_verify=True) as successor,
+    ):
         store.write(migrate_schema)
         store.admit_run(run := create_run())
         with contextlib.closing(sqlite3.connect(path)) as connection:

@@ -139,7 +139,8 @@ async def _migrate_store(url: str) -> None:
         nonlocal timeout_seconds
         start_time = time.monotonic()
         try:
-            with contextlib.closing(open_database(url, 1, timeout_seconds)) as database:
+            database = open_database(url, 1, timeout_seconds, should_verify=True)
+            with contextlib.closing(database):
                 await database.run(Mode.WRITE, migrate_schema)
         finally:
             timeout_seconds *= 2 if time.monotonic() - start_time >= timeout_seconds else 1
