@@ -16,12 +16,26 @@ OPTIONS = {
     "no_rules": {"use_rules": False},
     "kernel": {"use_rules": False, "use_solver": False},
 }
-# Without reductions, the inputs that pollers add exceed the memory of a test, and so do the results
-# of a continuation's calls.
+# Without reductions, the inputs that these pollers add exceed the budget of a test, and so do the
+# results of a continuation's calls.
+LARGE_POLLER_NAMES = (
+    "bookkeeping_job_bug",
+    "dirty_flag_cleared_late_fix",
+    "reconciler_fails_payment_bug",
+    "requeue_fix",
+    "sweeper_alerts_fix",
+    "sweeper_double_books",
+    "sweeper_double_books_fixed",
+    "sweeper_existing_row_bug",
+    "sweeper_marks_row_fix",
+    "sweeper_required_fix",
+    "sweeper_retention_fix",
+    "test_then_job",
+)
 UNREDUCED_PATHS = [
     path
     for path in NARROW_PATHS
-    if "poll:" not in path.read_text() and not path.stem.startswith("continuation_result_")
+    if path.stem not in LARGE_POLLER_NAMES and not path.stem.startswith("continuation_result_")
 ]
 
 
