@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import random
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -208,7 +209,11 @@ def test_page_that_is_empty_on_every_node_is_restored(nodes, store, is_restarted
             nodes.kill(*INDEXES)
             nodes.start(*INDEXES)
     if is_restarted:
-        assert run_query_until_available(nodes.url, "SELECT name FROM projects") == [("old",)]
+        # Of several readers, one locks the table before the repair, and then waits for a standby.
+        with ThreadPoolExecutor(8) as pool:
+            queries = ["SELECT name FROM projects"] * 8
+            results = pool.map(run_query_until_available, [nodes.url] * 8, queries)
+            assert list(results) == [[("old",)]] * 8
     wait_for_rows(nodes, expected_rows)
     write_rows(store, "new")
 
