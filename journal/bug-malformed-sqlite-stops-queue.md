@@ -11,10 +11,11 @@
   without an error, so lookups and backups now also read the copy.
 - **Cost.** That store grew from 287 to 516 kB. One run's transactions took 5.3 to 8.5 ms against 4.2 to 8.2,
   in six alternating runs.
-- **Second test.** An independent test by a model found three gaps. SQLite reads a zeroed sector as rows of
+- **Second test.** An independent test by a model found four gaps. SQLite reads a zeroed sector as rows of
   NULLs, which made a backup unusable, so a start and a backup now run `integrity_check`. A backup and a
   rebuild kept only the damaged frame of a blob; both now keep the intact one. On the replicated store, a
-  revocation skipped a hidden token, and now fails instead (`tests/store/test_replicated_damage.py`).
+  revocation skipped a hidden token, and now fails instead, and a project's status now reads the copy
+  (`tests/store/test_replicated_damage.py`).
 - **Open.** The header and the schema's pages, without which SQLite finds neither copy, and a truncated file.
   A running server does not repeat `integrity_check`; that was not attempted.
 - **Test.** `tests/service/test_malformed_sqlite.py`

@@ -225,6 +225,7 @@ def test_lost_rows_are_read_and_backed_up_before_the_repair(nodes, store):
 
     def read_project():
         head = store.read(projects.get_heads, ["old"])["old"]
+        assert store.read(projects.get_project, "old").version == head.version
         return head.manifest, store.read_report(head.run_id), count_backup_rows(store)
 
     leader, expected = nodes.wait_until_caught_up(), read_project()

@@ -102,11 +102,12 @@ def get_project_scopes(
 
 
 def get_project(transaction: Transaction, project: str) -> ProjectStatus | None:
-    rows = transaction.query(
-        "SELECT version, run_id, components.name, publisher, published_at, error "
-        "FROM projects LEFT JOIN components ON project = projects.name WHERE projects.name = ?",
-        project,
+    sql = (
+        "SELECT projects.name, version, run_id, components.name, publisher, published_at, error "
+        "FROM projects LEFT JOIN components ON project = projects.name "
+        "WHERE projects.name IN {keys}"
     )
+    rows = [row[1:] for row in query_table_or_copy(transaction, "projects", sql, [project])]
     if not rows:
         return None
     components = [ComponentStatus(*row) for row in sorted(r[2:] for r in rows) if row[0]]
