@@ -7,3 +7,4 @@
 - **Test.** `tests/bugs/lost_work/high_water_mark_drops_work`.
 - **Second test.** An independent test of the fix, by a model, had six more forms proven: a stored `version + 1`, two statuses that report nothing, an amount from another table, a delta that is forwarded with its version, and a row under the version. All six are now tests.
 - **False alarms.** The same test had three correct designs unknown: a row's own version counter, a tombstone with `deleted_by`, and a status that branches choose. The first two are told apart only by the names of their columns.
+- **Third test.** `input.version >= row.last + 1` passed for a test of a gap, and a caller that treats `duplicate` as `ok` for one that notices the skip. Both are fixed.

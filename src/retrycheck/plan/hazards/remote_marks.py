@@ -87,7 +87,7 @@ class RemoteMarks:
             if not tests:
                 continue
             callee = self._get_flow(test.target)
-            reached = collect_reached_steps(callee, _bind_marked_row(callee, tests, mark.step))
+            reached = collect_reached_steps(callee, bind_marked_row(callee, tests, mark.step))
             statuses = collect_statuses(callee, reached)
             skipped = list_skipped_work(self._relations, name, test, statuses)
             # The totals show the loss after a call that is work, and also its other status.
@@ -227,7 +227,7 @@ def is_guarded_by(flow: DataFlow, work: Step, target: str) -> bool:
     )
 
 
-def _bind_marked_row(flow: DataFlow, tests: list[Step], mark: Step) -> dict[Expression, Scalar]:
+def bind_marked_row(flow: DataFlow, tests: list[Step], mark: Step) -> dict[Expression, Scalar]:
     """Return what `tests`, the statements of `flow` on one row, bind once `mark` is in it."""
     values = getattr(mark, "values", None) or getattr(mark, "assignments", None) or {}
     literals = {name: each.value for name, each in values.items() if isinstance(each, Constant)}

@@ -12,7 +12,6 @@ from retrycheck.model.expressions import (
     Expression,
     Fresh,
     RowColumn,
-    iter_conjuncts,
     iter_nodes,
 )
 from retrycheck.model.steps import (
@@ -30,7 +29,7 @@ from retrycheck.plan.collisions import is_key_stored
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import get_output_channel, is_send
 from retrycheck.plan.hazards.cell_accesses import get_assignments
-from retrycheck.plan.hazards.remote_marks import is_guarded_by
+from retrycheck.plan.hazards.remote_marks import bind_marked_row, is_guarded_by
 from retrycheck.plan.hazards.repeated_jobs import (
     get_label,
     iter_feeding_writes,
@@ -38,9 +37,9 @@ from retrycheck.plan.hazards.repeated_jobs import (
     map_row_values,
 )
 from retrycheck.plan.hazards.values import Hazard
-from retrycheck.plan.hazards.version_guards import is_increment
+from retrycheck.plan.hazards.version_guards import is_column, is_increment, list_guards
 from retrycheck.plan.index import Relations
-from retrycheck.plan.reachability import collect_reached_steps
+from retrycheck.plan.reachability import KnownValues, collect_reached_steps, decide_condition
 from retrycheck.plan.routes import CalledStep, RouteFinder
 from retrycheck.plan.terms import LocalValue, Term, substitute_term
 from retrycheck.schema.requirements import get_service_name
@@ -191,7 +190,7 @@ class Resends:
                 isinstance(step, Write)
                 and profile.service.tables[step.table].unique
                 and Fresh not in map(type, flow.iter_nodes(step.key))
-                and _is_mark(flow, step)
+                and _is_mark(flow, step, work)
                 and is_guarded_by(flow, work, step.table)
             ):
                 yield (
@@ -206,19 +205,39 @@ def _iter_key_sources(flow: DataFlow, key: tuple[Expression, ...]) -> Iterator[E
         yield from read.key if isinstance(read, Read) else [part]
 
 
-def _is_mark(flow: DataFlow, write: Write) -> bool:
-    """Tell whether `write` can stop a repeat. A mere increment can only as a compare-and-set."""
-    assignments = get_assignments(write)
-    return (
-        not assignments
-        or not all(is_increment(flow, column, value) for column, value in assignments.items())
-        or any(
-            isinstance(test, Binary)
-            and test.operator == "=="
-            and not {test.left, test.right}.isdisjoint(map(RowColumn, assignments))
-            for test in iter_conjuncts(write.where)
-        )
-    )
+def _is_mark(flow: DataFlow, write: Write, work: Step) -> bool:
+    """Tell whether `write` can stop a repeat of `work`.
+
+    An increment can only if its column must equal a field, as a version from the message does.
+    """
+    if not (assignments := get_assignments(write)):
+        return True
+    row = write.table, write.key
+    tests: list[Step] = [
+        step
+        for step in flow.steps
+        if isinstance(step, Read | Write) and (step.table, step.key) == row
+    ]
+    literals: KnownValues = {
+        RowColumn(name): v.value for name, v in assignments.items() if isinstance(v, Constant)
+    }
+    where = work.where if isinstance(work, Write) and work in tests else None
+    if (where and decide_condition(flow, where, literals) is False) or (
+        work.index not in collect_reached_steps(flow, bind_marked_row(flow, tests, write))
+    ):
+        return True
+    for test in (n for n in flow.iter_nodes(list_guards(flow, work)) if isinstance(n, Binary)):
+        sides = [flow.resolve_binding(side) for side in (test.left, test.right)]
+        equals_field = test.operator in ("==", "!=") and bool(flow.collect_fields(sides))
+        for column, value in assignments.items():
+            is_tested = any(is_column(side, column) for side in sides)
+            if (
+                is_tested
+                and not isinstance(value, Constant)
+                and (equals_field or not is_increment(flow, column, value))
+            ):
+                return True
+    return False
 
 
 def _names_work(step: Step) -> bool:

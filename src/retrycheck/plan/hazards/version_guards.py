@@ -26,7 +26,6 @@ from retrycheck.model.steps import (
     Update,
     Write,
     get_step_target,
-    ignores_rejection,
 )
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import get_input_channel, get_output_channel, is_send
@@ -35,6 +34,7 @@ from retrycheck.plan.hazards.repeated_jobs import list_subscribers
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.plan.routing_keys import find_nullable_field
 from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
@@ -104,12 +104,22 @@ def _reports_skip(relations: Relations, operation: Operation, guard: _VersionGua
     ):
         return False
     profiles = (relations.profiles[each] for each in relations.sending_services.get(channel, ()))
-    return not any(
-        isinstance(call, Call) and ignores_rejection(profile.service.operations[caller].steps, call)
+    callee = relations.profiles[get_service_name(operation.name)].callees[operation.name]
+    return all(
+        _separates_statuses(
+            profile.get_data_flow(caller), call, callee.outcomes + callee.rejections
+        )
         for profile in profiles
         for caller in profile.senders[channel]
         for call in profile.footprints[caller].sends[channel]
+        if isinstance(call, Call)
     )
+
+
+def _separates_statuses(flow: DataFlow, call: Call, statuses: tuple[str, ...]) -> bool:
+    outcome = BindingMember(call.binding or "", "outcome")
+    paths = {frozenset(collect_reached_steps(flow, {outcome: each}, call)) for each in statuses}
+    return len(paths) > 1
 
 
 def _iter_guards(profile: ServiceProfile, name: str) -> Iterator[_VersionGuard]:
@@ -140,24 +150,39 @@ def _needs_newer_version(flow: DataFlow, work: Step, column: str, field: InputFi
 
     Such a test computes with one of the two, or equates `column` with another field.
     """
-    statements = (s for s in (work, *flow.list_dependencies(work)) if isinstance(s, Write))
-    conditions = [*flow.list_conditions(work), *(s.where for s in statements if s.where)]
-    is_ordered = False
-    for node in flow.iter_nodes(conditions):
-        if isinstance(node, Binary):
+    is_ordered, rewritten = False, set[Expression]()
+    for node in flow.iter_nodes(list_guards(flow, work)):
+        if isinstance(node, Binary) and node not in rewritten:
             sides = [flow.resolve_binding(side) for side in (node.left, node.right)]
-            has_column = any(
-                side == RowColumn(column)
-                or (isinstance(side, BindingMember) and side.member == column)
-                for side in sides
-            )
+            # `field >= column + 1` and its negation only spell `field > column` differently.
+            index = int(node.operator in (">=", "<"))
+            if node.operator in _ORDER_OPERATORS and sides[1 - index] == field:
+                match sides[index]:
+                    case Binary("+", left, Constant(1)) if is_column(left, column):
+                        rewritten.add(sides[index])
+                        sides[index] = left
+            has_column = any(is_column(side, column) for side in sides)
             has_other_field = any(isinstance(s, InputField) and s != field for s in sides)
             if node.operator in ("+", "-") and (has_column or field in sides):
                 return False
-            if node.operator in ("==", "!=") and has_column and has_other_field:
+            if (
+                node.operator in ("==", "!=") and has_column and has_other_field
+            ) or not rewritten.isdisjoint(sides):
                 return False
             is_ordered |= node.operator in _ORDER_OPERATORS and has_column and field in sides
     return is_ordered
+
+
+def list_guards(flow: DataFlow, work: Step) -> list[Expression]:
+    """Return each condition and each `where` on which the effect of `work` depends."""
+    statements = (s for s in (work, *flow.list_dependencies(work)) if isinstance(s, Write))
+    return [*flow.list_conditions(work), *(s.where for s in statements if s.where)]
+
+
+def is_column(expression: Expression, column: str) -> bool:
+    return expression == RowColumn(column) or (
+        isinstance(expression, BindingMember) and expression.member == column
+    )
 
 
 def _iter_unreplaced_work(
