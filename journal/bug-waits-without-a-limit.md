@@ -43,3 +43,5 @@ left the fault, and its false exclusions on real machines could not be measured,
 
 The pipeline's random models had lost reads by prefix and continuing subscribers. Without that filter, seeds 26 and 36 took minutes on a busy machine.
 `tests/differential/test_unfiltered_models.py` therefore runs the same six properties on unfiltered models within low limits. It compares 372 of 384 cases, and the others reach a limit.
+A review, by a model, found that only 5 of those 64 seeds have an omitted feature, and that the only continuing subscriber reaches a limit. A second test therefore selects seeds by feature.
+It compares three models with a read by prefix on all six properties, and one with a continuing subscriber on five. Cached verdicts after edits are still not compared for the latter.

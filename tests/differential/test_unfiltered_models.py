@@ -9,8 +9,11 @@ import contextlib
 import pytest
 
 from retrycheck.checker import layers
+from retrycheck.plan.features import collect_features
 from retrycheck.plan.searches import SearchLimits
+from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
 from tests.differential import test_pipeline as properties
+from tests.support.models import load_document
 from tests.support.random_models import apply_random_edit, generate_random_model
 from tests.support.random_slices import list_seed_batches
 
@@ -56,8 +59,7 @@ def unfiltered_models(monkeypatch):
     monkeypatch.setattr(properties, "edit_document", apply_random_edit)
 
 
-@pytest.mark.parametrize("seeds", list_seed_batches(64, batch_size=16), ids=str)
-@pytest.mark.parametrize(
+pipeline_properties = pytest.mark.parametrize(
     "check_property",
     [
         properties.test_verdicts_match_the_naive_fixpoint_and_counterexamples_replay,
@@ -68,6 +70,10 @@ def unfiltered_models(monkeypatch):
         properties.test_cached_verdicts_equal_those_from_an_empty_cache,
     ],
 )
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(64, batch_size=16), ids=str)
+@pipeline_properties
 def test_property_holds_on_unfiltered_models(check_property, seeds, record_property):
     compared_count = 0
     for seed in seeds:
@@ -76,3 +82,27 @@ def test_property_holds_on_unfiltered_models(check_property, seeds, record_prope
             compared_count += 1
     record_property("compared_count", compared_count)
     assert compared_count >= len(seeds) // 2
+
+
+def has_prefix_read(document):
+    model = load_document(document).model
+    slices = (build_requirement_slice(model, name) for name in iter_obligation_ids(model))
+    return any("PrefixRead" in collect_features(slice_) for slice_ in slices)
+
+
+def has_continuing_subscriber(document):
+    return not properties.is_small(document)
+
+
+@pytest.mark.parametrize(
+    ("has_feature", "seed"),
+    [*((has_prefix_read, seed) for seed in (26, 37, 62)), (has_continuing_subscriber, 554)],
+)
+@pipeline_properties
+def test_property_is_compared_on_each_omitted_feature(check_property, has_feature, seed):
+    """Few seeds have these features, so `LimitReachedError` is a failure here."""
+    assert has_feature(properties.generate_document(seed))
+    cache_property = properties.test_cached_verdicts_equal_those_from_an_empty_cache
+    if check_property is cache_property and has_feature is has_continuing_subscriber:
+        pytest.skip(f"the edit sequence of seed {seed} reaches LOW_LIMITS")
+    check_property([seed])
