@@ -49,3 +49,9 @@ client treated any half-close after a ClientHello as an abort, and it lacked mos
 
 `test_polls_of_one_submitter_leave_connections_under_a_low_limit_on_open_files` failed twice on a loaded machine. With 256 descriptors, only 32
 sockets could be pending, so a burst was dropped although 128 connections were free. Pending sockets now also use the descriptors that connections leave.
+
+## Memory in longer runs
+
+With at most 4,000 clients at a time, a plain run of 780 s showed the replacement of the planner at 1 GiB. By the deep sizes of the caches' entries, a run adds 8 KB to the server's
+report cache (full after 9,000 runs), 2 KB to its forwarded frames (7,500 runs) and 1.6 KB to its manifest caches (100,000 runs). With these caches at a hundredth of their sizes,
+over TLS, the server still grew from 124 to 141 MiB between 3,300 and 12,800 runs. That remainder was not traced, so a slow leak is not excluded.
