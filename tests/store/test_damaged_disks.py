@@ -5,12 +5,17 @@ import contextlib
 import os
 import random
 import signal
+import subprocess
+import sys
+from pathlib import Path
 
 import pytest
 
+from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated.database import DatabaseMonitor
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.identity import APPLICATION_DATABASE
+from retrycheck.service.replicated.members import format_members
 from tests.support.cluster import wait_until
 from tests.support.replicated_store import (
     INDEXES,
@@ -216,3 +221,48 @@ def test_leader_with_a_hung_postmaster_is_replaced(store):
     os.kill(pid, signal.SIGSTOP)
     store.wait_for_statuses(lambda nodes: any(nodes[i].is_primary for i in nodes.keys() - {leader}))
     assert_each_node_has_all_rows(store)
+
+
+@pytest.mark.parametrize("signal_name", ["SIGKILL", "SIGSTOP"])
+def test_signal_during_an_inspection_is_not_damage(store, signal_name):
+    leader = store.wait_until_caught_up()
+    store.kill(*INDEXES)
+    script = Path(__file__).with_name("interrupted_inspection.py")
+    arguments = (store.get_path(leader), format_members(store.members), str(leader), signal_name)
+    assert subprocess.check_output([sys.executable, script, *arguments], timeout=300) == b"True"
+
+
+class RestartLoopError(Exception):
+    """One node starts PostgreSQL repeatedly, and the store has no primary."""
+
+
+@pytest.mark.xfail(strict=True, raises=RestartLoopError, reason="only a promotion reads the file")
+def test_store_restarts_if_the_promotion_of_its_newest_disk_fails(store):
+    leader = store.wait_until_caught_up()
+    directory = NodeDirectory(store.get_path(leader))
+    store.kill(*set(INDEXES) - {leader})
+    query_node(store, leader, "CHECKPOINT")
+    store.kill(leader)
+    os.truncate(directory.data_path / "pg_multixact/offsets/0000", 0)
+    store.start(*INDEXES)
+    postmaster_pids = set()
+
+    def has_primary():
+        with contextlib.suppress(FileNotFoundError):
+            postmaster_pids.update(directory.pid_path.read_text().split()[:1])
+        if len(postmaster_pids) >= 8:
+            raise RestartLoopError(f"node {leader} started the postmasters {postmaster_pids}")
+        return any(status.is_primary for status in store.wait_for_statuses(bool).values())
+
+    wait_until(has_primary, 300)
+    assert_each_node_has_all_rows(store)
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="PG_VERSION has no checksum")
+def test_directory_opens_with_a_flipped_bit_in_its_version(tmp_path):
+    data_path = NodeDirectory(tmp_path).data_path
+    (data_path / "base/1").mkdir(parents=True)
+    (data_path / "base/1/PG_VERSION").write_text("15\n")
+    # "95" differs from "15" in one bit.
+    (data_path / "PG_VERSION").write_text("95\n")
+    assert NodeDirectory(tmp_path).has_data()

@@ -29,6 +29,7 @@ _POLL_SECONDS = 0.05
 _PROBE_INTERVAL_SECONDS = 1.0
 _REPLAY_SAMPLE_SECONDS = 1.0
 _STALLED_SAMPLE_COUNT = 45
+_INSPECTION_ATTEMPT_COUNT = 3
 _VERIFICATION_ATTEMPT_COUNT = 3
 _VERIFICATION_RETRY_SECONDS = 1.0
 # Two segments of WAL.
@@ -102,6 +103,21 @@ def has_free_space(directory: NodeDirectory) -> bool:
 
 
 async def inspect_disk(settings: NodeSettings) -> Inspection:
+    """Inspect the data, again with a new postmaster if the verification does not finish.
+
+    Data that no postmaster can read, although nothing else uses it, must not start a generation.
+    """
+    for _ in range(_INSPECTION_ATTEMPT_COUNT):
+        inspection = await _inspect_disk_once(settings)
+        if inspection.state is None or inspection.is_intact is not None:
+            return inspection
+        _LOGGER.warning("the verification of %s did not finish", settings.directory.data_path)
+        # The children of a killed postmaster may still hold its shared memory.
+        kill_descendants()
+    return inspection._replace(is_intact=False)
+
+
+async def _inspect_disk_once(settings: NodeSettings) -> Inspection:
     """Replay all local WAL, and verify the data.
 
     PostgreSQL runs as a standby without a primary. Ordinary crash recovery would append to the
@@ -198,13 +214,13 @@ async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
     return result
 
 
-async def _verify_idle_data(monitor: DatabaseMonitor) -> bool:
-    """Data that cannot be read, although nothing else uses it, must not start a generation."""
+async def _verify_idle_data(monitor: DatabaseMonitor) -> bool | None:
+    """Return whether the data is intact, or None if no attempt finishes."""
     for _ in range(_VERIFICATION_ATTEMPT_COUNT):
         if (is_intact := await monitor.verify_data()) is not None:
             return is_intact
         await asyncio.sleep(_VERIFICATION_RETRY_SECONDS)
-    return False
+    return None
 
 
 def _read_replayed_segment(postmaster_pid: int) -> str | None:
