@@ -107,7 +107,10 @@ class NodeDirectory:
 
     def _read_data_version(self) -> str | None:
         path = self.data_path / "PG_VERSION"
-        version = path.read_bytes().strip() if path.exists() else b""
+        try:
+            version = path.read_bytes().strip()
+        except (FileNotFoundError, NotADirectoryError):
+            return None
         return version.decode() if version.isdigit() else None
 
     def _grant_access(self) -> None:
