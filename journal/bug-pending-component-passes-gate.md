@@ -11,5 +11,5 @@
   others. A weakening concerns only the edits on a path, and a reviewer can allow it.
 - **Cost.** While a component is pending, the gate of an edit downloads the whole report.
 - **Limit.** The paths are those of the head. An operation that only the pending files have is outside the model, as those files are invalid. A report
-  locates only one copy of a repeated declaration.
+  locates only one copy of a repeated declaration. [A later fix](bug-pending-subscriber-unseen.md) ended that.
 - **Tests.** tests/report/test_pending_components.py, and `test_edit_that_rests_on_a_pending_component_is_a_weakening` in tests/report/test_projects.py.

@@ -19,6 +19,7 @@ from retrycheck.client.manifest import build_manifest, encode_page
 from retrycheck.client.service import ServiceClient
 from retrycheck.client.transport import Transport
 from retrycheck.service.local_cluster.ports import reserve_port
+from tests.support.cluster import run_command
 
 FILES = {"model.yaml": b"services: {}"}
 RUN = {
@@ -43,10 +44,11 @@ class Script(contextlib.ExitStack):
 
     def start_server(self, replies):
         requests = self.requests = getattr(self, "requests", [])
+        bodies = self.bodies = []
 
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
-                self.rfile.read(int(self.headers["Content-Length"]))
+                bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
                 port = self.server.server_port
                 requests.append((port, time.monotonic(), self.headers["Idempotency-Key"]))
                 if (reply := replies.pop(0)) is not DISCONNECT:
@@ -73,6 +75,19 @@ class Script(contextlib.ExitStack):
 def script():
     with Script() as script:
         yield script
+
+
+def test_submit_omits_the_base_for_a_server_that_lacks_that_member(script, tmp_path):
+    (tmp_path / "model.yaml").write_bytes(FILES["model.yaml"])
+    # This is the reply of release 0.1.0.
+    message = "invalid request body: Object contains unknown field `base`"
+    url = script.start_server(
+        [(400, {}, {"code": "invalid_request", "message": message}), ACCEPTED]
+    )
+    arguments = (tmp_path, "--no-wait", f"--base=run-{'0' * 24}", f"--server={url}")
+    result = run_command("submit", *arguments, environment={"RETRYCHECK_TOKEN": "token"})
+    assert result.returncode == 0, result.stderr
+    assert ["base" in json.loads(body) for body in script.bodies] == [True, False]
 
 
 def test_lost_reply_is_retried_elsewhere_with_the_same_idempotency_key(script):

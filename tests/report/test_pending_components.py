@@ -7,6 +7,7 @@ import pytest
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import create_view
 from retrycheck.report.web.pages import render_run_page
+from retrycheck.schema.pending import PendingNames, may_contain_name, scan_names
 from tests.support.reports import render_files
 
 MESSAGE = {"fields": {"id": "string"}, "identity": "id"}
@@ -46,17 +47,50 @@ def render_project(edited_component=None, omitted_component=None):
     ],
 )
 def test_gate_reports_the_edits_on_a_path_with_a_pending_component(edited, pending, expected_ids):
-    settings = ViewSettings(pending_components=(pending,))
+    settings = ViewSettings(pending_components={pending: PendingNames()})
     comparison = create_view(render_project(edited), render_project(), settings).comparison
     assert [change.id for change in comparison.regressions] == expected_ids
 
 
-def test_gate_reports_a_new_use_of_a_declaration_of_a_pending_component():
-    settings = ViewSettings(pending_components=("topics",))
+def test_gate_reports_each_edited_user_of_a_declaration_of_a_pending_component():
+    settings = ViewSettings(pending_components={"topics": PendingNames()})
     view = create_view(render_project("dispatch"), render_project(None, "mail"), settings)
-    assert [change.id for change in view.comparison.regressions] == ["mail.run"]
+    assert [change.id for change in view.comparison.regressions] == ["dispatch.run", "mail.run"]
+
+
+@pytest.mark.parametrize(
+    ("pending_text", "expected_components"),
+    [
+        ("subscribe: placed", ["api", "orders"]),
+        ('{"subscribe":"placed", "steps": [', ["api", "orders"]),
+        ("- publish: 'placed' # again", ["dispatch", "mail"]),
+        ("- {call: orders.run}", ["orders", "dispatch", "mail"]),
+        ("name: &topic placed\nsubscribe: *topic", ["api", "orders", "dispatch", "mail"]),
+        ("runtime: {topics: {placed: {ordering: none}}}", ["orders", "dispatch", "mail"]),
+        ("runtime:\n  pools: {}\ntopics:\n  placed: {identity: id}", []),
+        ("subscribe: placed.v2", []),
+        (None, ["api", "orders", "dispatch", "mail"]),
+    ],
+)
+def test_gate_follows_the_names_in_pending_files(pending_text, expected_components):
+    settings = ViewSettings(pending_components={"new": pending_text and scan_names([pending_text])})
+    views = {
+        name: create_view(render_project(name), render_project(), settings) for name in OPERATIONS
+    }
+    assert [name for name in views if views[name].comparison.regressions] == expected_components
+
+
+def test_scan_lists_the_facts_that_pending_files_remove():
+    assert "placed" in scan_names([], ["runtime:\n  topics:\n    placed: {}"]).fact_subjects
+
+
+@pytest.mark.parametrize("name", ["orders:placed/v-1.0", "orders placed", "größe", "a,b"])
+def test_scan_misses_no_name(name):
+    assert may_contain_name(scan_names([json.dumps({"subscribe": name})]).inputs, name)
 
 
 def test_page_shows_the_regression_of_the_gate():
-    page = render_run_page(render_project("api"), render_project(), pending_components=("mail",))
+    page = render_run_page(
+        render_project("api"), render_project(), pending_components={"mail": PendingNames()}
+    )
     assert b"1 regression against the base" in page

@@ -128,15 +128,30 @@ def test_edit_that_rests_on_a_pending_component_is_a_weakening(project):
     assert project.send("submit", "orders", SHIPPING).returncode == 0
 
 
-@pytest.mark.xfail(strict=True, reason="The paths to a pending component are those of the head.")
 def test_edit_that_reaches_a_subscriber_of_pending_files_is_a_weakening(project):
     project.send("publish", "orders")
     invalid = {"topics/shipments/fields/weight": "int"}
     exit_codes = [
         project.send("publish", "mail", invalid).returncode,
-        project.send("submit", "orders", SHIPPING).returncode,
+        project.send("submit", "orders", SHIPPING, "--label=pull_request=1").returncode,
     ]
     assert exit_codes == [2, 3]
+    (run,) = project.list_runs("--label=pull_request=1")
+    assert project.send("publish", "mail").returncode == 0
+    assert project.run("report", run["id"]).returncode == 3
+
+
+def test_proofs_of_a_head_with_a_pending_component_exit_3_without_a_base(project):
+    project.send("publish", "dispatch")
+    project.send("publish", "mail", {"topics/shipments/fields/weight": "int"})
+    run_id = project.send("submit", "dispatch", None, "--no-wait").stdout.strip()
+    options = ("--format=text", "--format=json", "--allow-weakened")
+    exit_codes = [project.run("report", run_id, "--no-base", each).returncode for each in options]
+    assert exit_codes == [3, 3, 0]
+    assert (
+        "pending publication of mail"
+        in project.run("pull", "head", "--project", project.name).stderr
+    )
 
 
 def test_pull_writes_the_model_of_the_head_or_of_a_run(project):

@@ -51,9 +51,12 @@ class ReportWriter:
         summary = " ".join(line.strip() for line in text.splitlines()[:_MAX_NOTICE_LINE_COUNT])
         self._settings = self._settings._replace(notices=(*self._settings.notices, summary))
 
-    def note_pending_components(self, run: RunStatus) -> None:
+    def note_pending_components(self, client: "ServiceClient", run: RunStatus) -> None:
         if names := [name for name in run.pending_components if name != run.component]:
-            self._settings = self._settings._replace(pending_components=tuple(names))
+            pending = client.get_pending_names(run)
+            self._settings = self._settings._replace(
+                pending_components={name: pending[name] for name in names}
+            )
             self.add_notice(
                 f"the head of {run.project} lacks the latest publication of {', '.join(names)}, "
                 "which would make it invalid"
@@ -131,7 +134,8 @@ class ReportWriter:
         return self.write_report(b"".join((first_block, *blocks)))
 
     def _write_copy(self, header: ReportHeader, blocks: Iterable[bytes]) -> ExitCode:
-        return self._write_output(header, blocks, format_summary(header), _get_verdict_code(header))
+        exit_code = _get_verdict_code(header, self._settings)
+        return self._write_output(header, blocks, format_summary(header), exit_code)
 
     def _write_view(self, view: "ReportView") -> ExitCode:
         blocks = view.encode_json() if self._format == "json" else [self._render_view(view)]
@@ -177,7 +181,7 @@ def _convert_report_errors() -> Iterator[None]:
 
 def _get_exit_code(view: "ReportView") -> ExitCode:
     if view.comparison is None:
-        return _get_verdict_code(view.report.header)
+        return _get_verdict_code(view.report.header, view.settings)
     if any(change.is_disproof for change in view.comparison.changes):
         return ExitCode.DISPROVEN
     if not view.comparison.is_complete:
@@ -185,7 +189,9 @@ def _get_exit_code(view: "ReportView") -> ExitCode:
     return ExitCode.UNKNOWN if view.comparison.regressions else ExitCode.PROVEN
 
 
-def _get_verdict_code(header: ReportHeader) -> ExitCode:
+def _get_verdict_code(header: ReportHeader, settings: ViewSettings) -> ExitCode:
     if header.counts["disproven"]:
         return ExitCode.DISPROVEN
-    return ExitCode.UNKNOWN if header.counts["unknown"] else ExitCode.PROVEN
+    # The verdicts hold for the head, and not for the latest files of a pending component.
+    is_outdated = settings.pending_components and not settings.allow_weakened
+    return ExitCode.UNKNOWN if header.counts["unknown"] or is_outdated else ExitCode.PROVEN

@@ -56,8 +56,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             print(run.id)
         elif run is not None:
             with announce_run(client, "the new head is", run.id, run.base):
-                writer.note_pending_components(run)
                 try:
+                    writer.note_pending_components(client, run)
                     writer.write_run_report(client, run.id, run.base)
                 except (ServiceError, CommandError) as error:
                     print(f"the publication is saved, but has no report: {error}", file=sys.stderr)

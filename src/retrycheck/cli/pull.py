@@ -33,8 +33,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         if os.path.lexists(directory) and any(directory.iterdir()):
             raise CommandError(f"{directory} is not empty; name a new directory", ExitCode.INVALID)
         with open_client(arguments) as client:
-            project = arguments.project
-            run_id = arguments.run if project is None else client.get_project(project).run
+            run_id, pending = arguments.run, list[str]()
+            if arguments.project is not None:
+                project = client.get_project(arguments.project)
+                run_id, pending = project.run, [c.name for c in project.components if c.error]
             files = {} if run_id is None else client.get_files(run_id)
         _write_files(directory, _rename_unscanned_files(files))
     except OSError as error:
@@ -42,6 +44,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise CommandError(message, ExitCode.INVALID) from error
     source = f" of {run_id}" if run_id else ""
     print(f"wrote {format_count(len(files), 'file')}{source} to {directory}", file=sys.stderr)
+    if pending:
+        print(f"the head lacks the pending publication of {', '.join(pending)}", file=sys.stderr)
     return 0
 
 

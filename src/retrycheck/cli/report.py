@@ -29,5 +29,5 @@ def run_command(arguments: argparse.Namespace) -> int:
             base_id = run.base
         # Without the directory of the component, its name tells its files from the others.
         writer = ReportWriter(arguments, None if arguments.model_root is None else run.component)
-        writer.note_pending_components(run)
+        writer.note_pending_components(client, run)
         return writer.write_run_report(client, run.id, base_id)

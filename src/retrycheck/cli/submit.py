@@ -5,6 +5,7 @@ do so only within functions.
 """
 
 import argparse
+from collections.abc import Mapping
 
 from retrycheck.cli.bases import read_base
 from retrycheck.cli.connection import (
@@ -22,6 +23,8 @@ from retrycheck.cli.options import (
     read_source,
 )
 from retrycheck.cli.projects import add_project_arguments, get_labels
+from retrycheck.client.connection import Response
+from retrycheck.client.errors import RefusalError
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.names import is_run_id
 from retrycheck.client.uploads import RUNS_PATH, FileSender, read_run_id
@@ -54,7 +57,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         if base.source is not None:
             base_id = read_run_id(sender.send_files(RUNS_PATH, members, base.source.files))
         members |= {"labels": labels, "base": None if arguments.project else base_id}
-        response = sender.send_files(RUNS_PATH, members, source.files)
+        response = _submit_files(sender, members, source.files)
         if arguments.no_wait:
             print(read_run_id(response))
             return 0
@@ -67,8 +70,20 @@ def run_command(arguments: argparse.Namespace) -> int:
         writer = ReportWriter(arguments, arguments.component)
         base_id = base_id if arguments.base else run.base
         with announce_run(client, "submitted", run.id, base_id):
-            writer.note_pending_components(run)
+            writer.note_pending_components(client, run)
             return writer.write_run_report(client, run.id, base_id, base.report_json)
+
+
+def _submit_files(
+    sender: FileSender, members: Mapping[str, object], files: Mapping[str, bytes]
+) -> Response:
+    try:
+        return sender.send_files(RUNS_PATH, members, files)
+    except RefusalError as error:
+        if "unknown field `base`" not in error.reply.message:
+            raise
+    # During an upgrade, a server can lack `base`. The comparison does not need that member.
+    return sender.send_files(RUNS_PATH, {**members, "base": None}, files)
 
 
 def _check_arguments(arguments: argparse.Namespace) -> None:

@@ -19,6 +19,7 @@ from retrycheck.client.limits import (
 from retrycheck.client.names import check_label, check_name
 from retrycheck.files import MAX_FILE_COUNT
 from retrycheck.schema.options import RunOptions
+from retrycheck.schema.pending import PendingNames
 
 # The SHA-256 digest of some content, in lowercase hexadecimal. `$` alone accepts a final newline.
 HexDigest = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
@@ -174,6 +175,12 @@ class RunFiles(msgspec.Struct, frozen=True):
     """The content of each file of a run, by name."""
 
     files: dict[str, bytes]
+
+
+class RunPendingNames(msgspec.Struct, frozen=True):
+    """The names in the files of each pending component, or `null` if they are unavailable."""
+
+    components: dict[str, PendingNames | None]
 
 
 class ComponentStatus(msgspec.Struct, frozen=True, omit_defaults=True):

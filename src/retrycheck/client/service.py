@@ -20,6 +20,7 @@ from retrycheck.client.protocol import (
     PublicationStatus,
     RunFiles,
     RunList,
+    RunPendingNames,
     RunStatus,
     Submission,
 )
@@ -27,6 +28,7 @@ from retrycheck.client.transport import Request, Transport
 from retrycheck.client.uploads import RUNS_PATH, FileSender
 from retrycheck.report.header import END_OF_REPORT
 from retrycheck.schema.options import RunOptions
+from retrycheck.schema.pending import PendingNames
 
 _POLL_SECONDS = 2.0
 
@@ -97,6 +99,16 @@ class ServiceClient:
     def get_files(self, run_id: str) -> dict[str, bytes]:
         response = self._transport.send_request(Request("GET", f"{_get_path(run_id)}/files"))
         return _decode_reply(response, RunFiles, "the files of a run").files
+
+    def get_pending_names(self, run: RunStatus) -> dict[str, PendingNames | None]:
+        request = Request(
+            "GET", f"{_get_path(run.id)}/pending-names", expected_status=HTTPStatus.NOT_FOUND
+        )
+        names: dict[str, PendingNames | None] = dict.fromkeys(run.pending_components)
+        # During an upgrade, a server can lack the route.
+        if (response := self._transport.send_request(request)).status != HTTPStatus.NOT_FOUND:
+            names |= _decode_reply(response, RunPendingNames, "a list of pending names").components
+        return names
 
     def iter_runs(
         self,

@@ -90,7 +90,11 @@ class Transport:
         if not (token.isascii() and token.isprintable()):
             raise ConfigurationError("the token contains characters other than printable ASCII")
         self._servers = [_Server(url) for url in random.sample(urls, len(urls))]
-        self._headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+        self._headers = {
+            "Authorization": f"Bearer {token}",
+            "Content-Type": "application/json",
+            "User-Agent": "retrycheck",
+        }
         self._retry_seconds = retry_seconds
         self._report_retry = report_retry
 

@@ -1,9 +1,11 @@
 """The settings with which a report is shown. This imports nothing heavy."""
 
 import posixpath
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from retrycheck.schema.locations import Location
+from retrycheck.schema.pending import PendingNames
 
 
 class ViewSettings(NamedTuple):
@@ -11,7 +13,7 @@ class ViewSettings(NamedTuple):
 
     `model_root` replaces `file_prefix` in the name of each file that has it, and has `/`
     separators. The other files are not in the caller's repository. `notices` are sentences.
-    The model has outdated files of `pending_components`.
+    The model has outdated files of `pending_components`, which has the names in their latest files.
     """
 
     model_root: str = ""
@@ -19,7 +21,7 @@ class ViewSettings(NamedTuple):
     page_url: str | None = None
     notices: tuple[str, ...] = ()
     allow_weakened: bool = False
-    pending_components: tuple[str, ...] = ()
+    pending_components: Mapping[str, PendingNames | None] = {}
 
     def is_own_file(self, location: Location) -> bool:
         return bool(location.file) and location.file.startswith(self.file_prefix)

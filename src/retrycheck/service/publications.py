@@ -150,7 +150,8 @@ class PublicationService:
 
         errors = await select_components(component, candidates.keys(), find_errors)
         entering = [name for name in candidates if name not in errors]
-        pending_names = {*head.pending_manifests, component}.difference(entering)
+        manifests = {**head.pending_manifests, component: request.files.manifest}
+        pending = {name: each for name, each in manifests.items() if name not in entering}
         run = None
         if entering and (model := build_model(entering)).manifest:
             run = self._submissions.create_run(Sender(request.submitter, ""), body, model)
@@ -158,7 +159,9 @@ class PublicationService:
                 idempotency_key=run.id,
                 project=request.project,
                 component=component,
-                details=RunDetails(body.labels, None, True, sorted(pending_names)),
+                details=RunDetails(
+                    body.labels, None, True, sorted(pending), pending_manifests=pending
+                ),
                 base_manifest=head.manifest,
                 predecessor_id=head.run_id,
             )

@@ -8,6 +8,7 @@ from weakref import WeakValueDictionary
 import zstandard
 from cachetools import LRUCache
 
+from retrycheck.client.compression import decompress_frames
 from retrycheck.report.chunks import ChunkIndex, index_chunk
 from retrycheck.service.storage.blobs import read_frames, trim_frame
 from retrycheck.service.storage.database import Database
@@ -133,3 +134,7 @@ def _index_frames(frames: Mapping[bytes, bytes]) -> dict[bytes, Chunk]:
         digest: Chunk(digest, frame, index_chunk(decompress(frame)))
         for digest, frame in frames.items()
     }
+
+
+def decompress_report(pages: Sequence[Page]) -> bytes:
+    return decompress_frames(b"".join(map(Page.join_frames, pages)))

@@ -157,7 +157,7 @@ class SubmissionService:
             raise create_unknown_project_error(project)
         changes = {component: run.files.list_files(get_component_prefix(component))}
         head_files = (await self._manifests.read_head(head.manifest, run.files)).list_files()
-        pending_components = sorted(head.pending_manifests.keys() - {component})
+        pending = {name: each for name, each in head.pending_manifests.items() if name != component}
         scopes = (await self._database.look_up(Mode.READ, get_project_scopes, [project]))[project]
         scopes = scopes | {component: has_project_scope or scopes.get(component, False)}
         restricted = sorted(name for name, has_scope in scopes.items() if not has_scope)
@@ -167,7 +167,10 @@ class SubmissionService:
             project=project,
             component=component,
             details=RunDetails(
-                run.details.labels, pending_components=pending_components, ownership=ownership
+                run.details.labels,
+                pending_components=sorted(pending),
+                ownership=ownership,
+                pending_manifests=pending,
             ),
             base_manifest=head.manifest,
             predecessor_id=head.run_id,

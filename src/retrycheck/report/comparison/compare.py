@@ -4,7 +4,7 @@ The encoded members of the two reports may leave out services that are equal in 
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping
 from fnmatch import fnmatchcase
 from functools import cached_property
 
@@ -42,6 +42,7 @@ from retrycheck.schema.changes import (
 )
 from retrycheck.schema.locations import Location
 from retrycheck.schema.options import is_selected
+from retrycheck.schema.pending import PendingNames
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
@@ -61,7 +62,7 @@ def compare_reports(
     report: LazyReport,
     *,
     allow_weakened: bool = False,
-    pending_components: Sequence[str] = (),
+    pending_components: Mapping[str, PendingNames | None] = {},
 ) -> Comparison:
     """Raise `InvalidReportError` if `base` may lack obligations that `report` selects."""
     _check_selection(base.header.options.select, report.header.options.select)
@@ -82,7 +83,10 @@ def compare_reports(
 
 class _Comparer:
     def __init__(
-        self, base: LazyReport, report: LazyReport, pending_components: Sequence[str]
+        self,
+        base: LazyReport,
+        report: LazyReport,
+        pending_components: Mapping[str, PendingNames | None],
     ) -> None:
         self._base, self._report = base, report
         self._pending_components = pending_components
@@ -224,14 +228,8 @@ class _Comparer:
 
     def _iter_pending_dependencies(self) -> Iterator[tuple[str, str]]:
         names = self._renames.new if self._pending_components else ()
-        targets = {}
-        for name in filter(self._causes.is_edited, names):
-            old = self._renames.old.get(self._renames.operations.get(name, ""))
-            targets[name] = {*self._renames.new[name].targets}.difference(
-                old.targets if old else ()
-            )
-        if targets:
-            yield from iter_pending_dependencies(self._report, targets, self._pending_components)
+        if edited := list(filter(self._causes.is_edited, names)):
+            yield from iter_pending_dependencies(self._report, edited, self._pending_components)
 
     def _iter_declaration_weakenings(self) -> Iterator[Change]:
         base, report = self._base, self._report

@@ -5,6 +5,8 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.locations import Location
+from retrycheck.schema.pending import PendingNames, may_contain_name
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import OperationSummary
 
 # Its nodes are the declaration keys of operations, topics and polled tables.
@@ -12,12 +14,13 @@ _Graph = defaultdict[str, list[str]]
 
 
 def iter_pending_dependencies(
-    report: LazyReport, new_targets: Mapping[str, Collection[str]], components: Iterable[str]
+    report: LazyReport, edited_names: Collection[str], components: Mapping[str, PendingNames | None]
 ) -> Iterator[tuple[str, str]]:
-    """Yield each edited operation that rests on one of `components`, with a phrase.
+    """Yield each operation of `edited_names` that rests on one of `components`, with a phrase.
 
-    It sends to the component or gets its inputs from it, also through other operations, or starts
-    to use one of its declarations. `new_targets` has the keys that each starts to use.
+    It sends to the component or gets its inputs from it, also through other operations, or uses
+    one of its declarations. The component's files in the head count, and so do its pending files.
+    If the names in those are `None`, every operation may rest on them.
     """
     report = report.get_whole_report()
     services = report.list_services(report.encoded_services)
@@ -26,22 +29,43 @@ def iter_pending_dependencies(
     for sender, receiver in _iter_edges(operations):
         receivers[sender].append(receiver)
         senders[receiver].append(sender)
-    for component in components:
+    channels = [key for key in {*receivers, *senders} if key.startswith(("topic ", "operation "))]
+    for component, names in components.items():
+        text = (
+            f"it is checked against outdated files of {component}, whose latest publication is "
+            "pending; check again once that is in the head"
+        )
+        if names is None:
+            yield from ((name, text) for name in edited_names)
+            continue
         keys = [
             f"operation {name}"
             for name, each in operations.items()
             if _is_in_component(each.location, component)
         ]
-        reached = _collect_reachable(receivers, keys) | _collect_reachable(senders, keys)
-        text = (
-            f"it is checked against outdated files of {component}, whose latest publication is "
-            "pending; check again once that is in the head"
-        )
-        for name, targets in new_targets.items():
-            declarations = filter(None, map(report.get_declaration, targets))
-            is_user = any(_is_in_component(each.location, component) for each in declarations)
-            if is_user or f"operation {name}" in reached:
+        reached = _collect_reachable(receivers, keys + _select_keys(channels, names.targets))
+        reached |= _collect_reachable(senders, keys + _select_keys(channels, names.inputs))
+        for name in edited_names:
+            if f"operation {name}" in reached or _uses_declaration(report, name, component, names):
                 yield name, text
+
+
+def _select_keys(keys: Iterable[str], tokens: frozenset[str]) -> list[str]:
+    return [key for key in keys if may_contain_name(tokens, key.partition(" ")[2])]
+
+
+def _uses_declaration(report: LazyReport, name: str, component: str, names: PendingNames) -> bool:
+    """Return whether `component` may declare a subject of the operation `name`, or its facts."""
+    service_name = get_service_name(name)
+    (service,) = report.list_services([service_name])
+    targets = service.operations[name].targets
+    declarations = filter(None, map(report.get_declaration, targets))
+    subjects = [name, service_name]
+    subjects += (k.partition(" ")[2] for k in targets if k.startswith(("topic ", "external ")))
+    subjects += (str(f.value) for f in service.facts if f.path == ("operations", name, "pool"))
+    return any(_is_in_component(each.location, component) for each in declarations) or any(
+        may_contain_name(names.fact_subjects, subject) for subject in subjects
+    )
 
 
 def _is_in_component(location: Location | None, component: str) -> bool:

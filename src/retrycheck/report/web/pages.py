@@ -1,7 +1,7 @@
 """Assembles the page of a report."""
 
 import html
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 import msgspec
 
@@ -14,13 +14,14 @@ from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import ReportView, create_view
 from retrycheck.report.web.documents import REPORT_SCRIPT, read_asset, render_document, render_head
 from retrycheck.rules.catalog import RULE_EXPLANATIONS
+from retrycheck.schema.pending import PendingNames
 
 
 def render_run_page(
     report_json: bytes,
     base_json: bytes | None = None,
     notices: tuple[str, ...] = (),
-    pending_components: tuple[str, ...] = (),
+    pending_components: Mapping[str, PendingNames | None] = {},
 ) -> bytes:
     """Raise `InvalidReportError` if the report cannot be read, or compared with the base."""
     settings = ViewSettings(notices=notices, pending_components=pending_components)

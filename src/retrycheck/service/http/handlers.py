@@ -11,7 +11,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from retrycheck.client import limits, protocol
 from retrycheck.client.names import is_run_id
-from retrycheck.client.protocol import ProjectStatus, RunList, RunStatus
+from retrycheck.client.protocol import ProjectStatus, RunList, RunPendingNames, RunStatus
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.service.coordinator import Coordinator
 from retrycheck.service.errors import (
@@ -26,8 +26,10 @@ from retrycheck.service.http.bodies import create_json_response, read_body
 from retrycheck.service.http.downloads import send_files, send_frames
 from retrycheck.service.http.listener import is_client_connected
 from retrycheck.service.http.openapi import Health, Readiness, build_document
+from retrycheck.service.http.outdated_clients import OutdatedClientGate, is_outdated_client
 from retrycheck.service.http.pages import PageRenderer, render_project, render_status
 from retrycheck.service.metrics import Metrics
+from retrycheck.service.pending_names import PendingNameCache
 from retrycheck.service.planner.pool import PlannerPool
 from retrycheck.service.publications import PublicationService, PublicationTarget
 from retrycheck.service.report_cache import Page, ReportCache, collect_frames
@@ -55,7 +57,9 @@ class Handlers:
         self._submissions = SubmissionService(coordinator, database)
         self._publications = PublicationService(self._submissions, coordinator, database, planners)
         self._reports = ReportCache(database)
-        self._pages = PageRenderer(self._reports)
+        self._pending_names = PendingNameCache(database, coordinator.manifests, self._submissions)
+        self._pages = PageRenderer(self._reports, self._pending_names)
+        self._outdated_client_gate = OutdatedClientGate()
         self._document = build_document()
 
     def check_started(self) -> None:
@@ -120,6 +124,10 @@ class Handlers:
         files = await self._submissions.read_run_files(request.match_info["run_id"])
         return await send_files(request, self._database, files.list_files())
 
+    async def get_pending_names(self, request: web.Request) -> web.StreamResponse:
+        run = await self._find_run(request.match_info["run_id"], wait_seconds=0)
+        return create_json_response(RunPendingNames(await self._pending_names.read_names(run)))
+
     async def get_run(self, request: web.Request) -> web.StreamResponse:
         return create_json_response(self._add_progress(await self._wait_for_run(request)))
 
@@ -148,6 +156,9 @@ class Handlers:
         for base in bases:
             base_pages, base_id = await self._read_report(base), base.status.id
         frames = list_excerpt_frames(replace(selection, base=base_id), pages, base_pages)
+        if bases and is_outdated_client(request):
+            gate, pending = self._outdated_client_gate, await self._pending_names.read_names(run)
+            frames = await gate.add_regressions(frames, pages, base_pages, pending)
         return await send_frames(request, frames, headers={})
 
     async def get_page(self, request: web.Request) -> web.StreamResponse:

@@ -14,6 +14,7 @@ from retrycheck.client.protocol import (
     PublicationStatus,
     RunFiles,
     RunList,
+    RunPendingNames,
     RunStatus,
     Submission,
     Upload,
@@ -141,6 +142,14 @@ ROUTES = (
         "get_files",
         "Get the files of a run",
         {200: Reply("The files.", RunFiles), 404: _UNKNOWN_RUN},
+        parameters=("run_id",),
+    ),
+    Route(
+        "GET",
+        "/v1/runs/{run_id}/pending-names",
+        "get_pending_names",
+        "Get the names in the files of the `pending_components` of a run",
+        {200: Reply("The names.", RunPendingNames), 404: _UNKNOWN_RUN},
         parameters=("run_id",),
     ),
     Route(

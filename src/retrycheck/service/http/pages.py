@@ -2,12 +2,12 @@
 
 import asyncio
 import gzip
+from collections.abc import Mapping
 from http import HTTPStatus
 
 import msgspec
 from aiohttp import hdrs, web
 
-from retrycheck.client.compression import decompress_frames
 from retrycheck.client.protocol import ProjectStatus, RunStatus
 from retrycheck.report.reading import InvalidReportError
 from retrycheck.report.web.documents import PAGE_HEADERS
@@ -17,9 +17,11 @@ from retrycheck.report.web.statuses import (
     render_project_page,
     render_status_page,
 )
+from retrycheck.schema.pending import PendingNames
 from retrycheck.service.errors import RequestError
 from retrycheck.service.http.downloads import accepts_encoding
-from retrycheck.service.report_cache import Page, ReportCache
+from retrycheck.service.pending_names import PendingNameCache
+from retrycheck.service.report_cache import Page, ReportCache, decompress_report
 from retrycheck.service.storage.runs import StoredRun
 
 # Rendering holds several copies of an uncompressed report.
@@ -27,7 +29,8 @@ _CONCURRENT_RENDER_COUNT = 2
 
 
 class PageRenderer:
-    def __init__(self, reports: ReportCache) -> None:
+    def __init__(self, reports: ReportCache, pending_names: PendingNameCache) -> None:
+        self._pending_names = pending_names
         self._reports = reports
         self._render_slots = asyncio.Semaphore(_CONCURRENT_RENDER_COUNT)
 
@@ -36,7 +39,7 @@ class PageRenderer:
     ) -> web.Response:
         """`runs` holds a finished run, and optionally its finished base."""
         is_compressed = accepts_encoding(request, "gzip")
-        pending = tuple(runs[0].status.pending_components)
+        pending = await self._pending_names.read_names(runs[0])
         async with self._render_slots:
             reports = [await self._reports.read_pages(run.report_page_digests) for run in runs]
             body = await asyncio.to_thread(_render_pages, reports, notices, pending, is_compressed)
@@ -66,10 +69,10 @@ def render_error(error: RequestError) -> web.Response:
 def _render_pages(
     reports: list[list[Page]],
     notices: tuple[str, ...],
-    pending_components: tuple[str, ...],
+    pending_components: Mapping[str, PendingNames | None],
     is_compressed: bool,
 ) -> bytes:
-    contents = [decompress_frames(b"".join(map(Page.join_frames, pages))) for pages in reports]
+    contents = list(map(decompress_report, reports))
     try:
         base_json = contents[1] if contents[1:] else None
         page = render_run_page(contents[0], base_json, notices, pending_components)

@@ -27,6 +27,7 @@ RUN_COLUMNS = ", ".join(_COLUMN_NAMES)
 # The first release hashes and stores exactly these options.
 _INITIAL_OPTIONS = ("select", "bounds", "use_cache", "use_rules", "use_reductions")
 _DEFAULT_OPTIONS = msgspec.structs.asdict(RunOptions())
+_INTERNAL_DETAILS = ("ownership", "pending_manifests")
 
 
 class Ownership(msgspec.Struct, frozen=True):
@@ -37,13 +38,14 @@ class Ownership(msgspec.Struct, frozen=True):
 
 
 class RunDetails(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The members of `RunStatus` that have no column of their own, and `ownership`."""
+    """The members of `RunStatus` that have no column of their own, and `_INTERNAL_DETAILS`."""
 
     labels: dict[str, str] = {}
     base: str | None = None
     is_publication: bool = False
     pending_components: list[str] = []
     ownership: Ownership | None = None
+    pending_manifests: dict[str, bytes] = {}
 
 
 class StoredRun(NamedTuple):
@@ -52,6 +54,7 @@ class StoredRun(NamedTuple):
     status: RunStatus
     report_page_digests: list[bytes]
     is_intact: bool = True
+    pending_manifests: Mapping[str, bytes] = {}
 
 
 class RunFilter(NamedTuple):
@@ -104,9 +107,10 @@ def decode_run(columns: Mapping[str, Any]) -> StoredRun:
         is_cancelled=bool(columns.get("is_cancelled")),
         progress=decode_progress(columns.get("progress")),
         **members,
-        **{n: value for n, value in msgspec.structs.asdict(details).items() if n != "ownership"},
+        **{n: v for n, v in msgspec.structs.asdict(details).items() if n not in _INTERNAL_DETAILS},
     )
-    return StoredRun(status, split_digests(columns.get("report_page_digests") or b""), is_intact)
+    page_digests = split_digests(columns.get("report_page_digests") or b"")
+    return StoredRun(status, page_digests, is_intact, details.pending_manifests)
 
 
 def decode_details(column: str | None) -> RunDetails | None:

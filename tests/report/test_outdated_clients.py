@@ -1,0 +1,56 @@
+"""The excerpts for a client of an earlier release, whose own comparison misses regressions."""
+
+import pytest
+
+from tests.support.api import Api
+from tests.support.bug_cases import BUG_DIRECTORY
+
+EXCERPT = "/v1/runs/{run_id}/excerpt"
+# Beside the token, release 34d13c1 sends no other header that could identify it.
+OUTDATED_HEADERS = {"Accept-Encoding": "zstd"}
+ID_PREFIX = "retrycheck.outdated-client/upgrade-to-see-all-"
+
+
+def fetch_excerpt(cluster, case, headers, edit_name="edit.yaml", select=()):
+    api, run_ids = Api(cluster.url, cluster.token), []
+    for name in (edit_name, "base.yaml"):
+        files = {"model.yaml": (BUG_DIRECTORY / "gate" / case / name).read_text()}
+        _, run = api.call("POST", "/v1/runs", {"files": files, "options": {"select": select}})
+        api.get_report(run["id"])
+        run_ids.append(run["id"])
+    status, reply = api.call("POST", EXCERPT, {"base": run_ids[1]}, headers, run_id=run_ids[0])
+    reply.pop("base_id", None)
+    return status, reply
+
+
+@pytest.mark.parametrize(
+    ("case", "id_suffixes"),
+    [
+        ("same_name_targets", {"report": "regressions", "base": "weakenings"}),
+        ("mark_moves_to_edited_step", {"base": "weakenings"}),
+    ],
+)
+def test_failure_of_the_gate_is_an_obligation_of_the_excerpt(cluster, case, id_suffixes):
+    _, excerpt = fetch_excerpt(cluster, case, OUTDATED_HEADERS)
+    _, unchanged = fetch_excerpt(cluster, case, OUTDATED_HEADERS | {"User-Agent": "curl"})
+    for member, id_suffix in id_suffixes.items():
+        obligations = excerpt[member]["obligations"]
+        assert obligations == sorted(obligations, key=lambda obligation: obligation["id"])
+        added = [each for each in obligations if each not in unchanged[member]["obligations"]]
+        assert [(o["id"], o["verdict"]) for o in added] == [(ID_PREFIX + id_suffix, "unknown")]
+        obligations.remove(added[0])
+    assert excerpt == unchanged
+
+
+def test_excerpt_without_a_regression_is_unchanged(cluster):
+    replies = [
+        fetch_excerpt(cluster, "same_name_targets", headers, edit_name="base.yaml")[1]
+        for headers in (OUTDATED_HEADERS, {})
+    ]
+    assert replies[0] == replies[1]
+
+
+def test_weakening_under_a_selection_is_refused(cluster):
+    case = "mark_moves_to_edited_step"
+    status, reply = fetch_excerpt(cluster, case, OUTDATED_HEADERS, select=["*/idempotency"])
+    assert (status, reply.get("code")) == (422, "outdated_client")
