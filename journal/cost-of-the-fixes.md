@@ -1,4 +1,4 @@
-# What the fixes of wrong proofs cost (open)
+# What the fixes of wrong proofs cost
 
 - **Found by:** the benchmark of pull requests, seed 4217, on 32 idle cores. docs/performance.md has its command.
 - **Symptom:** At 2 runs/s with a burst of 10, answers take longer than two minutes.
@@ -15,8 +15,20 @@ first of these, with 0.5 CPU-seconds in the planner, so its cost grows faster th
 
 - **Cause:** The planner's analyses of hazards between operations, for the edits. The searches of estimated resets in wide slices probably cause the
   three further checks at a limit.
-- **Fix:** None was tried. The analyses stay, since each removes wrong proofs.
-- **Test:** `test_queued_run_ends_soon_after_its_deadline` is an expected failure for the wait in the queue. No test measures the planner's cost.
+  About 90 services publish to a busy topic, and each reads its 50 to 140 subscribing services. So an edit of one subscriber built 80 to 110
+  contexts again, and the next pull request, which undoes that edit, built them once more. Within each, `Chains.list_stages` joined every
+  message with every subscriber, which is quadratic: 2.8 million joins in 20 runs.
+- **Fix:** The analyses stay, since each removes wrong proofs, and their repeated work goes. The hazards of the whole company are unchanged.
+
+  | Change | Effect |
+  |---|---|
+  | The sources of an expression, the subscribers of a topic and the fields of a message are computed once | 141 to 112 million function calls for a cold plan |
+  | A message that changes nothing for one subscriber skips the others, and rows are mapped only for a new stage | 16 to 21 s became 7 s for the three worst edits, with the row above |
+  | The contexts of the last four runs are reused | 16 to 22 s became 0.1 to 0.2 s for the runs that undo those edits |
+
+  These are CPU-seconds of `plan_run` on a busy machine, one run each. Not tried: recording reads by operation and not by service. Every
+  analysis takes whole profiles, so a missed read would serve a stale proof.
+- **Test:** `tests/plan/test_planner.py` counts contexts and joins, and compares reused contexts with new ones. The two counts fail without the fix.
 
 ## The figures before the fixes
 

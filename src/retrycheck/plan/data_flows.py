@@ -12,6 +12,7 @@ from retrycheck.model.expressions import (
     Constant,
     Exists,
     Expression,
+    Fresh,
     InputField,
     iter_subexpressions,
 )
@@ -24,9 +25,10 @@ from retrycheck.model.steps import (
     Step,
     TableStatement,
     Write,
+    get_expressions,
     iter_steps,
 )
-from retrycheck.plan.footprints import can_reach_end
+from retrycheck.plan.footprints import can_reach_end, get_key
 from retrycheck.plan.step_dependencies import StepDependencies
 
 # The member of a use that reads only whether a row exists.
@@ -54,6 +56,7 @@ class DataFlow:
         self._dependencies, self._transactions = analysis.work_dependencies, analysis.transactions
         self._values: dict[str, list[Expression]] = defaultdict(list)
         self._definitions: dict[str, list[int]] = defaultdict(list)
+        self._sources: dict[Expression, tuple[frozenset[str], bool]] = {}
         for step in self.steps:
             for name, value in step.bindings if isinstance(step, Let) else ():
                 self._values[name].append(value)
@@ -129,6 +132,20 @@ class DataFlow:
 
     def collect_fields(self, expressions: Iterable[Expression]) -> set[str]:
         return {node.name for node in self.iter_nodes(expressions) if isinstance(node, InputField)}
+
+    def get_sources(self, expression: Expression) -> tuple[frozenset[str], bool]:
+        """Return the input fields that determine `expression`, and whether a `fresh()` does.
+
+        They include those in the key, or else the values, of each step whose result it uses.
+        """
+        if expression not in self._sources:
+            nodes = set(self.iter_nodes([expression]))
+            for use in self.collect_uses([expression]):
+                step = self.steps[use.step_index]
+                nodes.update(self.iter_nodes(get_key(step) or get_expressions(step)))
+            fields = frozenset(node.name for node in nodes if isinstance(node, InputField))
+            self._sources[expression] = fields, any(isinstance(node, Fresh) for node in nodes)
+        return self._sources[expression]
 
     def resolve_binding(self, expression: Expression) -> Expression:
         """Follow `expression` through each binding that only one `let` defines."""

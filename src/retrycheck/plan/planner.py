@@ -46,6 +46,8 @@ from retrycheck.schema.values import compute_digest
 
 _MIN_SERVICE_CAPACITY = 500
 _VERSIONS_PER_SERVICE = 2
+# Each pull request undoes the edit of the one before, so an earlier plan has its other contexts.
+_RECENT_PLAN_COUNT = 4
 
 
 class ServicePlan:
@@ -191,10 +193,14 @@ class Planner:
 
     def __init__(self, key_salt: str) -> None:
         self._key_salt = key_salt
-        self.latest_plan: RunPlan | None = None
+        self._recent_plans: list[RunPlan] = []
         self._profiles: Memo[tuple[str, bytes], ServiceProfile] = Memo()
         self._members = WeakValueDictionary[Hashable, Member]()
         self._service_plans: Memo[Hashable, ServicePlan] = Memo()
+
+    @property
+    def latest_plan(self) -> RunPlan | None:
+        return self._recent_plans[0] if self._recent_plans else None
 
     def plan_run(self, model: Model, options: RunOptions) -> RunPlan:
         capacity = max(len(model.services), _MIN_SERVICE_CAPACITY) * _VERSIONS_PER_SERVICE
@@ -202,19 +208,21 @@ class Planner:
         self._service_plans.trim(capacity)
         previous = self.latest_plan
         index = ModelIndex(model, self._get_profile, previous.index if previous else None)
-        unchanged = _find_unchanged_plans(previous, index, options) if previous else {}
+        unchanged = _find_unchanged_plans(self._recent_plans, index, options)
         services, subjects = {}, {}
         for name in sorted(model.services, key=lambda name: f"{name}."):
-            if previous and name in unchanged:
-                services[name], subjects[name] = unchanged[name], previous.subjects[name]
+            if earlier := unchanged.get(name):
+                services[name], subjects[name] = earlier.services[name], earlier.subjects[name]
             else:
                 subjects[name] = {("profiles", name)}
                 relations = record_reads(index.relations, subjects[name])
                 services[name] = self._get_service_plan(relations, index.profiles[name], options)
-        self.latest_plan = RunPlan(index, options, services, subjects)
-        return self.latest_plan
+        plan = RunPlan(index, options, services, subjects)
+        self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
+        return plan
 
     def forget_earlier_runs(self) -> None:
+        del self._recent_plans[1:]
         if self.latest_plan is not None:
             self._profiles.retain(self.latest_plan.index.profiles.values())
             self._service_plans.retain(self.latest_plan.services.values())
@@ -239,14 +247,13 @@ class Planner:
 
 
 def _find_unchanged_plans(
-    previous: RunPlan, index: ModelIndex, options: RunOptions
-) -> dict[str, ServicePlan]:
-    """Return the plans of `previous` whose memo keys are the same, without computing the keys."""
-    if options != previous.options:
-        return {}
-    changes = find_changes(previous.index.relations, index.relations)
-    return {
-        name: plan
-        for name, plan in previous.services.items()
-        if previous.subjects[name].isdisjoint(changes)
-    }
+    recent_plans: Sequence[RunPlan], index: ModelIndex, options: RunOptions
+) -> dict[str, RunPlan]:
+    """Map a service to the first of `recent_plans` that has its memo key, without computing it."""
+    unchanged: dict[str, RunPlan] = {}
+    for plan in recent_plans:
+        names = (index.profiles.keys() - unchanged.keys()) & plan.subjects.keys()
+        if names and plan.options == options:
+            changes = find_changes(plan.index.relations, index.relations)
+            unchanged |= {name: plan for name in names if plan.subjects[name].isdisjoint(changes)}
+    return unchanged

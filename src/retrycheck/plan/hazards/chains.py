@@ -10,15 +10,14 @@ from retrycheck.model.expressions import (
     BindingMember,
     Constant,
     Expression,
-    Fresh,
     InputField,
     RowColumn,
     iter_conjuncts,
     iter_nodes,
 )
-from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update, Write, get_expressions
+from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update, Write
 from retrycheck.plan.data_flows import EXISTENCE
-from retrycheck.plan.footprints import get_key, is_send, iter_assignments
+from retrycheck.plan.footprints import is_send, iter_assignments
 from retrycheck.plan.hazards.cell_accesses import (
     AccessAnalysis,
     Cell,
@@ -88,14 +87,8 @@ class Stage(NamedTuple):
                     key = tuple(map(self.resolve_term, read.key))
                     if term := self.rows.get((self.qualify_table(read.table), key), {}).get(member):
                         return term
-        nodes = set(flow.iter_nodes([expression]))
-        for use in flow.collect_uses([expression]):
-            step = flow.steps[use.step_index]
-            nodes.update(flow.iter_nodes(get_key(step) or get_expressions(step)))
-        origins = [
-            self.fields.get(n.name, _UNKNOWN).origins for n in nodes if type(n) is InputField
-        ]
-        is_generated = any(isinstance(node, Fresh) for node in nodes)
+        fields, is_generated = flow.get_sources(expression)
+        origins = [self.fields.get(name, _UNKNOWN).origins for name in fields]
         return Term(None, frozenset([GENERATED] * is_generated).union(*origins))
 
     def collect_origins(self, expressions: Iterable[Expression]) -> frozenset[str]:
@@ -218,6 +211,7 @@ class Chains:
         self.get_first_stage = functools.cache(self._create_first_stage)
         self.list_writes = functools.cache(lambda n: list(self.get_first_stage(n).iter_writes()))
         self._list_handoffs = functools.cache(self._find_handoffs)
+        self._get_subscribers = functools.cache(self._group_by_topic)
         self.return_paths = ReturnPaths(relations)
 
     def _create_first_stage(self, name: str) -> Stage:
@@ -239,10 +233,16 @@ class Chains:
         queue = [(first, list(steps))]
         for source, source_steps in queue:
             for step in source_steps:
+                rows: _Rows | None = None
                 for stage in self._iter_successors(source, step, source is first, names):
                     literals = (t.value for t in stage.fields.values() if type(t.value) is Constant)
                     key = (stage.name, stage.is_deferred, stage.is_optional, next(literals, None))
-                    if key in stages and (stage := _join_stages(stages[key], stage)) is stages[key]:
+                    if key not in stages:
+                        rows = self._map_rows(source, step) if rows is None else rows
+                        stage = stage._replace(rows=rows)
+                    elif (stage := _join_stages(stages[key], stage)) is stages[key]:
+                        if is_send(step):  # Its other receivers have had the same inputs.
+                            break
                         continue
                     stages[key] = stage
                     if stage.name in followed - {first.name} and not stage.is_optional:
@@ -262,11 +262,22 @@ class Chains:
     def _iter_successors(
         self, source: Stage, step: Step, is_first: bool, names: frozenset[str] | None
     ) -> Iterator[Stage]:
+        """Yield the stages that `step` feeds, without their `rows`."""
         receivers = list(self._iter_receivers(source, step, is_first, names))
         if not receivers:
             return
         tested = frozenset() if is_first else source.collect_tests(step)
         claimed = frozenset() if is_first else source.collect_claims(step)
+        for name, fields, is_optional in receivers:
+            is_deferred = source.is_deferred or not isinstance(step, Call)
+            stage = self.get_first_stage(name)._replace(
+                fields=fields, claimed=claimed, is_deferred=is_deferred
+            )
+            selected = map(stage.translate_cell, self._list_selected_cells(name))
+            yield stage._replace(tested=tested.union(selected), is_optional=is_optional)
+
+    def _map_rows(self, source: Stage, step: Step) -> _Rows:
+        """Return the rows of `source`, with those that it can write on a path with `step`."""
         rows = dict(source.rows)
         for write in source.analysis.flow.steps:
             if isinstance(write, Insert | Update) and source.analysis.flow.can_both_run(
@@ -277,13 +288,7 @@ class Chains:
                     tuple(map(source.resolve_term, write.key)),
                 )
                 rows[row] = {**rows.get(row, {}), **self._map_columns(source, write)}
-        for name, fields, is_optional in receivers:
-            is_deferred = source.is_deferred or not isinstance(step, Call)
-            stage = self.get_first_stage(name)._replace(
-                fields=fields, rows=rows, claimed=claimed, is_deferred=is_deferred
-            )
-            selected = map(stage.translate_cell, self._list_selected_cells(name))
-            yield stage._replace(tested=tested.union(selected), is_optional=is_optional)
+        return rows
 
     def _list_selected_cells(self, name: str) -> list[Cell]:
         """The search of a poller covers what it does with the row that it has selected."""
@@ -304,8 +309,9 @@ class Chains:
     ) -> Iterator[tuple[str, dict[str, Term], bool]]:
         """Yield each of `names`, or any, that `step` feeds, with its fields and `is_optional`."""
         if is_send(step):
-            for name in self._list_recipients(step, names):
-                yield name, {n: source.resolve_term(v) for n, v in step.values.items()}, False
+            if recipients := self._list_recipients(step, names):
+                fields = {n: source.resolve_term(v) for n, v in step.values.items()}
+                yield from ((name, fields, False) for name in recipients)
         elif isinstance(step, Insert | Update):
             profile = self.relations.profiles[get_service_name(source.name)]
             for name, operation in profile.service.operations.items():
@@ -327,8 +333,14 @@ class Chains:
         if names is None:
             services = self.relations.subscribing_services.get(send.topic, ())
             return sorted(name for s in services for name in profiles[s].subscribers[send.topic])
-        topics = {n: profiles[get_service_name(n)].service.operations[n].topic for n in names}
-        return sorted(name for name, topic in topics.items() if topic == send.topic)
+        return self._get_subscribers(names).get(send.topic, [])
+
+    def _group_by_topic(self, names: frozenset[str]) -> dict[str | None, list[str]]:
+        groups: dict[str | None, list[str]] = {}
+        for name in sorted(names):
+            operation = self.relations.profiles[get_service_name(name)].service.operations[name]
+            groups.setdefault(operation.topic, []).append(name)
+        return groups
 
 
 def is_handoff(step: Step) -> bool:
