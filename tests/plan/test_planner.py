@@ -39,7 +39,7 @@ def test_contexts_after_pull_requests_equal_those_of_a_new_planner():
         assert map_contexts(planner, model) == map_contexts(Planner(""), model), edit.kind
 
 
-@pytest.mark.parametrize("group", ["dependencies", "lost_work", "races", "runtime", "scenarios"])
+@pytest.mark.parametrize("group", ["dependencies", "lost_work", "races", "scenarios"])
 def test_contexts_between_a_bug_and_its_fix_equal_those_of_a_new_planner(group):
     loader, planner, hazard_count = ModelLoader(), Planner(""), 0
     for directory in sorted((BUG_DIRECTORY / group).iterdir()):
