@@ -15,6 +15,7 @@ from retrycheck.model.expressions import (
 from retrycheck.model.limits import MAX_EXPIRED_CALLS, MAX_EXPRESSION_DEPTH, MAX_EXPRESSION_LENGTH
 from retrycheck.model.syntax.nodes import Node, ScalarNode, is_null
 from retrycheck.model.syntax.reader import NodeReader, describe_node, normalize_text, quote_text
+from retrycheck.model.syntax.spelling import normalize_word
 from retrycheck.model.syntax.tokens import (
     FLOW_MEMBERSHIP_HINT,
     QUOTING_HINT,
@@ -133,7 +134,7 @@ class ExpressionParser:
         return len(tokens) > 1 and all(
             token.kind == "word"
             and "." not in token.text
-            and token.text not in ("input", "row", "exists")
+            and normalize_word(token.text).partition(".")[0] not in ("input", "row", "exists", "()")
             and token.text not in self._scope.let_names
             for token in tokens
         )

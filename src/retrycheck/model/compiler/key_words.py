@@ -12,9 +12,9 @@ KeyKind = Literal["table", "lock", "call", "identity"]
 
 _GENERATOR = (
     r"uuid|guid|ulid|cuid|ksuid|nanoid|nonce|random|rand|now|timestamp|time"
-    r"|(?:new|gen|generated?)[_-]?id"
+    r"|(?:new|gen|generated?|fresh)[ _-]?id"
 )
-_QUALIFIER = r"new|generated?|gen|get|current|random|utc|date|millis|hex|id|key|[v\d_-]"
+_QUALIFIER = r"new|generated?|gen|get|current|random|utc|date|millis|hex|id|key|[v\d _-]"
 _GENERATED_VALUE_PATTERN = re.compile(
     rf"(?:{_QUALIFIER})*(?:{_GENERATOR})(?:{_QUALIFIER})*", re.IGNORECASE
 )

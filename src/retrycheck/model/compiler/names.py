@@ -1,6 +1,7 @@
 """Resolve the names and the functions of an expression."""
 
 import functools
+import re
 from typing import NamedTuple
 
 from retrycheck.model.compiler.scopes import Definition, Scope
@@ -34,7 +35,7 @@ from retrycheck.model.syntax.reader import (
     parse_integer,
     quote_text,
 )
-from retrycheck.model.syntax.spelling import is_misspelling
+from retrycheck.model.syntax.spelling import is_misspelling, normalize_word
 from retrycheck.model.syntax.tokens import KEYWORDS, QUOTING_HINT, Token
 from retrycheck.schema.locations import Location
 from retrycheck.schema.values import Scalar, Value
@@ -159,6 +160,13 @@ class NameResolver:
         """Return why `word` is more likely a mistyped reference than a literal, if it is."""
         if word in self._scope.binding_names:
             return self._describe_undefined_binding(word)
+        if (normalized := normalize_word(word)) != word and self._has_other_meaning(normalized):
+            character = next((each for each in word if each not in normalized), word[0])
+            message = (
+                f"the bare word {quote_text(word)} has U+{ord(character):04X}, so it is a literal "
+                f"that differs from {quote_text(normalized)}"
+            )
+            return Problem("ambiguous-word", message, f"write `{normalized}`, or {QUOTING_HINT}")
         if self._row is not None and word in (self._row.columns or ()):
             reference = f"row.{word}"
             if word in (self._scope.fields or ()):
@@ -174,6 +182,15 @@ class NameResolver:
             return None
         message = f"the bare word `{word}` is a literal, but resembles `{reference}`"
         return Problem("ambiguous-word", message, f"write `{reference}`, or {QUOTING_HINT}")
+
+    def _has_other_meaning(self, normalized: str) -> bool:
+        """Tell whether `normalized` can be more than text in a script with its own punctuation."""
+        base = re.split(r"\W", normalized)[0]
+        return (
+            normalized.isascii()
+            or base in ("input", "row", "exists", *self._scope.binding_names)
+            or self._find_ambiguity(normalized) is not None
+        )
 
     def _describe_undefined_binding(self, name: str) -> Problem:
         hint = f"define it in an earlier step with `as` or `let`, or {QUOTING_HINT}"

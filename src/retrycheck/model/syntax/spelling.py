@@ -1,5 +1,7 @@
 """Recognize typing errors, and the names that other languages have for a word of this one."""
 
+import unicodedata
+
 _MIN_LENGTH = 5
 _SYNONYMS_BY_WORD = {
     "read": ("select", "get", "query", "find", "load"),
@@ -16,6 +18,13 @@ _SYNONYMS_BY_WORD = {
 WORDS_BY_SYNONYM = {
     synonym: word for word, synonyms in _SYNONYMS_BY_WORD.items() for synonym in synonyms
 }
+
+
+def normalize_word(word: str) -> str:
+    """Return `word` without invisible characters, and with ASCII for its typographic variants."""
+    replacements = {"Cf": "", "Pd": "-"}
+    text = unicodedata.normalize("NFKC", word).replace("\N{IDEOGRAPHIC FULL STOP}", ".")
+    return "".join(replacements.get(unicodedata.category(each), each) for each in text)
 
 
 def is_misspelling(word: str, name: str) -> bool:
