@@ -5,3 +5,12 @@
 - **Cause.** A late claim needs work of the rival on the same target, or before its own write.
 - **Fix.** `plan/hazards/late_transitions.py`. Two neighbors stay proven, as a serial order has the same result: a test and a call without any later write, and a charge without a test before an update that misses. `required` on that update finds the second.
 - **Test.** `tests/bugs/races/late_transition`.
+
+## Second round
+
+- **Found by.** An independent test of the verdicts, by a model.
+- **Symptom.** Nine variants were proven: the work or the write in a callee, a deleted job, a claim that the cancellation ignores, no test before the call, a shipment whose status only a later event sets, and three sagas that drop the reply after a timeout or a cancellation.
+- **Cause.** The analysis needed the test, the call and the write in one handler. "A serial order has the same result" was a wrong reason to leave the neighbors: their result is wrong in that order too.
+- **Fix.** `status_conflicts.py` finds the pairs of writes, whatever operation has them. `late_transitions.py` finds irreversible work before the first of a pair, through callees and replies.
+- **Options.** Counting every rival that accepts the claimed status made three correct models unknown, such as `probe_resume_by_status_fix`, in which a running job may be cancelled. So a rival that accepts both the free and the claimed status, and does nothing else, is exempt. Taking the handler of a miss from the conditions of the steps alone lost a compensation: they equate the read before the call with the write after it.
+- **Test.** `tests/bugs/races/late_transition`, `late_reply_dropped`.

@@ -347,6 +347,24 @@ def get_assignments(write: Write) -> dict[str, Expression]:
     return write.assignments if isinstance(write, Update) else {}
 
 
+def collect_sources(flow: DataFlow, expressions: Iterable[Expression]) -> set[Use]:
+    """Return the uses of `expressions`. One that is stored and read back stands for its origin."""
+    sources, uses = set[Use](), sorted(flow.collect_uses(expressions))
+    for use in uses:
+        read = flow.steps[use.step_index]
+        origins = flow.collect_uses(
+            value
+            for write in flow.steps[: read.index]
+            if isinstance(read, Read) and isinstance(write, Write)
+            if (write.table, write.key) == (read.table, read.key)
+            for values in (getattr(write, "values", {}), get_assignments(write))
+            if (value := values.get(use.member)) is not None
+        )
+        uses += sorted(origins.difference(uses))
+        sources.update(() if origins else (use,))
+    return sources
+
+
 def _collect_row_columns(expressions: Iterable[Expression]) -> set[str]:
     nodes = (node for expression in expressions for node in iter_subexpressions(expression))
     return {node.name for node in nodes if isinstance(node, RowColumn)}

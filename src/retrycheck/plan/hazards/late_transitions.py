@@ -1,136 +1,288 @@
-"""Calls between the test of a status and its change, while another operation can end that status.
+"""Work that precedes the change of its status, while another operation can end that status.
 
-See "A late transition" in docs/dependencies.md.
+See "Late transitions" in docs/dependencies.md.
 """
 
+import functools
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from retrycheck.model.expressions import Constant
-from retrycheck.model.steps import Call, Read, Update, Write
-from retrycheck.plan.continuations import collect_polled_columns
+from retrycheck.model.expressions import Binding, BindingMember
+from retrycheck.model.steps import (
+    Call,
+    Publish,
+    Read,
+    Return,
+    Step,
+    Write,
+    get_step_target,
+)
 from retrycheck.plan.data_flows import is_marked_as_work
-from retrycheck.plan.hazards.cell_accesses import can_overlap
-from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
+from retrycheck.plan.footprints import is_send
+from retrycheck.plan.hazards.call_cycles import list_transitive_callees
+from retrycheck.plan.hazards.cell_accesses import Cell
+from retrycheck.plan.hazards.chains import Chains, Stage
+from retrycheck.plan.hazards.effects import admits_claims, is_irreversible, map_claims
+from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
-from retrycheck.plan.hazards.missed_writes import find_conditional_steps
+from retrycheck.plan.hazards.repeated_jobs import list_subscribers
+from retrycheck.plan.hazards.status_conflicts import (
+    StatusConflict,
+    admits_status,
+    has_handler,
+    interrupts_claim,
+    list_enabled_steps,
+    list_reactions,
+    list_status_conflicts,
+)
+from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.reachability import KnownValues, collect_reached_steps
+from retrycheck.schema.requirements import get_service_name
 
 
-class LateTransition(NamedTuple):
-    """`call` depends on the cell that `transition` sets later, and that `change` can set first.
+class _Effect(NamedTuple):
+    """`step` of the operation of `stage` does work that no later write replaces."""
 
-    `read` has tested the cell, or is `None` if the selection of a poller has.
-    """
-
-    read: Read | None
-    call: Call
-    transition: StageWrite
-    change: StageWrite
+    stage: Stage
+    step: Step
 
 
-def iter_late_transitions(
-    chains: Chains, profile: ServiceProfile, name: str
-) -> Iterator[LateTransition]:
-    steps, externals = profile.footprints[name].steps, chains.relations.externals
-    compensated = {index for step in steps for index in getattr(step, "compensates", ())}
-    for call in steps:
-        if (
-            not isinstance(call, Call)
-            or call.calls_operation
-            or call.bookkeeping
-            or call.index in compensated
-            or externals[call.target].idempotency not in ("none", "by_key")
-            or not _precedes_update(profile, name, call)
-        ):
-            continue
-        stage, writes = chains.get_first_stage(name), chains.list_writes(name)
-        for transition in (each for each in writes if _ends_test(stage, call, each)):
-            own = [each for each in writes if each.cell == transition.cell]
-            if _is_claimed(stage, call, transition) or _has_miss_handler(stage, transition.step):
+class LateTransitions:
+    def __init__(self, chains: Chains) -> None:
+        self._chains, self._relations = chains, chains.relations
+        self._list_conflicts = functools.cache(functools.partial(list_status_conflicts, chains))
+
+    def iter_hazards(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+        steps = profile.footprints[name].steps
+        compensated = {index for step in steps for index in getattr(step, "compensates", ())}
+        for work in (step for step in steps if isinstance(step, Call | Publish)):
+            if work.bookkeeping or work.compensates or work.index in compensated:
                 continue
-            for rival in list_writers(profile, transition.cell.table):
-                if rival != name and call.target not in profile.footprints[rival].externals:
-                    for change in chains.list_writes(rival):
-                        is_other_status = change.value not in (None, *(e.value for e in own))
-                        if is_other_status and _are_exclusive(profile, call, transition, change):
-                            read = _find_read(stage, call, transition)
-                            yield LateTransition(read, call, transition, change)
+            first = self._chains.get_first_stage(name)
+            if is_send(work):
+                yield from self._iter_dropped_replies(profile, first, work)
+            elif is_irreversible(self._relations, first, work):
+                yield from self._iter_dropped_webhooks(profile, first, work)
+            if isinstance(work, Call):
+                yield from self._iter_own_transitions(first, work)
+                yield from self._iter_callee_transitions(first, work)
 
+    def _iter_own_transitions(self, first: Stage, call: Call) -> Iterator[Hazard]:
+        """A search finds the race of a write that tests nothing after `call`: it overwrites."""
+        for conflict in self._list_conflicts(first.name):
+            write, cell = conflict.transition.step, conflict.transition.cell
+            if (
+                write.index > call.index
+                and (
+                    write.where
+                    or not cell.column
+                    or first.analysis.collect_guards(write, call.index)[0]
+                )
+                and (None not in cell.key or _awaits_transition(first, call, conflict))
+                and self._follows_success(first, call, write)
+                and not has_handler(conflict, call.index)
+            ):
+                yield from self._check_conflict(first, call, self._find_call(first, call), conflict)
 
-def _precedes_update(profile: ServiceProfile, name: str, call: Call) -> bool:
-    """Tell whether an update after `call` stores a literal in a column that `call` depends on."""
-    flow, operation = profile.get_data_flow(name), profile.service.operations[name]
-    columns = {
-        column
-        for step in flow.steps[call.index :]
-        if isinstance(step, Update)
-        for column, value in step.assignments.items()
-        if isinstance(flow.resolve_binding(value), Constant)
-    }
-    uses = flow.collect_uses(flow.list_conditions(call) if columns else ())
-    polled = collect_polled_columns(operation) if operation.poll else ()
-    return not columns.isdisjoint([*polled, *(use.member for use in uses)])
+    def _iter_callee_transitions(self, first: Stage, call: Call) -> Iterator[Hazard]:
+        flow = first.analysis.flow
+        for later in flow.steps[call.index + 1 :]:
+            if not (isinstance(later, Call) and later.calls_operation) or later.compensates:
+                continue
+            callees = frozenset(list_transitive_callees(self._relations, later.target))
+            if not any(map(self._list_conflicts, sorted(callees))):
+                continue
+            is_tested = any(is_marked_as_work(s) and flow.depends_on(s, later) for s in flow.steps)
+            for stage in self._chains.list_stages(first, [later], callees, False):
+                for conflict in self._iter_reached_conflicts(stage):
+                    is_reported = Return in map(type, list_reactions(conflict))
+                    if self._follows_success(first, call, later) and not (
+                        has_handler(conflict) or (is_tested and is_reported)
+                    ):
+                        effect = self._find_call(first, call)
+                        yield from self._check_conflict(first, call, effect, conflict)
 
+    def _iter_dropped_replies(
+        self, profile: ServiceProfile, first: Stage, send: Call | Publish
+    ) -> Iterator[Hazard]:
+        """An operation of the chain is no rival, and one that reacts to the rival settles it."""
+        chains, conflicts = self._chains, self._list_peer_conflicts(profile, first.name)
+        paths = {
+            name: frozenset(chains.return_paths.collect_operations(first.name, name))
+            for name in {write.stage.name for each in conflicts for write in each[:2]}
+        }
+        followed = frozenset[str]().union(*paths.values())
+        stages = chains.list_stages(first, [send], followed, False) if followed else []
+        members = {stage.name for stage in stages if stage.analysis.operation.poll is None}
+        reached = [
+            conflict
+            for stage in stages
+            if stage.is_deferred and stage.name in paths and stage.name != first.name
+            for conflict in self._iter_reached_conflicts(stage)
+            if conflict.change.stage.name not in members
+            and _awaits_transition(first, send, conflict)
+        ]
+        handled = {conflict.change.write for conflict in reached if has_handler(conflict)}
+        for conflict in (each for each in reached if each.change.write not in handled):
+            effect = self._find_replied_work(first, send, paths[conflict.transition.stage.name])
+            yield from self._check_conflict(first, send, effect, conflict)
 
-def _ends_test(stage: Stage, call: Call, write: StageWrite) -> bool:
-    """Tell whether `write` follows `call`, and stores a literal with which `call` does not run.
+    def _iter_dropped_webhooks(
+        self, profile: ServiceProfile, first: Stage, call: Call | Publish
+    ) -> Iterator[Hazard]:
+        """No step links a subscriber to `call`, so only a rival with irreversible work counts."""
+        analysis = first.analysis
+        for conflict in self._list_peer_conflicts(profile, first.name):
+            transition, change, status = conflict
+            assert transition.value is not None
+            topic = transition.stage.analysis.operation.topic
+            if not topic or change.stage.name == first.name or has_handler(conflict):
+                continue
+            if any(
+                c.transition.cell.table == transition.cell.table
+                for c in self._list_conflicts(first.name)
+            ):
+                continue
+            steps = list_enabled_steps(change, status, transition.value)
+            if not any(
+                step is not change.step and is_irreversible(self._relations, change.stage, step)
+                for step in steps
+            ):
+                continue
+            for step in analysis.flow.steps[: call.index]:
+                if isinstance(step, Read | Write) and step.table == transition.step.table:
+                    cell = analysis.create_cell(step, transition.cell.column)
+                    own = conflict._replace(transition=transition._replace(cell=cell))
+                    if _awaits_transition(first, call, own):
+                        yield from self._check_conflict(first, call, _Effect(first, call), own)
 
-    A search finds the race of a write that tests nothing after the call, since that overwrites.
-    """
-    analysis = stage.analysis
-    return (
-        write.step.index > call.index
-        and bool(write.step.where or analysis.collect_guards(write.step, call.index)[0])
-        and bool(write.cell.column)
-        and write.value is not None
-        and analysis.flow.can_both_run(call, write.step)
-        and not stage.get_condition(call).admits_value(write.write.cell, write.value)
-    )
+    def _list_peer_conflicts(self, profile: ServiceProfile, name: str) -> list[StatusConflict]:
+        """Return the conflicts of other operations on the tables of the operation `name`."""
+        tables = profile.footprints[name].accessed_tables
+        writers = {writer for table in tables for writer in list_writers(profile, table)}
+        conflicts = (c for writer in sorted(writers - {name}) for c in self._list_conflicts(writer))
+        return [conflict for conflict in conflicts if conflict.transition.step.table in tables]
 
+    def _iter_reached_conflicts(self, stage: Stage) -> Iterator[StatusConflict]:
+        """Yield the conflicts of `stage`, with the cell in terms of the first input."""
+        for conflict in self._list_conflicts(stage.name):
+            if stage.can_run((transition := conflict.transition).step):
+                cell = stage.translate_cell(transition.cell)
+                yield conflict._replace(transition=transition._replace(cell=cell))
 
-def _is_claimed(stage: Stage, call: Call, transition: StageWrite) -> bool:
-    """Tell whether the attempt can write the row of `transition` before `call`."""
-    return any(
-        each.step.index < call.index
-        and (each.cell.table, each.cell.key) == (transition.cell.table, transition.cell.key)
-        and stage.analysis.flow.can_both_run(each.step, call)
-        for each in stage.iter_writes()
-    )
+    def _find_call(self, first: Stage, call: Call) -> _Effect | None:
+        """Return the irreversible work that `call` is, or that its callees do."""
+        effects = [_Effect(first, call)]
+        if call.calls_operation:
+            callees = frozenset(list_transitive_callees(self._relations, call.target))
+            stages = self._chains.list_stages(first, [call], callees, False)
+            effects = [_Effect(s, step) for s in stages for step in s.analysis.flow.steps]
+        return next(filter(self._can_apply, effects), None)
 
+    def _find_replied_work(self, first: Stage, send: Step, path: frozenset[str]) -> _Effect | None:
+        """Return irreversible work after which an operation of `path` sends to the next."""
+        for stage in self._chains.list_stages(first, [send], path, False):
+            steps = stage.analysis.flow.steps
+            replies = [s for s in steps if is_send(s) and self._chains.feeds_any(stage, s, path)]
+            for effect in filter(self._can_apply, (_Effect(stage, step) for step in steps)):
+                if any(self._follows_success(*effect, reply) for reply in replies):
+                    return effect
+        return None
 
-def _has_miss_handler(stage: Stage, write: Write) -> bool:
-    """Tell whether work, which can undo the call, runs only if `write` misses."""
-    indexes = find_conditional_steps(stage.analysis.operation.steps, write, is_matched=False)
-    return any(is_marked_as_work(stage.analysis.flow.steps[index]) for index in indexes)
+    def _can_apply(self, effect: _Effect) -> bool:
+        return is_irreversible(self._relations, *effect) and effect.stage.can_run(effect.step)
 
+    def _follows_success(self, stage: Stage, work: Step, step: Step) -> bool:
+        """Tell whether `step` can run after `work` has been applied."""
+        assert isinstance(work, Call | Write)
+        results: list[KnownValues] = [{Binding(work.binding or ""): True}]
+        if isinstance(work, Call):
+            if work.calls_operation:
+                profile = self._relations.profiles[get_service_name(work.target)]
+                outcomes = set(profile.callees[work.target].outcomes)
+            else:
+                external = self._relations.externals[work.target]
+                outcomes = set(external.outcomes).difference(external.failed_outcomes)
+            results = [{BindingMember(work.binding or "", "outcome"): each} for each in outcomes]
+        flow = stage.analysis.flow
+        return any(step.index in collect_reached_steps(flow, known, work) for known in results)
 
-def _are_exclusive(
-    profile: ServiceProfile, call: Call, transition: StageWrite, change: StageWrite
-) -> bool:
-    """Tell whether one status admits both `call` and `change`, and each write stops the other."""
-    if not can_overlap(transition.cell, change.cell):
-        return False
-    assert transition.value is not None and change.value is not None
-    own, other = transition.stage.get_condition(call), change.stage.get_condition(change.step)
-    cell, other_cell = transition.write.cell, change.write.cell
-    literals = profile.service.tables[transition.step.table].columns[cell.column].literals
-    return (
-        not own.admits_value(cell, change.value)
-        and not other.admits_value(other_cell, transition.value)
-        and any(
-            own.admits_value(cell, value) and other.admits_value(other_cell, value)
-            for value in map(Constant, literals)
+    def _check_conflict(
+        self, first: Stage, work: Call | Publish, effect: _Effect | None, conflict: StatusConflict
+    ) -> Iterator[Hazard]:
+        """No lock covers the selection of a poller, or the write of another operation."""
+        transition, change, _ = conflict
+        if effect is None or not _can_intervene(first, work, conflict):
+            return
+        if self._can_undo(conflict, effect) or interrupts_claim(self._chains, first, conflict):
+            return
+        cell, target = transition.cell, get_step_target(work)
+        is_own = transition.stage.name == first.name
+        subject = f"{cell.table}.{cell.column}" if cell.column else f"the row of {cell.table}"
+        reason = (
+            f"{'It' if is_own else transition.stage.name} changes {subject} only after the work on "
+            f"{get_step_target(effect.step)}. In between, {change.stage.name} can change it as if "
+            "that work were not done. Claim the row first, with a status that the other operation "
+            "does not accept, or undo the work if the write misses."
         )
+        if is_own and (reader := _find_test(first, work, cell)):
+            section = CriticalSection(first.analysis, reader, cell, transition.step)
+            rival = change.stage.name
+            yield check_section(self._relations, section, rival, [change.write], reason, target)
+        else:
+            yield Hazard(first.name, "repeats_test", target, reason)
+
+    def _can_undo(self, conflict: StatusConflict, effect: _Effect) -> bool:
+        """Tell whether the rival reaches the external of `effect`, or the service that did it."""
+        _, (stage, _, write, _), status = conflict
+        relations, target = self._relations, get_step_target(effect.step)
+        service = get_service_name(effect.stage.name)
+        is_remote = service != get_service_name(stage.name)
+        for step in stage.analysis.flow.steps:
+            if not admits_status(stage, step, write.cell, status):
+                continue
+            if isinstance(effect.step, Call) and get_step_target(step) == target:
+                return True
+            receivers: list[str] = []
+            if isinstance(step, Publish):
+                receivers = list_subscribers(relations, step.topic)
+            elif isinstance(step, Call) and step.calls_operation:
+                receivers = list(list_transitive_callees(relations, step.target))
+            for name in receivers:
+                footprint = relations.profiles[get_service_name(name)].footprints[name]
+                if target in footprint.externals or (
+                    get_service_name(name) == service
+                    and (is_remote or target in footprint.written_tables)
+                ):
+                    return True
+        return False
+
+
+def _awaits_transition(first: Stage, work: Step, conflict: StatusConflict) -> bool:
+    """Tell whether the operation stores the status for `work`, or tests for that of the rival."""
+    cell = conflict.transition.cell
+    return (cell.table, cell.column) in map_claims(first, work, cell) or not admits_status(
+        first, work, cell, conflict.change.value
     )
 
 
-def _find_read(stage: Stage, call: Call, transition: StageWrite) -> Read | None:
-    analysis = stage.analysis
-    uses = sorted(analysis.collect_deciding_uses(call), reverse=True)
-    steps = (
-        analysis.flow.steps[use.step_index]
-        for use in uses
-        if transition.write.cell in analysis.list_cells(use)
-    )
-    return next((step for step in steps if isinstance(step, Read)), None)
+def _can_intervene(first: Stage, work: Step, conflict: StatusConflict) -> bool:
+    """Tell whether the row admits the write of the rival while `work` is in progress."""
+    transition, change, status = conflict
+    cell = transition.cell
+    claim = map_claims(first, work, cell).get((cell.table, cell.column))
+    has_status = claim == status if claim else admits_status(first, work, cell, status)
+    return has_status and admits_claims(first, work, cell, change)
+
+
+def _find_test(first: Stage, work: Step, cell: Cell) -> Step | None:
+    """Return the last statement on the row of `cell` on which `work` depends."""
+    analysis = first.analysis
+    statements = (s for s in analysis.flow.list_dependencies(work) if isinstance(s, Read | Write))
+    tests = [
+        step
+        for step in statements
+        if step.index < work.index and analysis.create_cell(step, cell.column) == cell
+    ]
+    return tests[-1] if tests else None

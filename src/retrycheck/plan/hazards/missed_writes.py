@@ -49,7 +49,7 @@ def iter_miss_work(
                 isinstance(work, Write)
                 and not _is_safe_fallback(steps, block, miss, work)
                 and (work.table == miss.table or _is_tested(profile, work.table))
-                and not any(_is_serializable(step, miss, work) for step in steps)
+                and not any(is_serializable(step, miss, work) for step in steps)
             ):
                 yield miss, work
 
@@ -88,7 +88,7 @@ def iter_replacements(profile: ServiceProfile, name: str) -> Iterator[tuple[Dele
                 and list(map(flow.resolve_binding, insert.key)) == key
                 and flow.can_both_run(delete, insert)
                 and insert.index not in find_conditional_steps(flow.top_steps, delete, True)
-                and not any(_is_serializable(step, delete, insert) for step in steps)
+                and not any(is_serializable(step, delete, insert) for step in steps)
             ):
                 yield delete, insert
 
@@ -115,7 +115,7 @@ def iter_hidden_writes(
                 (work.index > miss.index or (flow.share_transaction(work, miss) and not is_locked))
                 and flow.can_both_run(work, miss)
                 and set(flow.list_conditions(work)) <= set(flow.list_conditions(miss))
-                and not any(_is_serializable(step, miss, work) for step in steps)
+                and not any(is_serializable(step, miss, work) for step in steps)
                 and not _is_rolled_back(steps, block, miss)
                 and _has_counterpart(profile, work.table, targets)
             ):
@@ -218,9 +218,9 @@ def _is_tested(profile: ServiceProfile, table: str) -> bool:
     )
 
 
-def _is_serializable(step: Step, *members: Step) -> bool:
-    is_serializable = isinstance(step, Transaction) and step.isolation == "serializable"
-    return is_serializable and all(member in iter_steps((step,)) for member in members)
+def is_serializable(step: Step, *members: Step) -> bool:
+    has_level = isinstance(step, Transaction) and step.isolation == "serializable"
+    return has_level and all(member in iter_steps((step,)) for member in members)
 
 
 def _add_reached_steps(

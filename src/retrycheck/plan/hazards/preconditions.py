@@ -91,6 +91,14 @@ class Condition(NamedTuple):
         results.discard(None)
         return (all(results) if self.is_conjunction else any(results)) if results else None
 
+    def iter_literals(self, cell: Cell) -> Iterator[Constant]:
+        """Yield each literal with which `cell` is compared for equality."""
+        for part in self.parts:
+            if isinstance(part, Condition):
+                yield from part.iter_literals(cell)
+            elif part.literal is not None and part.subjects[0] == cell:
+                yield part.literal
+
     def iter_comparisons(self) -> Iterator[tuple[Subject, ...]]:
         """Yield the subjects of each comparison."""
         for part in self.parts:

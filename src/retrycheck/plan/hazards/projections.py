@@ -132,7 +132,7 @@ def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
         sources = [
             (InputField(field), reader, cell)
             for field, value in publish.values.items()
-            for reader, cell in _iter_sent_cells(analysis, publish, value)
+            for reader, cell in iter_sent_cells(analysis, publish, value)
             if cell.column and None not in cell.key and not _holds_row(analysis, publish, cell)
         ]
         for stage in chains.list_stages(first, [publish], frozenset(), True) if sources else ():
@@ -150,8 +150,8 @@ def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
                         )
 
 
-def _iter_sent_cells(
-    analysis: AccessAnalysis, publish: Publish, value: Expression
+def iter_sent_cells(
+    analysis: AccessAnalysis, publish: Publish | Call, value: Expression
 ) -> Iterator[tuple[Step, Cell]]:
     """Yield each cell from which `value` is read or in which it is stored, after that step."""
     flow = analysis.flow

@@ -18,9 +18,7 @@ from retrycheck.model.steps import (
     Fail,
     If,
     Insert,
-    PrefixRead,
     Publish,
-    Read,
     Step,
     Update,
     Write,
@@ -39,14 +37,15 @@ from retrycheck.plan.hazards.cell_accesses import (
     CellWrite,
     can_share_row,
     get_assignments,
-    locate_lock,
     order_write,
 )
 from retrycheck.plan.hazards.chains import Chains
 from retrycheck.plan.hazards.deferred_writes import iter_deferred_writes
 from retrycheck.plan.hazards.early_invalidations import iter_early_invalidations
+from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
-from retrycheck.plan.hazards.late_transitions import LateTransition, iter_late_transitions
+from retrycheck.plan.hazards.ignored_misses import iter_ignored_misses
+from retrycheck.plan.hazards.late_transitions import LateTransitions
 from retrycheck.plan.hazards.missed_writes import (
     can_end_match,
     can_end_miss,
@@ -55,23 +54,23 @@ from retrycheck.plan.hazards.missed_writes import (
     iter_miss_work,
     iter_replacements,
 )
+from retrycheck.plan.hazards.outdated_replies import iter_outdated_replies
 from retrycheck.plan.hazards.preconditions import Preconditions
 from retrycheck.plan.hazards.projections import (
     Projection,
     can_project,
-    has_early_snapshot,
     iter_projections,
     iter_sent_projections,
 )
 from retrycheck.plan.hazards.provider_replies import iter_provider_replies
 from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
+from retrycheck.plan.hazards.shared_arguments import iter_shared_arguments
+from retrycheck.plan.hazards.skews import iter_missed_inserts, iter_read_skews
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.unjudged_reads import ReadBack, iter_read_backs, iter_unjudged_reads
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.locks import describe_lock
-from retrycheck.plan.routing_keys import find_nullable_field
-from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
 
 
@@ -113,6 +112,7 @@ class RemoteReads:
         self._relations = relations
         self._accesses: dict[str, Accesses] = {}
         self._chains = Chains(relations, self._get_preconditions)
+        self._late_transitions = LateTransitions(self._chains)
 
     def iter_hazards(self, operation: str) -> Iterator[Hazard]:
         callees = list_transitive_callees(self._relations, operation)[:-1]
@@ -133,8 +133,12 @@ class RemoteReads:
         yield from iter_early_invalidations(self._chains, profile, operation)
         for delete, insert in iter_replacements(profile, operation):
             yield from self._check_replacement(operation, delete, insert)
-        for transition in iter_late_transitions(self._chains, profile, operation):
-            yield self._check_transition(transition)
+        yield from self._late_transitions.iter_hazards(profile, operation)
+        yield from iter_read_skews(self._chains, profile, operation)
+        yield from iter_missed_inserts(self._chains, profile, operation)
+        yield from iter_ignored_misses(self._chains, profile, operation)
+        yield from iter_outdated_replies(self._chains, profile, operation)
+        yield from iter_shared_arguments(self._chains, profile, operation)
         for reader, cell, work, write in iter_unjudged_reads(self._chains, profile, operation):
             dependent = _DependentWrite(reader, cell, True, work, write, False)
             analysis = self._get_preconditions(operation).analysis
@@ -178,16 +182,6 @@ class RemoteReads:
     def _can_fail(self, operation: str) -> bool:
         steps = self._relations.profiles[get_service_name(operation)].footprints[operation].steps
         return any(isinstance(step, Fail) for step in steps)
-
-    def _can_lag(self, dependent: _DependentWrite) -> bool:
-        steps: list[Step] = [dependent.reader]
-        if isinstance(dependent.reader, Call) and dependent.reader.calls_operation:
-            for name in list_transitive_callees(self._relations, dependent.reader.target):
-                steps += self._relations.profiles[get_service_name(name)].footprints[name].steps
-        table = dependent.cell.table.partition(".")[2]
-        return any(
-            isinstance(s, Read | PrefixRead) and s.lagging and s.table == table for s in steps
-        )
 
     def _get_preconditions(self, operation: str) -> Preconditions:
         for name in list_transitive_callees(self._relations, operation)[:-1]:
@@ -373,22 +367,6 @@ class RemoteReads:
         )
         return replace(hazard, target=target, reason=hazard.reason and reason)
 
-    def _check_transition(self, late: LateTransition) -> Hazard:
-        """No lock covers the selection of a poller, which precedes its attempt."""
-        read, call, transition, change = late
-        analysis, cell = transition.stage.analysis, transition.write.cell
-        reason = (
-            f"It tests {cell.table}.{cell.column}, and changes it only after the call to "
-            f"{call.target}. In between, {change.stage.name} can set a status that excludes the "
-            "call. Claim the row with a conditional write before the call, or compensate the call "
-            "if the write misses."
-        )
-        if read is None:
-            return Hazard(analysis.operation.name, "repeats_test", call.target, reason)
-        dependent = _DependentWrite(read, cell, False, transition.step, transition.write, False)
-        hazard = self._create_hazard(analysis, dependent, change.stage.name, [change.write])
-        return replace(hazard, target=call.target, reason=hazard.reason and reason)
-
     def _create_hazard(
         self,
         analysis: AccessAnalysis,
@@ -397,63 +375,8 @@ class RemoteReads:
         changes: list[CellWrite],
     ) -> Hazard:
         """Its `reason` is empty if a lock or a member excludes `changes`, and else a stand-in."""
-        target = get_step_target(dependent.work)
-        hazard = functools.partial(Hazard, analysis.operation.name, "repeats_test", target)
-        is_lagging = self._can_lag(dependent) or has_early_snapshot(analysis.flow, dependent.reader)
-        exclusions = (
-            () if is_lagging else self._iter_exclusions(analysis, dependent, rival, changes)
-        )
-        missing_facts: tuple[FactPath, ...] = ()
-        for facts in exclusions:
-            declared = {path: self._relations.facts.get(path) for path in facts}
-            if declared == facts:
-                return hazard("", consumed_facts=tuple(Fact(*item) for item in facts.items()))
-            if all(declared[path] in (None, value) for path, value in facts.items()):
-                missing_facts = missing_facts or tuple(p for p in facts if declared[p] is None)
-        return hazard(f"{rival} can interfere.", missing_facts)
-
-    def _iter_exclusions(
-        self,
-        analysis: AccessAnalysis,
-        dependent: _DependentWrite,
-        rival: str,
-        changes: list[CellWrite],
-    ) -> Iterator[dict[FactPath, FactValue]]:
-        """Yield the facts of each mechanism that keeps `changes` from the read until the write."""
-        key, name = dependent.cell.key, analysis.operation.name
-        steps = sorted((dependent.reader, dependent.work), key=lambda step: step.index)
-        for lock in sorted(analysis.collect_locks(*steps), key=repr):
-            positions = locate_lock(lock, key)
-            if positions and all(
-                positions in (locate_lock(each, other.cell.key) for each in other.locks)
-                for other in changes
-            ):
-                path = ("services", lock.service, "connection_loss")
-                is_committed = isinstance(dependent.work, Write) or getattr(
-                    dependent.work, "outbox", None
-                )
-                is_local = is_committed and not (
-                    isinstance(dependent.reader, Call) and dependent.reader.calls_operation
-                )
-                yield {path: "excluded"} if lock.needs_connection and not is_local else {}
-        facts = self._relations.facts
-        pool, routing = (facts.get(("operations", name, each)) for each in ("pool", "routing"))
-        is_routed = routing == "single_member" or (
-            isinstance(routing, KeyFields)
-            and not find_nullable_field(analysis.operation, routing)
-            and all(
-                InputField(field) in key
-                and all(InputField(field) in other.cell.key for other in changes)
-                for field in routing.key
-            )
-        )
-        if rival == name and isinstance(pool, str) and routing and is_routed:
-            yield {
-                ("operations", name, "pool"): pool,
-                ("operations", name, "routing"): routing,
-                ("pools", pool, "concurrency"): 1,
-                ("pools", pool, "handoff"): "exclusive",
-            }
+        section = CriticalSection(analysis, dependent.reader, dependent.cell, dependent.work)
+        return check_section(self._relations, section, rival, changes, f"{rival} can interfere.")
 
 
 def _remove_absent_lock(flow: DataFlow, work: Step, write: CellWrite) -> CellWrite:

@@ -225,11 +225,17 @@ class UncommittedRows:
         ]
 
     def _follows_write(self, route: Route, read: CalledStep, visited: set[str]) -> bool:
-        """Tell whether each send that leads to `route` follows a write of the row of `read`."""
+        """Tell whether each send that leads to `route` follows a write of the row of `read`.
+
+        A write within a call does not precede that call: it is judged at the callee's own send.
+        """
         sends = [] if route.operation in visited else self._finder.list_sends_to(route.operation)
         visited.add(route.operation)
         return bool(sends) and all(
-            any(self._iter_preceding_writes(earlier, read))
+            any(
+                write.entry.index != earlier.step_index or write.step is write.entry
+                for write in self._iter_preceding_writes(earlier, read)
+            )
             or self._follows_write(earlier, read, visited)
             for earlier in filter(None, (self._finder.extend_route(route, s) for s in sends))
         )

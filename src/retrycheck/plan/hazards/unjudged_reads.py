@@ -16,7 +16,12 @@ from retrycheck.model.steps import (
     get_expressions,
 )
 from retrycheck.plan.data_flows import DataFlow, Use, is_marked_as_work
-from retrycheck.plan.hazards.cell_accesses import can_share_row, get_assignments, order_write
+from retrycheck.plan.hazards.cell_accesses import (
+    can_share_row,
+    collect_sources,
+    get_assignments,
+    order_write,
+)
 from retrycheck.plan.hazards.chains import Chains, StageWrite
 from retrycheck.plan.hazards.projections import Projection, is_isolated
 from retrycheck.plan.profiles import ServiceProfile
@@ -101,14 +106,17 @@ def iter_read_backs(chains: Chains, profile: ServiceProfile, name: str) -> Itera
                 and not each.step.where
                 and not analysis.flow.share_transaction(each.step, read)
             ):
-                for work in _iter_sends(chains, analysis.flow, Use(read.index, cell.column)):
+                for work in iter_sends(chains, analysis.flow, Use(read.index, cell.column)):
                     yield ReadBack(each, read, work)
 
 
-def _iter_sends(chains: Chains, flow: DataFlow, use: Use) -> Iterator[Call | Publish]:
+def iter_sends(chains: Chains, flow: DataFlow, use: Use) -> Iterator[Call | Publish]:
+    """Yield the work that sends `use`, other than a mirror of its row."""
     for step in filter(is_marked_as_work, flow.steps):
-        if isinstance(step, Call) and not step.calls_operation:
-            if chains.relations.externals[step.target].idempotency in ("none", "by_key"):
-                yield from [step] * (use in flow.collect_uses(step.values.values()))
-        elif isinstance(step, Call | Publish) and flow.collect_uses(step.values.values()) == {use}:
-            yield step
+        if isinstance(step, Call | Publish):
+            sources = collect_sources(flow, step.values.values())
+            if isinstance(step, Call) and not step.calls_operation:
+                if chains.relations.externals[step.target].idempotency in ("none", "by_key"):
+                    yield from [step] * (use in sources)
+            elif sources == {use}:
+                yield step

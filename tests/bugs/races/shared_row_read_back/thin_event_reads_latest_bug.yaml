@@ -1,6 +1,5 @@
 # Faulty: A job reads the last amount of the account, and not that of its own request.
 # expect app.request/race_freedom: not_proven
-# expected failure: a job that reads the amount of another input from a shared row is proven
 topics:
   jobs:
     fields: {request_id: string, account_id: string, amount: int}

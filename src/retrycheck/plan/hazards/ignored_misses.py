@@ -1,0 +1,112 @@
+"""Work beside a conditional write that two inputs compete for, and whose result no step tests."""
+
+from collections.abc import Iterator
+
+from retrycheck.model.expressions import Binding
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Step,
+    TableStatement,
+    Update,
+    Write,
+    get_expressions,
+    get_step_target,
+)
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.footprints import is_send
+from retrycheck.plan.hazards.call_cycles import list_transitive_callees
+from retrycheck.plan.hazards.cell_accesses import can_share_row
+from retrycheck.plan.hazards.chains import Chains, StageWrite
+from retrycheck.plan.hazards.effects import get_deduplication_key, is_irreversible
+from retrycheck.plan.hazards.preconditions import OTHER_VALUE
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.profiles import ServiceProfile
+
+
+def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    steps = profile.footprints[name].steps
+    if not any(isinstance(step, Update) and step.where for step in steps):
+        return
+    operation = profile.service.operations[name]
+    requirement = operation.requirements.get("idempotency")
+    keys = [operation.input.identity, *([requirement.key] if requirement else ())]
+    for claim in chains.list_writes(name):
+        step, cell = claim.step, claim.cell
+        if (
+            isinstance(step, Update)
+            and step.where
+            and not (step.bookkeeping or step.required or operation.poll)
+            and None not in cell.key
+            and all(can_share_row(key, cell, cell) for key in keys)
+            and _excludes_next_input(claim)
+            and not _is_tested(claim)
+        ):
+            for work in (each for each in steps if _is_separate_work(chains, claim, each)):
+                target = get_step_target(work)
+                reason = (
+                    f"Its update of {cell.table}.{cell.column} misses if another input came first, "
+                    f"and it does the work on {target} all the same. Do that work only if the "
+                    "update matched. If the work does not need it, bind the result with `as` and "
+                    "return it."
+                )
+                yield Hazard(name, "repeats_test", target, reason)
+
+
+def _excludes_next_input(claim: StageWrite) -> bool:
+    """Tell whether `claim` takes from a limited amount, or ends the status that it requires."""
+    stage, step, write, _ = claim
+    tested, compared = stage.analysis.collect_tests(step)
+    if write.cell not in tested - compared:
+        return False
+    condition = stage.get_condition(step)
+    return claim.is_increment or not condition.admits_value(write.cell, claim.value or OTHER_VALUE)
+
+
+def _is_tested(claim: StageWrite) -> bool:
+    """Tell whether the result of a statement on the row of `claim` decides anything."""
+    flow = claim.stage.analysis.flow
+    nodes = set(flow.iter_nodes(each for step in flow.steps for each in get_expressions(step)))
+    uses = flow.collect_uses(step.condition for step in flow.steps if isinstance(step, If))
+    return any(
+        Binding(step.binding or "") in nodes or any(use.step_index == step.index for use in uses)
+        for step in flow.steps
+        if isinstance(step, TableStatement)
+        and (step.table, step.key) == (claim.step.table, claim.step.key)
+    )
+
+
+def _can_await(flow: DataFlow, work: Step, update: Step) -> bool:
+    """Tell whether `work` takes effect after `update`. A later status may only record it."""
+    return work.index > update.index or (
+        not isinstance(work, Call) and flow.share_transaction(work, update)
+    )
+
+
+def _runs_with(flow: DataFlow, update: Step, work: Step) -> bool:
+    """Tell whether `update` has no condition beyond those of `work`, and its outcome."""
+    branches = (step for step in flow.list_dependencies(update) if isinstance(step, If))
+    return all(flow.depends_on(work, each) or flow.depends_on(each, work) for each in branches)
+
+
+def _is_separate_work(chains: Chains, claim: StageWrite, step: Step) -> bool:
+    """Tell whether `step` does lasting work for each of two inputs that name the row of `claim`."""
+    stage, relations, flow = claim.stage, chains.relations, claim.stage.analysis.flow
+    if (
+        (isinstance(step, Write) and (step.table, step.key) == (claim.step.table, claim.step.key))
+        or not flow.can_both_run(step, claim.step)
+        or not (claim.is_increment or _can_await(flow, step, claim.step))
+        or not _runs_with(flow, claim.step, step)
+    ):
+        return False
+    if isinstance(step, Call) and step.calls_operation:
+        callees = map(chains.get_first_stage, list_transitive_callees(relations, step.target))
+        if not any(is_marked_as_work(s) for each in callees for s in each.analysis.flow.steps):
+            return False
+    if not is_send(step) and not (
+        isinstance(step, Call) and relations.externals[step.target].idempotency == "by_key"
+    ):
+        return is_irreversible(relations, stage, step)
+    key = get_deduplication_key(relations, step)
+    row_fields = stage.collect_origins(claim.step.key)
+    return is_marked_as_work(step) and not stage.collect_origins(key) <= row_fields

@@ -1,0 +1,213 @@
+"""Races on two rows in which no write conflicts: see "Skews" in docs/dependencies.md."""
+
+from collections.abc import Iterator
+from itertools import combinations, product
+
+from retrycheck.model.expressions import Binary, Constant, Expression
+from retrycheck.model.steps import (
+    Delete,
+    Fail,
+    If,
+    Insert,
+    PrefixRead,
+    Read,
+    Step,
+    Transaction,
+    Update,
+    Write,
+    get_expressions,
+    get_step_target,
+    iter_steps,
+)
+from retrycheck.plan.data_flows import EXISTENCE, DataFlow, Use, is_marked_as_work
+from retrycheck.plan.hazards.cell_accesses import Cell, CellWrite, can_overlap
+from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
+from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
+from retrycheck.plan.hazards.handoffs import list_writers
+from retrycheck.plan.hazards.missed_writes import find_conditional_steps, is_serializable
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.locks import describe_lock
+from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
+
+
+def iter_read_skews(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find work on a sum of two reads, between which another input can move an amount."""
+    footprint = profile.footprints[name]
+    if sum(isinstance(step, Read | PrefixRead) for step in footprint.steps) < 2:
+        return
+    flow = profile.get_data_flow(name)
+    for work, uses in _iter_sums(flow):
+        analysis = chains.get_first_stage(name).analysis
+        first, second = (flow.steps[use.step_index] for use in uses)
+        if first is second or _share_snapshot(flow, first, second):
+            continue
+        for cell, other in product(*map(analysis.list_cells, uses)):
+            for change, locked in _iter_moves(chains, cell, other):
+                # A key that comes from a row is taken to belong to the lock that both hold.
+                held = {lock[:2] for lock in analysis.collect_locks(first, second)}
+                if None in (*cell.key, *other.key) and any(e[:2] in held for e in locked.locks):
+                    continue
+                reason = (
+                    f"It adds up what two reads have seen of {cell.table} and {other.table}. "
+                    f"{change.stage.name} can change both in between, so that an amount counts "
+                    "twice or not at all. Read both in one `snapshot` transaction, or the first "
+                    "with `for_update`."
+                )
+                section = CriticalSection(analysis, first, cell, second)
+                rival, target = change.stage.name, get_step_target(work)
+                yield check_section(chains.relations, section, rival, [locked], reason, target)
+
+
+def _iter_sums(flow: DataFlow) -> Iterator[tuple[Step, tuple[Use, Use]]]:
+    """Yield each two uses of one sum or difference, with the first work that it reaches."""
+    found = set[tuple[Use, Use]]()
+    works = list(filter(is_marked_as_work, flow.steps))
+    for step in (each for each in flow.steps if isinstance(each, If) or is_marked_as_work(each)):
+        for node in flow.iter_nodes(get_expressions(step)):
+            if isinstance(node, Binary) and node.operator in ("+", "-"):
+                for uses in combinations(sorted(flow.collect_uses([node])), 2):
+                    work = next((w for w in works if w is step or flow.depends_on(w, step)), None)
+                    if work is not None and uses not in found:
+                        found.add(uses)
+                        yield work, uses
+
+
+def _share_snapshot(flow: DataFlow, *reads: Step) -> bool:
+    """On MySQL, a read with `for_update` sees the newest row, and a plain one the snapshot."""
+    levels = ["snapshot", "serializable"]
+    levels += [] if any(map(describe_lock, reads)) else ["mysql_repeatable_read"]
+    return not any(getattr(read, "lagging", False) for read in reads) and any(
+        isinstance(step, Transaction)
+        and step.isolation in levels
+        and all(read in iter_steps(step.steps) for read in reads)
+        for step in flow.steps
+    )
+
+
+def _iter_moves(chains: Chains, cell: Cell, other: Cell) -> Iterator[tuple[StageWrite, CellWrite]]:
+    """Yield each write of `cell` that commits with one of `other`, with the locks of both."""
+    owner = chains.relations.profiles[get_service_name(cell.table)]
+    for rival in list_writers(owner, cell.table) if cell != other else ():
+        for first, second in product(chains.list_writes(rival), repeat=2):
+            analysis = first.stage.analysis
+            if (
+                first is not second
+                and can_overlap(first.cell, cell)
+                and can_overlap(second.cell, other)
+                and (
+                    first.step is second.step
+                    or analysis.flow.share_transaction(first.step, second.step)
+                )
+                and all(
+                    c.column or len(c.key) < len(w.cell.key)
+                    for c, w in ((cell, first), (other, second))
+                )
+            ):
+                yield first, first.write._replace(locks=first.write.locks | second.write.locks)
+
+
+def iter_missed_inserts(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find an insert from a read, whose rival changes that cell and misses the new row."""
+    for insert in (step for step in profile.footprints[name].steps if isinstance(step, Insert)):
+        table = profile.service.tables[insert.table]
+        rivals = [
+            rival
+            for rival in list_writers(profile, insert.table)
+            if rival != name and insert.table in profile.footprints[rival].valued_tables
+        ]
+        if insert.bookkeeping or table.initial == "present" or not rivals:
+            continue
+        stage = chains.get_first_stage(name)
+        flow = stage.analysis.flow
+        stored = flow.collect_uses(_iter_row_sources(flow, insert))
+        for use in sorted(stored | flow.collect_uses(flow.list_conditions(insert))):
+            read = flow.steps[use.step_index]
+            if isinstance(read, Read) and read.table != insert.table:
+                for cell, rival in product(stage.analysis.list_cells(use), rivals):
+                    section = CriticalSection(stage.analysis, read, cell, insert)
+                    is_stored = use in stored and cell.column == use.member
+                    yield from _check_insert(chains, stage, section, rival, is_stored)
+
+
+def _iter_row_sources(flow: DataFlow, insert: Insert) -> Iterator[Expression]:
+    """Yield the expressions that decide the columns with which the row of `insert` is committed."""
+    yield from insert.values.values()
+    for step in flow.steps[insert.index + 1 :]:
+        is_same_row = isinstance(step, Write) and (step.table, step.key) == (
+            insert.table,
+            insert.key,
+        )
+        if is_same_row and flow.share_transaction(insert, step):
+            yield from get_expressions(step)
+            yield from set(flow.list_conditions(step)) - set(flow.list_conditions(insert))
+
+
+def _check_insert(
+    chains: Chains, stage: Stage, section: CriticalSection, rival: str, is_stored: bool
+) -> Iterator[Hazard]:
+    analysis, read, cell, insert = section
+    assert isinstance(insert, Insert)
+    row, writes = analysis.create_cell(insert, EXISTENCE), chains.list_writes(rival)
+    changes = [each for each in writes if can_overlap(each.cell, cell)]
+    for change, miss in product(changes, writes):
+        flow = change.stage.analysis.flow
+        if (
+            isinstance(miss.step, Update | Delete)
+            and not miss.step.bookkeeping
+            and can_overlap(miss.cell._replace(column=EXISTENCE), row)
+            and flow.can_both_run(change.step, miss.step)
+            and _can_follow_miss(change, miss)
+            and (is_stored or _changes_decision(stage, section, change))
+            and not _is_read_again(section)
+            and not (
+                any(is_serializable(step, read, insert) for step in analysis.flow.steps)
+                and any(is_serializable(step, change.step, miss.step) for step in flow.steps)
+            )
+        ):
+            reason = (
+                f"It inserts into {row.table} according to what it has read of {cell.table}. "
+                f"In between, {rival} can change that, and its own write to {row.table} then "
+                "misses the new row. Let both hold one lock, such as `for_update` on a row that "
+                "exists, or make both transactions `serializable`."
+            )
+            write = _keep_common_locks(change, miss)
+            yield check_section(chains.relations, section, rival, [write], reason)
+
+
+def _can_follow_miss(change: StageWrite, miss: StageWrite) -> bool:
+    """Tell whether the operation can commit `change` while the row of `miss` does not exist."""
+    stage, row = change.stage, miss.write.cell._replace(column=EXISTENCE)
+    flow = stage.analysis.flow
+    missed = find_conditional_steps(flow.top_steps, miss.step, is_matched=False)
+    return stage.get_condition(change.step).admits_value(row, Constant(False)) and not any(
+        isinstance(flow.steps[i], Fail) or getattr(flow.steps[i], "rollback", False) for i in missed
+    )
+
+
+def _changes_decision(stage: Stage, section: CriticalSection, change: StageWrite) -> bool:
+    return stage.get_condition(section.work).can_fail_after(section.cell, change.value)
+
+
+def _is_read_again(section: CriticalSection) -> bool:
+    """Tell whether the cell is read after the commit of the insert, which repairs the race."""
+    analysis, _, cell, insert = section
+    return any(
+        isinstance(step, Read)
+        and analysis.create_cell(step, cell.column) == cell
+        and not analysis.flow.share_transaction(insert, step)
+        for step in analysis.flow.steps[insert.index :]
+    )
+
+
+def _keep_common_locks(change: StageWrite, miss: StageWrite) -> CellWrite:
+    """A lock must precede `miss`, and a row that does not exist yet has none."""
+    locks = change.write.locks
+    if miss.step.index < change.step.index:
+        locks &= miss.write.locks
+    absent = [
+        describe_lock(each.step)
+        for each in (miss, change)
+        if each is miss or each.write.kind == "insert"
+    ]
+    return change.write._replace(locks=frozenset(e for e in locks if e.description not in absent))

@@ -1,0 +1,40 @@
+# The charge of an order that was cancelled meanwhile is refunded.
+# expect shop.pay/race_freedom: proven
+externals:
+  psp: {idempotency: by_key}
+  refunds: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      orders:
+        key: [order_id]
+        columns:
+          status: [new, paid, cancelled]
+        initial: {status: new}
+    operations:
+      pay:
+        request:
+          fields: {order_id: string}
+          identity: [order_id]
+        steps:
+        - {call: psp, key: input.order_id}
+        - update: orders
+          key: input.order_id
+          where: row.status == new
+          set: {status: paid}
+        - {read: orders, key: input.order_id, as: order}
+        - if: order.status == cancelled
+          then: {call: refunds, key: input.order_id}
+      cancel:
+        request:
+          fields: {order_id: string}
+          identity: [order_id]
+        steps:
+        - update: orders
+          key: input.order_id
+          where: row.status == new
+          set: {status: cancelled}
+runtime:
+  operations:
+    shop.pay: {routing: round_robin}
+    shop.cancel: {routing: round_robin}
