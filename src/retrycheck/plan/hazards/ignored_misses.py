@@ -77,7 +77,9 @@ def _is_tested(claim: StageWrite) -> bool:
 
 
 def _can_await(flow: DataFlow, work: Step, update: Step) -> bool:
-    """Tell whether `work` takes effect after `update`. A later status may only record it."""
+    """Tell whether `work` takes effect after `update`. A status after a call only records it."""
+    if any(isinstance(s, Call) and s.key and not s.bookkeeping for s in flow.steps[: update.index]):
+        return False
     return work.index > update.index or (
         not isinstance(work, Call) and flow.share_transaction(work, update)
     )
