@@ -4,7 +4,7 @@ from collections.abc import Iterator
 
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Call, Lookup, get_expressions
-from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, locate_lock
+from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, collect_sources, locate_lock
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.schema.requirements import get_service_name
@@ -31,8 +31,11 @@ def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
         is_overwrite = external.idempotency == "overwrite"
         if external.idempotency == "read_only" or len(external.outcomes) > 1:
             continue
-        expressions = [*flow.list_conditions(work), *(work.values.values() if is_overwrite else ())]
-        for use in sorted(use for use in flow.collect_uses(expressions) if use[0] in readers):
+        sent = collect_sources(flow, work.values.values())
+        uses = collect_sources(flow, flow.list_conditions(work)) | {
+            use for use in sent if use[0] in readers and (is_overwrite or calls[use[0]][0].key)
+        }
+        for use in sorted(use for use in uses if use[0] in readers):
             reader, source = calls[use.step_index]
             fields = flow.collect_fields(get_expressions(reader))
             named = flow.collect_fields(work.key if is_overwrite else get_expressions(work))

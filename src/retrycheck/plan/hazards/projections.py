@@ -124,7 +124,7 @@ def iter_sent_projections(chains: Chains, name: str) -> Iterator[Projection]:
     """Yield each publish of a column that a subscriber stores, with that subscriber's write.
 
     The write has the locks of the publish, which alone can keep the messages in the order of their
-    reads. The order of delivery is the subject of `ordering`.
+    reads. `published_copies.py` judges the order of delivery.
     """
     first = chains.get_first_stage(name)
     analysis, flow = first.analysis, first.analysis.flow

@@ -36,10 +36,12 @@ from retrycheck.plan.hazards.cell_accesses import (
     Cell,
     CellWrite,
     can_share_row,
+    collect_sources,
     get_assignments,
     order_write,
 )
 from retrycheck.plan.hazards.chains import Chains
+from retrycheck.plan.hazards.crossed_copies import iter_crossed_copies
 from retrycheck.plan.hazards.deferred_writes import iter_deferred_writes
 from retrycheck.plan.hazards.early_invalidations import iter_early_invalidations
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
@@ -63,15 +65,29 @@ from retrycheck.plan.hazards.projections import (
     iter_sent_projections,
 )
 from retrycheck.plan.hazards.provider_replies import iter_provider_replies
+from retrycheck.plan.hazards.published_copies import iter_reordered_copies, iter_unraised_versions
 from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
 from retrycheck.plan.hazards.shared_arguments import iter_shared_arguments
 from retrycheck.plan.hazards.skews import iter_missed_inserts, iter_read_skews
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
+from retrycheck.plan.hazards.unclaimed_calls import iter_unclaimed_calls
 from retrycheck.plan.hazards.unjudged_reads import ReadBack, iter_read_backs, iter_unjudged_reads
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.locks import describe_lock
 from retrycheck.schema.requirements import get_service_name
+
+_ANALYSES = (
+    iter_read_skews,
+    iter_missed_inserts,
+    iter_ignored_misses,
+    iter_outdated_replies,
+    iter_shared_arguments,
+    iter_reordered_copies,
+    iter_unraised_versions,
+    iter_crossed_copies,
+    iter_unclaimed_calls,
+)
 
 
 class _DependentWrite(NamedTuple):
@@ -134,11 +150,8 @@ class RemoteReads:
         for delete, insert in iter_replacements(profile, operation):
             yield from self._check_replacement(operation, delete, insert)
         yield from self._late_transitions.iter_hazards(profile, operation)
-        yield from iter_read_skews(self._chains, profile, operation)
-        yield from iter_missed_inserts(self._chains, profile, operation)
-        yield from iter_ignored_misses(self._chains, profile, operation)
-        yield from iter_outdated_replies(self._chains, profile, operation)
-        yield from iter_shared_arguments(self._chains, profile, operation)
+        for iter_races in _ANALYSES:
+            yield from iter_races(self._chains, profile, operation)
         for reader, cell, work, write in iter_unjudged_reads(self._chains, profile, operation):
             dependent = _DependentWrite(reader, cell, True, work, write, False)
             analysis = self._get_preconditions(operation).analysis
@@ -246,7 +259,8 @@ class RemoteReads:
             return
         subject = f"{cell.table}.{cell.column}" if cell.column else f"the rows of {cell.table}"
         source = f" through {dependent.reader.target}" if isinstance(dependent.reader, Call) else ""
-        verb = "writes" if isinstance(dependent.reader, Write) and dependent.is_sent else "reads"
+        is_written = any(each.cell == cell for each in analysis.iter_writes(dependent.reader))
+        verb = "writes" if is_written and dependent.is_sent else "reads"
         remedy = (
             "A write that misses locks nothing: make both one insert with `on_conflict: update`."
             if dependent.is_fallback
@@ -402,7 +416,8 @@ def _iter_dependent_writes(
         if not isinstance(work, Write | Call) or work.bookkeeping:
             continue
         fails_on_miss = isinstance(work, Call) and work.calls_operation and can_fail(work.target)
-        sent = flow.collect_uses(get_expressions(work))
+        expressions = get_expressions(work)
+        sent = flow.collect_uses(expressions) | collect_sources(flow, expressions)
         for use in sorted(sent | analysis.collect_deciding_uses(work)):
             reader, cells = flow.steps[use.step_index], analysis.list_cells(use)
             if not cells or not (isinstance(work, Call) or isinstance(reader, Call)):
@@ -415,26 +430,22 @@ def _iter_dependent_writes(
 
 
 def _can_store_copy(footprint: Footprint) -> bool:
-    """Tell whether a field that a write stores goes to an operation, or to a second table."""
-    tables: dict[Expression, set[str]] = {}
-    for step in footprint.steps:
-        if isinstance(step, Write) and not step.bookkeeping:
-            for value in get_assignments(step).values():
-                if isinstance(value, InputField):
-                    tables.setdefault(value, set()).add(step.table)
-    return any(len(each) > 1 for each in tables.values()) or any(
-        value in tables
-        for channel, sends in footprint.sends.items()
-        for send in (() if channel.is_topic else sends)
-        for value in send.values.values()
-    )
+    """Tell whether one field goes to two tables or operations."""
+    targets: dict[Expression, set[str]] = {}
+    for step in filter(is_marked_as_work, footprint.steps):
+        is_call = isinstance(step, Call) and step.calls_operation
+        values = get_assignments(step) if isinstance(step, Write) else {}
+        for value in get_expressions(step) if is_call else values.values():
+            if isinstance(value, InputField):
+                targets.setdefault(value, set()).add(get_step_target(step))
+    return any(len(each) > 1 for each in targets.values())
 
 
 def _iter_copies(analysis: AccessAnalysis) -> Iterator[_DependentWrite]:
     """Yield each write that stores, untested, what an earlier write has stored in another table."""
     work = [step for step in analysis.flow.steps if is_marked_as_work(step)]
     for source, target in itertools.combinations(work, 2):
-        if isinstance(source, Write) and _can_copy(analysis.flow, source, target):
+        if isinstance(source, Write | Call) and _can_copy(analysis.flow, source, target):
             assert isinstance(target, Write | Call)
             originals = sorted(analysis.iter_writes(source), key=order_write)
             copies = sorted(analysis.iter_writes(target, target.index), key=order_write)
@@ -442,6 +453,7 @@ def _iter_copies(analysis: AccessAnalysis) -> Iterator[_DependentWrite]:
                 if (
                     isinstance(copy.value, InputField)
                     and copy.value == original.value
+                    and copy.cell != original.cell
                     and None not in copy.cell.key
                     and set(copy.cell.key) == set(original.cell.key)
                     and not any(
@@ -451,7 +463,9 @@ def _iter_copies(analysis: AccessAnalysis) -> Iterator[_DependentWrite]:
                     yield _DependentWrite(source, original.cell, True, target, copy, False)
 
 
-def _can_copy(flow: DataFlow, source: Write, target: Step) -> bool:
+def _can_copy(flow: DataFlow, source: Write | Call, target: Step) -> bool:
+    if isinstance(source, Call):
+        return isinstance(target, Write | Call) and flow.can_both_run(source, target)
     if not isinstance(target, Write):
         return isinstance(target, Call) and target.calls_operation
     values = (set(map(flow.resolve_value, get_assignments(s).values())) for s in (source, target))

@@ -30,13 +30,12 @@ from retrycheck.model.steps import (
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import get_input_channel, get_output_channel, is_send
 from retrycheck.plan.hazards.cell_accesses import get_assignments
+from retrycheck.plan.hazards.delivery_order import check_delivery_order
 from retrycheck.plan.hazards.repeated_jobs import list_subscribers
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
-from retrycheck.plan.routing_keys import find_nullable_field
-from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
 
 _ORDER_OPERATORS = ("<", "<=", ">", ">=")
@@ -312,42 +311,10 @@ def _create_hazard(
     reason: str,
 ) -> Hazard:
     """Return a hazard that holds if the facts run the inputs of a row one by one and in order."""
-    operation, facts = profile.service.operations[name], relations.facts
-    if operation.topic is None:
-        return Hazard(name, "owns_marks", target, reason)
-    key = set(map(guard.flow.resolve_value, guard.write.key))
-
-    def is_row_key(value: FactValue | None) -> bool:
-        return (
-            isinstance(value, KeyFields)
-            and key.issuperset(map(InputField, value.key))
-            and not find_nullable_field(operation, value)
-        )
-
-    pool = facts.get(("operations", name, "pool"))
-    required: dict[FactPath, FactValue | None] = {
-        ("topics", operation.topic, "ordering"): "total",
-        ("operations", name, "after_failure"): "block",
-        ("operations", name, "routing"): "single_member",
-        ("operations", name, "pool"): pool,
-    }
-    if not _TOPIC_POSITION.fullmatch(guard.field):
-        required[_get_publish_order_path(relations, operation.topic)] = "preserved"
-    if isinstance(pool, str):
-        required["pools", pool, "concurrency"] = 1
-    declared = {path: value for path in required if (value := facts.get(path)) is not None}
-    if not all(value == required[path] or is_row_key(value) for path, value in declared.items()):
-        return Hazard(name, "owns_marks", target, reason)
-    if missing_facts := tuple(path for path in required if path not in declared):
-        return Hazard(name, "owns_marks", target, reason, missing_facts)
-    return Hazard(name, "owns_marks", target, "", (), tuple(Fact(*e) for e in declared.items()))
-
-
-def _get_publish_order_path(relations: Relations, topic: str) -> FactPath:
-    """Return the fact that says whether messages reach `topic` in the order of production."""
-    sources = relations.topic_sources[topic]
-    if len(sources.outboxes) == 1 and not sources.has_direct_publisher:
-        path: FactPath = ("outboxes", sources.outboxes[0], "ordering")
-        if relations.facts.get(path) is not None:
-            return path
-    return "topics", topic, "publish_order"
+    return check_delivery_order(
+        relations,
+        profile.service.operations[name],
+        tuple(map(guard.flow.resolve_value, guard.write.key)),
+        Hazard(name, "owns_marks", target, reason),
+        needs_publish_order=not _TOPIC_POSITION.fullmatch(guard.field),
+    )

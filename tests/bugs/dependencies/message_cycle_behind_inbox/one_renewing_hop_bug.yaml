@@ -1,6 +1,6 @@
 # Faulty: Two services republish each other's event for ever, and one of them gives it a new ID.
 # expect app.sync/recoverability: not_proven
-# expected failure: only a cycle whose every hop renews the identity is found
+# expect erp.sync/recoverability: not_proven
 topics:
   to_crm:
     fields: {event_id: string, customer_id: string}

@@ -1,0 +1,52 @@
+"""The publishes of a subscriber that nothing but an inbox can stop."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import Fresh, InputField
+from retrycheck.model.steps import If, Insert, Let, Publish, Step
+from retrycheck.plan.data_flows import DataFlow
+from retrycheck.plan.footprints import get_key
+
+
+class Republication(NamedTuple):
+    """A message with a new value in `field` leads to one of `topic` with one in `sent_field`.
+
+    An empty field stands for any message. With `is_passed_on`, the two fields hold one value.
+    """
+
+    field: str
+    topic: str
+    sent_field: str
+    is_passed_on: bool = False
+
+
+def iter_republications(operation: Operation, flow: DataFlow) -> Iterator[Republication]:
+    for publish in (step for step in flow.steps if isinstance(step, Publish)):
+        guards = _list_guards(flow, publish)
+        values = {name: flow.resolve_binding(value) for name, value in publish.values.items()}
+        for field in ("", *operation.input.fields):
+            if all(_admits_new_value(flow, guard, InputField(field)) for guard in guards):
+                yield Republication(field, publish.topic, "")
+                for name, value in values.items():
+                    if isinstance(value, Fresh) or value == InputField(field):
+                        yield Republication(field, publish.topic, name, type(value) is not Fresh)
+
+
+def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:
+    """Return each `if` of `publish` with its dependencies, and each insert that can fail it."""
+    branches = (step for step in flow.list_dependencies(publish) if isinstance(step, If))
+    return [each for branch in branches for each in (branch, *flow.list_dependencies(branch))] + [
+        step
+        for step in flow.steps
+        if isinstance(step, Insert) and step.on_conflict == "fail"
+        if Fresh not in map(type, flow.iter_nodes(step.key))
+        if step.index < publish.index or flow.share_transaction(step, publish)
+    ]
+
+
+def _admits_new_value(flow: DataFlow, guard: Step, field: InputField) -> bool:
+    if isinstance(guard, If):
+        return not flow.collect_fields([guard.condition])
+    return isinstance(guard, Let) or field in map(flow.resolve_binding, get_key(guard))
