@@ -11,13 +11,14 @@ from retrycheck.plan.collisions import ProviderKey, SentMessage
 from retrycheck.plan.feeders import Feeder, iter_feeders
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.republished_fields import Republication
 
 
 class Contributions(NamedTuple):
     """Each member maps a key to the value of each service that has one. No entry is empty.
 
-    `outboxes` has `None` for a direct publish. `forwards` has the topics to which a subscriber
-    publishes unconditionally, and `null_tests` each field and subscriber that expects `null`.
+    `outboxes` has `None` for a direct publish. `forwards` has the publishes of a subscriber that
+    only inboxes guard, and `null_tests` each field and subscriber that expects `null`.
     `provider_keys` is by the topic of the input, and `external_keys` has the calls by external.
     """
 
@@ -31,7 +32,7 @@ class Contributions(NamedTuple):
     provider_keys: Mapping[str, dict[str, list[ProviderKey]]]
     external_keys: Mapping[str, dict[str, list[ProviderKey]]]
     feeders: Mapping[Channel, dict[str, list[Feeder]]]
-    forwards: Mapping[str, dict[str, list[str]]]
+    forwards: Mapping[str, dict[str, list[Republication]]]
     null_tests: Mapping[str, dict[str, list[tuple[str, str]]]]
 
 

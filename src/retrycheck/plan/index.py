@@ -15,6 +15,7 @@ from retrycheck.plan.contributions import NO_CONTRIBUTIONS, Contributions, updat
 from retrycheck.plan.feeders import Feeder
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.profiles import ServiceProfile as ServiceProfile
+from retrycheck.plan.republished_fields import Republication
 from retrycheck.plan.route_collisions import SharedKey, find_forwarded_collisions, find_shared_keys
 from retrycheck.plan.routes import RouteFinder
 from retrycheck.plan.slices import UNNAMED_OUTBOXES, TopicSources
@@ -31,7 +32,7 @@ class Relations(NamedTuple):
     `identity_collisions` is by channel and `key_collisions` by topic, and neither has empty values.
     `shared_keys` is by external, and `compensating_services` by callee. `callees` has each
     operation that calls another.
-    `forwarded_topics` has, by topic, those to which a subscriber publishes unconditionally.
+    `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
     `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
     """
 
@@ -48,7 +49,7 @@ class Relations(NamedTuple):
     sending_services: Mapping[Channel, Collection[str]]
     subscribing_services: Mapping[str, Collection[str]]
     feeders: Mapping[Channel, list[Feeder]]
-    forwarded_topics: Mapping[str, frozenset[str]]
+    forwarded_topics: Mapping[str, frozenset[Republication]]
     null_tests: Mapping[str, dict[str, str]]
     callees: Mapping[str, tuple[str, ...]]
 

@@ -1,14 +1,13 @@
 """All that can be derived from one service without the rest of the model."""
 
 import functools
-import itertools
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from weakref import WeakKeyDictionary
 
 from retrycheck.model.declarations import External, Operation, Service
-from retrycheck.model.expressions import Expression, Fresh, InputField
-from retrycheck.model.steps import Call, If, Let, Lookup, PrefixRead, Publish, Read, Step
+from retrycheck.model.expressions import Expression
+from retrycheck.model.steps import Call, Lookup, PrefixRead, Read
 from retrycheck.plan.collisions import ProviderKey, is_key_stored
 from retrycheck.plan.continuations import find_continuations
 from retrycheck.plan.data_flows import DataFlow
@@ -19,12 +18,12 @@ from retrycheck.plan.footprints import (
     RowPattern,
     compute_footprint,
     get_input_channel,
-    get_key,
     list_return_statuses,
 )
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis
 from retrycheck.plan.key_patterns import KeyAnalysis, relate_keys
 from retrycheck.plan.nullability import collect_nullable_fields
+from retrycheck.plan.republished_fields import iter_republications
 from retrycheck.plan.slices import Callee
 from retrycheck.plan.terms import Guard, StepGuards, Term, create_term
 
@@ -61,15 +60,9 @@ class ServiceProfile:
         self.published_topics = [channel.name for channel in self.senders if channel.is_topic]
         self.called_operations = [channel.name for channel in self.senders if not channel.is_topic]
         self.forwarded_topics = {
-            name: topics
+            name: tuple(dict.fromkeys(iter_republications(operation, self.get_data_flow(name))))
             for name, operation in operations.items()
-            if operation.topic
-            and (
-                topics := [
-                    *_list_unguarded_topics(operation.steps),
-                    *self._iter_renewed_topics(operation),
-                ]
-            )
+            if operation.topic and any(channel.is_topic for channel in self.footprints[name].sends)
         }
         self._nullable_fields: dict[str, set[str]] = {}
         self._continuations: dict[str, tuple[str, ...]] = {}
@@ -148,23 +141,6 @@ class ServiceProfile:
             )
         )
 
-    def _iter_renewed_topics(self, operation: Operation) -> Iterator[str]:
-        """Yield the topic of each publish that renews the identity, behind an inbox at most."""
-        identity = operation.input.identity
-        for step in self.footprints[operation.name].steps:
-            if isinstance(step, Publish):
-                renewed = {InputField(n) for n in identity if type(step.values.get(n)) is Fresh}
-                flow = self.get_data_flow(operation.name) if renewed else None
-                if flow and all(
-                    not flow.collect_fields([each.condition])
-                    if isinstance(each, If)
-                    else isinstance(each, Let) or not renewed.isdisjoint(get_key(each))
-                    for branch in flow.list_dependencies(step)
-                    if isinstance(branch, If)
-                    for each in (branch, *flow.list_dependencies(branch))
-                ):
-                    yield step.topic
-
     def _shares_provider_key(
         self, first: str, second: str, externals: Mapping[str, External]
     ) -> bool:
@@ -189,9 +165,3 @@ class ServiceProfile:
             for step in self.footprints[operation.name].steps
             if isinstance(step, Call | Lookup) and step.key
         ]
-
-
-def _list_unguarded_topics(steps: tuple[Step, ...]) -> list[str]:
-    """Return the topics of the publishes that no condition and no table statement precedes."""
-    leading = itertools.takewhile(lambda step: isinstance(step, Publish | Call | Let), steps)
-    return [step.topic for step in leading if isinstance(step, Publish)]

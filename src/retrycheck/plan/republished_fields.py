@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Fresh, InputField
-from retrycheck.model.steps import If, Insert, Let, Publish, Step
+from retrycheck.model.steps import If, Insert, Let, Publish, Step, iter_steps
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import get_key
 
@@ -23,7 +23,14 @@ class Republication(NamedTuple):
 
 
 def iter_republications(operation: Operation, flow: DataFlow) -> Iterator[Republication]:
-    for publish in (step for step in flow.steps if isinstance(step, Publish)):
+    """A publish that needs a fault, as that to a retry topic does, ends when the faults do."""
+    handlers = (
+        getattr(step, member, None) or ()
+        for step in flow.steps
+        for member in ("on_timeout", "on_error", "on_busy")
+    )
+    handled = {step.index for handler in handlers for step in iter_steps(handler)}
+    for publish in (s for s in flow.steps if isinstance(s, Publish) and s.index not in handled):
         guards = _list_guards(flow, publish)
         values = {name: flow.resolve_binding(value) for name, value in publish.values.items()}
         for field in ("", *operation.input.fields):

@@ -6,6 +6,7 @@ from retrycheck.model.steps import Call, Fail, If, Insert, Publish, Transaction,
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
+from retrycheck.plan.republished_fields import Republication
 from retrycheck.schema.requirements import get_service_name
 
 
@@ -14,15 +15,26 @@ def iter_message_cycles(relations: Relations, name: str) -> Iterator[Hazard]:
     service = get_service_name(name)
     source = relations.profiles[service].footprints[name].input_channel
     for first in relations.profiles[service].forwarded_topics.get(name, ()):
-        topics = [first]
-        for topic in topics:
-            topics += sorted(relations.forwarded_topics.get(topic, frozenset()) - set(topics))
-        if source.name in topics:
+        if _is_endless(relations, source.name, first):
             reason = (
-                f"Each of its messages to {first} is forwarded back to {source.name}, without end. "
-                "Publish only if a guarded write matches, or test where the message came from."
+                f"Each of its messages to {first.topic} is forwarded back to {source.name}, "
+                "without end. Publish only if a guarded write matches, or test where the message "
+                "came from."
             )
-            yield Hazard(name, "ends_calls", first, reason)
+            yield Hazard(name, "ends_calls", first.topic, reason)
+
+
+def _is_endless(relations: Relations, source: str, first: Republication) -> bool:
+    """An inbox ends a cycle in which every hop only passes the value of its key on."""
+    pending = [(first.topic, first.sent_field, first.is_passed_on)]
+    visited = set(pending)
+    for topic, field, is_passed_on in pending:
+        for hop in relations.forwarded_topics.get(topic, ()):
+            state = (hop.topic, hop.sent_field, is_passed_on and hop.is_passed_on)
+            if hop.field == field and state not in visited:
+                visited.add(state)
+                pending.append(state)
+    return (source, first.field, False) in visited
 
 
 def iter_early_callbacks(relations: Relations, name: str) -> Iterator[Hazard]:
