@@ -47,6 +47,8 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
     if (
         channel.is_topic
         and len(publishers := profile.senders.get(channel, [])) == 1
+        # Its own messages need a first one, so a sole publisher that subscribes has another source.
+        and publishers != [name]
         and relations.facts.get(("operations", name, "early_inputs")) == "excluded"
         and list(relations.sending_services[channel]) == [service]
     ):
