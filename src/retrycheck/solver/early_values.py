@@ -95,8 +95,10 @@ class _BothOrders:
                 ],
             )
         activities = (self._early, self._follower, self._leader, self._late)
-        are_returned = (each.run.is_returned for each in activities)
-        return runs.find_case(*are_returned, -self._is_handled(), -self._are_inputs_ordered())
+        premises = [each.run.is_returned for each in activities]
+        if self._slice.goal.level == "atomic":
+            premises.append(terms.disjoin(*[each.is_work for each in list_work(self._early)]))
+        return runs.find_case(*premises, -self._is_handled(), -self._are_inputs_ordered())
 
     def _is_first_value(self, write: Output, candidate: UnsetColumn) -> tuple[Term, Term]:
         """Return whether `write` finds no row or `null`, and whether it replaces a placeholder.

@@ -37,6 +37,7 @@ from retrycheck.solver.features import SOLVER_FEATURES
 from retrycheck.solver.mixed_values import search_mixed_values
 from retrycheck.solver.problems import Problem
 from retrycheck.solver.scenarios import FixedScenario, FreeScenario, ScenarioTerms
+from retrycheck.solver.serial_runs import list_work
 from retrycheck.solver.timelines import wrap_event
 from retrycheck.solver.worlds import World
 from retrycheck.symbolic.budgets import Budget
@@ -181,6 +182,8 @@ def _find_early_scenario(
     solver = LazySolver(terms, budget)
     solver.require(runs.returns_first, runs.returns_second, terms.disjoin(*conditions))
     solver.require(-_are_inputs_ordered(problem, scenario), *scenario.constraints)
+    if problem.slice.goal.level == "atomic":
+        solver.require(terms.disjoin(*[each.is_work for each in list_work(runs.first)]))
     while losses and (sample := _find_scenario(solver, scenario)) is not None:
         assignment = solver.get_assignment(conditions)
         loss = next(

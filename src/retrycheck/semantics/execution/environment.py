@@ -73,7 +73,6 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
         and is_possible("services", service, "lock_wait", "unbounded")
         and has_nested_wait(slice_),
         has_early_inputs=is_recoverability
-        and slice_.goal.level != "atomic"
         and (slice_.operation.kind == "subscriber" or slice_.is_compensation)
         and is_possible(*early_path),
         late_targets=frozenset(

@@ -87,6 +87,9 @@ class FirstAttemptJudge:
         if not awaited or (other is context.slice.operation and self._are_inputs_ordered()):
             return set()
         alone = self._list_returns(own)
+        has_work = any(entry.label.is_work for state in alone for entry in state.history.total)
+        if context.slice.goal.level == "atomic" and not has_work:
+            return set()
         early_steps = {step.index for state in alone for _, step in state.history.executed}
         steps = iter_steps(context.slice.operation.steps)
         sends = {step.index for step in steps if isinstance(step, Call | Publish)}
