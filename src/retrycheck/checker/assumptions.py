@@ -60,7 +60,7 @@ def _iter_goal_codes(slice_: Slice, proof: LocalResult) -> Iterator[AssumptionCo
     if goal.property == "recoverability" and can_merge_inputs(slice_):
         yield "merged-sends"
     if goal.property == "recoverability" and any(
-        step.bookkeeping if isinstance(step, Insert) else not step.calls_operation
+        not step.calls_operation if isinstance(step, Call) else step.bookkeeping
         for step, _ in iter_shareable_keys(slice_)
     ):
         yield "merged-keys"

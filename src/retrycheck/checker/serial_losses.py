@@ -6,11 +6,16 @@ from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.execution.runtime import resolve_facts
 from retrycheck.semantics.losses.candidates import Candidates, find_candidates
+from retrycheck.semantics.losses.unanswered_calls import describe_unanswered_call
 
 
 def cover_serial_losses(slice_: Slice, result: LocalResult) -> LocalResult:
     """Return `result` unless it is a proof that a comparison of serial runs contradicts."""
-    if result.verdict != "proven" or (candidates := find_candidates(slice_)) == Candidates():
+    if result.verdict != "proven":
+        return result
+    if reason := describe_unanswered_call(slice_):
+        return create_unknown("unconfirmed", reason)
+    if (candidates := find_candidates(slice_)) == Candidates():
         return result
     # Few slices have a candidate, so few import the solver.
     from retrycheck.solver.serial_losses import describe_serial_loss

@@ -83,6 +83,8 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `owns_keys` | a caller | an `overwrite` external, whose keys no other service sends |
     | `keeps_values` | a caller | a target, for which a retry reads the same values |
     | `owns_marks` | a receiver | a target, whose work no wrong mark or fault of a callee skips |
+    | `undoes_own_work` | a caller | a compensating callee, which tests for the forward call |
+    | `keeps_tombstone` | a subscriber | a table, whose rows outlast the inputs that they stop |
     | `arrives_in_order` | a request, whose callers exclude early inputs | the same |
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
     | `reads_writes` | a reader | a table or a callee, whose lag changes none of its work |
@@ -139,6 +141,8 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "avoids_lock" | "separates_keys" | "ends_calls" | "orders_locks" | "repeats_test":
             return None
+        case "undoes_own_work" | "keeps_tombstone":
+            return None
         case "keeps_values" | "owns_marks" | "arrives_in_order":
             return None
         case "counts_by" | "owns_keys" | "commits_first" | "shares_job_key" | "scopes_sequence":
@@ -193,6 +197,10 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"no other service overwrites its keys of {names}"
         case "keeps_values":
             return f"a retry has the same values for {names}"
+        case "undoes_own_work":
+            return f"{names} undoes only a call that was applied"
+        case "keeps_tombstone":
+            return f"its row of {names} outlasts each input that it stops"
         case "owns_marks":
             return f"it skips its work on {names} only if that is done"
         case "arrives_in_order":

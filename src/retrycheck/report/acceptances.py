@@ -19,6 +19,8 @@ _ACCEPTING_REQUIREMENTS = {
     "reads_writes": "recoverability",
     "keeps_values": "recoverability",
     "owns_marks": "recoverability",
+    "undoes_own_work": "recoverability",
+    "keeps_tombstone": "recoverability",
     "owns_keys": "idempotency",
     "shares_job_key": "idempotency",
     "orders_locks": "recoverability",

@@ -8,6 +8,7 @@ from retrycheck.plan.hazards.call_cycles import (
     iter_lock_cycles,
     list_transitive_callees,
 )
+from retrycheck.plan.hazards.compensations import iter_blind_compensations
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.plan.hazards.fault_answers import FaultAnswers
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
@@ -17,6 +18,7 @@ from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
 from retrycheck.plan.hazards.reread_amounts import iter_reread_amounts
 from retrycheck.plan.hazards.resends import Resends
 from retrycheck.plan.hazards.shared_keys import iter_shared_keys
+from retrycheck.plan.hazards.tombstones import iter_expiring_tombstones
 from retrycheck.plan.hazards.uncommitted_rows import UncommittedRows
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.hazards.version_guards import iter_version_guards
@@ -66,6 +68,8 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
             yield from uncommitted_rows.iter_early_queries(name, early_inputs)
         yield from remote_marks.iter_hazards(name)
         yield from iter_version_guards(relations, profile, name)
+        yield from iter_blind_compensations(relations, profile, name)
+        yield from iter_expiring_tombstones(relations.facts, profile, name)
         yield from fault_answers.iter_hazards(profile, name)
         yield from iter_reread_amounts(relations.externals, profile, name)
         yield from iter_repeated_jobs(relations, finder, name)

@@ -16,7 +16,7 @@ def iter_reread_amounts(
 ) -> Iterator[Hazard]:
     for publish in (step for step in profile.footprints[name].steps if isinstance(step, Publish)):
         for subscriber in profile.subscribers.get(publish.topic, ()):
-            own, other = (_analyze_operation(profile, each) for each in (name, subscriber))
+            own, other = (analyze_operation(profile, each) for each in (name, subscriber))
             for table, cell in _iter_paid_cells(externals, profile, own, publish, other.flow):
                 is_recorded = any(
                     can_overlap(cell, stored)
@@ -26,17 +26,19 @@ def iter_reread_amounts(
                 )
                 writers = {each for each, _ in profile.table_writers.get(table, ())}
                 for writer in sorted(writers - {name, subscriber}) if is_recorded else ():
-                    if _can_change_later(own, _analyze_operation(profile, writer), cell):
+                    if _can_change_later(own, analyze_operation(profile, writer), cell):
                         reason = (
                             f"It reads {table}.{cell.column} for a call, and {subscriber} reads "
                             f"that again to store it, although {writer} can change it in between. "
                             "Put the value into the message, and store that."
                         )
                         yield Hazard(name, "keeps_values", publish.topic, reason)
+                        if "recoverability" in own.operation.opt_outs:
+                            yield Hazard(name, "repeats_test", publish.topic, reason)
                         return
 
 
-def _analyze_operation(profile: ServiceProfile, name: str) -> AccessAnalysis:
+def analyze_operation(profile: ServiceProfile, name: str) -> AccessAnalysis:
     service = profile.service
     return AccessAnalysis(service.operations[name], profile.get_data_flow(name), service.tables, {})
 

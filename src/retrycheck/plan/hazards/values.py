@@ -25,6 +25,8 @@ HazardKind = Literal[
     "is_analyzed",
     "keeps_values",
     "owns_marks",
+    "undoes_own_work",
+    "keeps_tombstone",
     "arrives_in_order",
 ]
 
@@ -44,6 +46,8 @@ _REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
     "scopes_sequence": None,
     "is_analyzed": None,
     "keeps_values": ("recoverability",),
+    "undoes_own_work": ("recoverability",),
+    "keeps_tombstone": ("recoverability",),
     "owns_marks": ("recoverability",),
     "arrives_in_order": ("recoverability",),
 }

@@ -81,6 +81,8 @@ def find_candidates(slice_: Slice) -> Candidates:
         )
     if monitor == "idempotency" and slice_.peers:
         return Candidates(twin_steps=tuple(_iter_twin_steps(slice_)))
+    if slice_.goal.property == "race_freedom" and "recoverability" in slice_.operation.opt_outs:
+        return Candidates(repeated_reads=tuple(iter_repeated_reads(slice_)))
     return Candidates()
 
 

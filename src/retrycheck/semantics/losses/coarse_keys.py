@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterable, Iterator
+from itertools import product, starmap
 from typing import NamedTuple
 
 from retrycheck.model.expressions import (
@@ -20,11 +21,13 @@ from retrycheck.model.steps import (
     Publish,
     Read,
     Step,
+    Update,
     Write,
     iter_steps,
 )
 from retrycheck.plan.data_flows import DataFlow
-from retrycheck.plan.footprints import compute_footprint, get_key
+from retrycheck.plan.footprints import compute_footprint, get_key, is_send
+from retrycheck.plan.hazards.version_guards import is_column, list_guards
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import get_provider, list_working_steps
@@ -37,6 +40,8 @@ _MESSAGE_NUMBER = re.compile(
     r"attempt|retr(y|ies)|version|revision|offset|partition", re.IGNORECASE
 )
 _MONEY = re.compile(r"amount|total|price|fee|cents|cost", re.IGNORECASE)
+
+_Keyed = Insert | Update | Call
 
 
 class CoarseKey(NamedTuple):
@@ -59,12 +64,12 @@ def iter_coarse_keys(slice_: Slice) -> Iterator[CoarseKey]:
             yield candidate
 
 
-def iter_shareable_keys(slice_: Slice) -> Iterator[tuple[Insert | Call, set[str]]]:
+def iter_shareable_keys(slice_: Slice) -> Iterator[tuple[_Keyed, set[str]]]:
     """Yield each step whose key two inputs can share, and the fields that determine that key."""
     operation = slice_.operation
     requirement = operation.requirements.get("idempotency")
     for step in compute_footprint(operation).steps:
-        if not (isinstance(step, Insert | Call) and _can_deduplicate(slice_, step)):
+        if not (isinstance(step, _Keyed) and _can_deduplicate(slice_, step)):
             continue
         fields = _collect_determining_fields(slice_, _get_identity(slice_, step))
         if fields is None or fields.issuperset(operation.input.identity):
@@ -116,16 +121,45 @@ def _ends_join(flow: DataFlow, step: Step) -> bool:
     )
 
 
-def _can_deduplicate(slice_: Slice, step: Insert | Call) -> bool:
+def _can_deduplicate(slice_: Slice, step: _Keyed) -> bool:
     if isinstance(step, Call):
         has_key = step.calls_operation or bool(step.key)
         return has_key and get_provider(slice_, step).idempotency == "by_key"
+    if isinstance(step, Update):
+        return bool(_list_flags(slice_, step))
     return step.on_conflict != "update" and slice_.tables[step.table].unique
 
 
-def _classify_work(
-    slice_: Slice, flow: DataFlow, keyed: Insert | Call, key_fields: set[str]
-) -> CoarseKey:
+def _list_flags(slice_: Slice, update: Update) -> list[str]:
+    """Return the `bool` and list columns to which `update` assigns a literal."""
+    columns = slice_.tables[update.table].columns
+    return [
+        name
+        for name, value in update.assignments.items()
+        if isinstance(value, Constant) and columns[name].kind in ("bool", "list")
+    ]
+
+
+def _iter_work_behind_flag(
+    slice_: Slice, flow: DataFlow, update: Update, entity_fields: set[str]
+) -> Iterator[Executable]:
+    """Yield the work with an amount of its input that a flag of `update` suppresses.
+
+    An update that stores one of `entity_fields` is a claim, which only one input is to win.
+    """
+    if not entity_fields or entity_fields & flow.collect_fields(update.assignments.values()):
+        return
+    for step in list_working_steps(slice_, slice_.operation):
+        is_named = entity_fields & flow.collect_fields(_get_identity(slice_, step))
+        if flow.collect_fields(_list_sums(flow, step)) or (
+            is_named and _has_amount(slice_, flow, step)
+        ):
+            tests = product(flow.iter_nodes(list_guards(flow, step)), _list_flags(slice_, update))
+            if any(starmap(is_column, tests)):
+                yield step
+
+
+def _classify_work(slice_: Slice, flow: DataFlow, keyed: _Keyed, key_fields: set[str]) -> CoarseKey:
     """Inputs that differ only in the identifier of their message may well report one event."""
     message, work = slice_.operation.input, list_working_steps(slice_, slice_.operation)
     omitted = tuple(name for name in message.identity if name not in key_fields)
@@ -142,11 +176,16 @@ def _classify_work(
     }
     is_partial_identity = len(omitted) < len(message.identity)
     if isinstance(keyed, Call):
+        sent = (message.fields[name].kind for name in flow.collect_fields(keyed.values.values()))
+        is_money = ("int" in sent and not is_send(keyed)) or any(map(_MONEY.search, keyed.values))
         is_payment = _has_amount(slice_, flow, keyed) and (
-            bool(entity_fields and (is_partial_identity or any(map(_MONEY.search, keyed.values))))
+            bool(entity_fields and (is_partial_identity or is_money))
             or any(_adds_to_key(flow, step, key_fields) for step in work)
         )
         owed = [keyed.index] * is_payment
+    elif isinstance(keyed, Update):
+        owed = [step.index for step in _iter_work_behind_flag(slice_, flow, keyed, entity_fields)]
+        entity_fields = set()
     else:
         owed = [
             s.index for s in work if _is_owed(slice_, flow, s, keyed, key_fields, entity_fields)
@@ -158,7 +197,7 @@ def _classify_work(
         for step in work
         if entity_fields and (is_partial_identity or _has_amount(slice_, flow, step))
         if not (step is keyed and isinstance(step, Insert) and not step.values)
-        if not (step is keyed and isinstance(step, Call) and step.calls_operation)
+        if is_partial_identity or not (step is keyed and is_send(step))
     )
     return CoarseKey(keyed.index, omitted, tuple(owed), tuple(idle))
 
@@ -189,8 +228,12 @@ def _is_owed(
         return True
     if entity_fields and sums and (mark.bookkeeping or added & stored):
         return True
-    is_named = bool(entity_fields & flow.collect_fields(_get_identity(slice_, step)))
-    return is_named and not _is_claim(flow, mark, entity_fields)
+    named = flow.collect_fields(_get_identity(slice_, step))
+    creates_entity = not (isinstance(step, Update | Delete) or get_updates(step))
+    has_other_key = named.difference(key_fields, slice_.operation.input.identity)
+    if mark.bookkeeping and not stored and creates_entity and has_other_key:
+        return True
+    return bool(entity_fields & named) and not _is_claim(flow, mark, entity_fields)
 
 
 def _adds_to_key(flow: DataFlow, step: Executable, key_fields: set[str]) -> bool:

@@ -37,6 +37,7 @@ from retrycheck.model.targets import get_qualified_target
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import compute_footprint, get_key
 from retrycheck.plan.hazards.remote_marks import is_barrier
+from retrycheck.plan.hazards.version_guards import is_column, is_increment, list_guards
 from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.losses.paths import list_conditions, simplify_expression
@@ -260,8 +261,22 @@ def _are_opposite_entries(operation: Operation, own: _Mark, peer: Operation, oth
         return False
     if not (isinstance(own.step, Insert) and isinstance(other.step, Insert)):
         return False
+    winners = {n for n, v in own.values.items() if _are_different_literals(v, other.values.get(n))}
+    if any(_adds_only_after_test(each, winners) for each in (operation, peer)):
+        return False
     own_signs, other_signs = _map_signs(operation, own), _map_signs(peer, other)
     return any(signs.isdisjoint(other_signs.get(c, signs)) for c, signs in own_signs.items())
+
+
+def _adds_only_after_test(operation: Operation, columns: set[str]) -> bool:
+    """Tell whether each increment depends on one of `columns`, as a release does on its hold."""
+    flow = DataFlow(operation)
+    tests = [
+        any(is_column(*pair) for pair in product(flow.iter_nodes(list_guards(flow, step)), columns))
+        for step in flow.steps
+        if any(is_increment(flow, *assignment) for assignment in get_updates(step).items())
+    ]
+    return bool(tests) and all(tests)
 
 
 def _map_signs(operation: Operation, entry: _Mark) -> dict[tuple[str, str], set[str]]:

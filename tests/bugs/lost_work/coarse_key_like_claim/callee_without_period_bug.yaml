@@ -1,6 +1,5 @@
 # Each period sends a callee the same request, with a literal amount.
 # expect shop.renew/recoverability: not_proven
-# expected failure: its steps equal those of work that is due once for each entity
 topics:
   renew_events:
     fields: {subscription_id: string, period: string}

@@ -1,6 +1,5 @@
 # A flag on the order deduplicates its partial refunds.
 # expect app.refund/recoverability: not_proven
-# expected failure: its steps equal those of work that is due once for each entity
 topics:
   refund_events:
     fields:

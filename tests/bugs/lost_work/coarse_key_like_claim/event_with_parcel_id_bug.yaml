@@ -1,6 +1,5 @@
 # A parcel is identified by `event_id`, and deduplicated by order.
 # expect shop.pack/recoverability: not_proven
-# expected failure: its steps equal those of work that is due once for each entity
 topics:
   shipments:
     fields: {parcel_id: string}

@@ -1,6 +1,5 @@
 # Faulty: The confirmation of a charge records the current total as paid, and recoverability is off.
 # expect app.collect/race_freedom: not_proven
-# expected failure: only recoverability covers a second read
 topics:
   charges:
     fields: {invoice_id: string, amount: int}

@@ -1,0 +1,225 @@
+"""Steps that act on a call without knowing its outcome, which the baseline or a mark excuses."""
+
+from collections.abc import Iterator
+from itertools import product
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import BindingMember, Constant, Expression, InputField, RowColumn
+from retrycheck.model.steps import (
+    Call,
+    Lookup,
+    Return,
+    Step,
+    Update,
+    Write,
+    get_expressions,
+    iter_steps,
+)
+from retrycheck.plan.continuations import map_effect_times
+from retrycheck.plan.data_flows import DataFlow
+from retrycheck.plan.footprints import compute_footprint
+from retrycheck.plan.slices import Slice
+from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.semantics.execution.providers import get_provider, list_working_steps
+from retrycheck.semantics.losses.paths import (
+    Valuation,
+    decide_condition,
+    iter_visits,
+    simplify_expression,
+)
+from retrycheck.semantics.properties.checks import get_monitor_kind
+from retrycheck.semantics.properties.findings import Executable, get_step_target
+
+
+def describe_unanswered_call(slice_: Slice) -> str | None:
+    """Return why `slice_` must not be proven, if one of the patterns of this module applies."""
+    finders = {
+        "idempotency": (_iter_resends,),
+        "recoverability": (_iter_bypassed_checks, _iter_abandoned_calls),
+    }.get(get_monitor_kind(slice_.goal), ())
+    return next((reason for find_reasons in finders for reason in find_reasons(slice_)), None)
+
+
+def _list_later_work(slice_: Slice, call: Call, outcome: str) -> list[Executable]:
+    """Return the work that an attempt can reach after `call` has yielded `outcome`."""
+    operation, handler = slice_.operation, call.on_timeout or ()
+    known: Valuation = {BindingMember(call.binding or "", "outcome"): Constant(outcome)}
+    first_steps = list(iter_steps(handler[:1])) if outcome == "timeout" else []
+
+    def advance_state(is_later: bool, step: Step) -> bool:
+        return is_later or (step in first_steps if first_steps else step is call)
+
+    visits = iter_visits(operation, known, False, advance_state)
+    reached = {step.index for step, is_later in visits if is_later or step in first_steps}
+    return [step for step in list_working_steps(slice_, operation) if step.index in reached]
+
+
+def _iter_resends(slice_: Slice) -> Iterator[str]:
+    """After a timeout, the same request goes to the same target under another key."""
+    operation = slice_.operation
+    for call in compute_footprint(operation).steps:
+        if not (isinstance(call, Call) and call.reconciles and call.on_timeout is not None):
+            continue
+        flow, work = DataFlow(operation), _list_later_work(slice_, call, "timeout")
+        is_undone = any(call.index in step.compensates for step in work)
+        if is_undone or call not in list_working_steps(slice_, operation):
+            continue
+        for other in (s for s in work if isinstance(s, Call) and s.target == call.target):
+            (key, values), (other_key, other_values) = (
+                _split_request(slice_, each) for each in (call, other)
+            )
+            is_informed = any(
+                isinstance(step, Call | Lookup) and step.index > call.index
+                for step in flow.list_dependencies(other)
+            )
+            is_repeat = bool(key) and key == other_key
+            is_repeat &= get_provider(slice_, call).idempotency != "none"
+            if values == other_values and not (is_repeat or is_informed or other.compensates):
+                outcomes = get_provider(slice_, call).outcomes
+                if not all(other in _list_later_work(slice_, call, each) for each in outcomes):
+                    yield (
+                        f"After a timeout of {call.target}, it sends the same values again in a "
+                        "call that is no repeat, so both can be applied. Send one key to a "
+                        "`by_key` target, or undo the first call with `compensates`."
+                    )
+
+
+def _split_request(slice_: Slice, call: Call) -> tuple[list[Expression], dict[str, Expression]]:
+    """Return the key or identity of `call`, and its other values."""
+    operation = slice_.operation
+    values = {name: simplify_expression(operation, e, {}) for name, e in call.values.items()}
+    if call.calls_operation:
+        return [values.pop(name) for name in slice_.callees[call.target].input.identity], values
+    return [simplify_expression(operation, part, {}) for part in call.key], values
+
+
+def _iter_bypassed_checks(slice_: Slice) -> Iterator[str]:
+    """A fault of a query leads to work that one of its answers forbids."""
+    for call in compute_footprint(slice_.operation).steps:
+        if not isinstance(call, Call) or call.reconciles or call.binding is None:
+            continue
+        provider = get_provider(slice_, call)
+        faults = (*provider.transient_outcomes, *["timeout"] * (call.on_timeout is not None))
+        is_query = provider.idempotency == "read_only" or call.bookkeeping
+        targets = {
+            outcome: set(map(get_step_target, _list_later_work(slice_, call, outcome)))
+            for outcome in (provider.outcomes if is_query and faults else ())
+        }
+        for fault, outcome in product(faults, targets):
+            prevented = set[str]().union(*targets.values()) - targets[outcome]
+            for step in _list_later_work(slice_, call, fault):
+                target = get_step_target(step)
+                if target in prevented and not _filters_duplicates(slice_, call, step):
+                    yield (
+                        f"If {call.target} yields {fault} in place of {outcome}, it does work on "
+                        f"{target} that this answer prevents. Let the attempt `fail` there, or "
+                        "mark the call `reconciles` if that default is intended."
+                    )
+
+
+def _filters_duplicates(slice_: Slice, query: Call, step: Step) -> bool:
+    """Tell whether `query` asks for nothing but the key by which the target of `step` repeats."""
+    if not isinstance(step, Call) or get_provider(slice_, step).idempotency == "none":
+        return False
+    flow = DataFlow(slice_.operation)
+    asked = flow.collect_fields(get_expressions(query))
+    return asked == flow.collect_fields(_split_request(slice_, step)[0])
+
+
+def _iter_abandoned_calls(slice_: Slice) -> Iterator[str]:
+    """A poller abandons a row between a call of the operation and the write that records it."""
+    operation = slice_.operation
+    pollers = [
+        (each, each.poll.table)
+        for each in (operation, *slice_.peers)
+        if each.poll and (each is operation or each.name in slice_.continuations)
+    ]
+    for poller, table in pollers:
+        for update in _iter_abandoning_updates(poller):
+            for call, row in _iter_unrecorded_calls(slice_, table):
+                if _can_match_row(poller, update, row) and (
+                    remedy := _find_remedy(slice_, poller, update, call)
+                ):
+                    yield (
+                        f"{poller.name} can abandon a row of {table} although its call to "
+                        f"{call.target} is applied, and nothing undoes that call. {remedy}"
+                    )
+
+
+def _map_literals(operation: Operation, write: Write) -> dict[Expression, Expression]:
+    """Return the literals that `write` stores, as a `where` and as a poller name them."""
+    values = getattr(write, "values", {}) | get_updates(write)
+    return {
+        variable: literal
+        for name, value in values.items()
+        if isinstance(literal := simplify_expression(operation, value, {}), Constant)
+        for variable in (RowColumn(name), InputField(name))
+    }
+
+
+def _has_abandoning_return(poller: Operation, update: Update) -> bool:
+    visits = iter_visits(poller, {}, False, lambda is_later, step: is_later or step is update)
+    return any(is_later and isinstance(s, Return) and s.abandoned for s, is_later in visits)
+
+
+def _iter_abandoning_updates(poller: Operation) -> Iterator[Update]:
+    assert poller.poll is not None
+    mark = poller.poll.abandoned
+    for step in iter_steps(poller.steps):
+        if isinstance(step, Update) and step.table == poller.poll.table:
+            is_marked = mark and decide_condition(poller, mark, _map_literals(poller, step))
+            if is_marked or _has_abandoning_return(poller, step):
+                yield step
+
+
+def _iter_unrecorded_calls(slice_: Slice, table: str) -> Iterator[tuple[Call, Valuation]]:
+    """Yield each call that a write of `table` follows, with the literals stored before it."""
+    operation = slice_.operation
+    flow, times = DataFlow(operation), map_effect_times(operation)
+    for call in (s for s in list_working_steps(slice_, operation) if isinstance(s, Call)):
+        writes = [s for s in flow.steps if isinstance(s, Write) and s.table == table]
+        writes = [each for each in writes if flow.can_both_run(call, each)]
+        row: dict[Expression, Expression] = {}
+        for write in (each for each in writes if times[each.index] < call.index):
+            row |= _map_literals(operation, write)
+        if any(times[each.index] > call.index for each in writes):
+            yield call, row
+
+
+def _can_match_row(poller: Operation, update: Update, row: Valuation) -> bool:
+    assert poller.poll is not None
+    conditions = (poller.poll.where, update.where)
+    return all(decide_condition(poller, each, row) is not False for each in conditions)
+
+
+def _find_remedy(slice_: Slice, poller: Operation, update: Update, call: Call) -> str | None:
+    """Return `None` if `poller` can undo `call`, counts attempts, or is left to the search."""
+    assert poller.poll is not None
+    flow = DataFlow(poller)
+    calls = (s for s in list_working_steps(slice_, poller) if isinstance(s, Call))
+    if any(flow.can_both_run(each, update) for each in calls):
+        return None
+    queries = [s for s in flow.list_dependencies(update) if isinstance(s, Call | Lookup)]
+    if any(isinstance(step, Lookup) and step.target == call.target for step in queries):
+        return (
+            None
+            if _has_abandoning_return(poller, update)
+            else "Void the call first. To see the execution, end that branch with a `return` that "
+            "has `abandoned`."
+        )
+    conditions = filter(None, (poller.poll.where, update.where, *flow.list_conditions(update)))
+    tested = {n.name for n in flow.iter_nodes(conditions) if isinstance(n, RowColumn | InputField)}
+    has_retry_limit = any(
+        RowColumn(name) in flow.iter_nodes([value]) or InputField(name) in flow.iter_nodes([value])
+        for each in (slice_.operation, *slice_.peers)
+        for step in iter_steps(each.steps)
+        if isinstance(step, Write) and step.table == update.table
+        for name, value in get_updates(step).items()
+        if name in tested and getattr(value, "operator", "") in ("+", "-")
+    )
+    if has_retry_limit or call.reconciles or poller is slice_.operation:
+        return None
+    return (
+        "Let the poller send that call under the same key, or void it. If the call may stay "
+        "applied, mark it `reconciles`."
+    )
