@@ -73,8 +73,8 @@ def run_check(
     from retrycheck.checker.faults import record_fault
     from retrycheck.checker.layers import LayeredSearch
     from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
-    from retrycheck.checker.searching import check_by_search
     from retrycheck.checker.slice_variants import (
+        check_with_awaited_results,
         cover_counter_resets,
         cover_excused_work,
         cover_generated_keys,
@@ -85,7 +85,8 @@ def run_check(
     runner = SearchRunner(task, completed_searches, budget)
     search = LayeredSearch(runner, task.use_solver)
     try:
-        result = cover_generated_keys(task.slice, check_by_search(task.slice, search), search)
+        result = check_with_awaited_results(task.slice, search)
+        result = cover_generated_keys(task.slice, result, search)
         result = cover_excused_work(task.slice, result, search)
         result = cover_outside_results(task.slice, result, search)
         result = cover_counter_resets(task.slice, result, search)

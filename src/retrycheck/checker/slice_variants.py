@@ -15,11 +15,36 @@ from retrycheck.semantics.bounds.counter_resets import accelerate_counters
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
 from retrycheck.semantics.bounds.outside_results import admit_outside_results
 from retrycheck.semantics.losses.patterns import describe_loss_pattern
-from retrycheck.semantics.losses.variants import Variant, iter_variants
+from retrycheck.semantics.losses.variants import Variant, fix_peer_results, iter_variants
 from retrycheck.semantics.properties.baseline import Baseline
 from retrycheck.solver.mixed_values import may_mix_values
 
 _EXCUSABLE_KINDS = ("lost-work", "dropped-input", "required-step-skipped", "surplus-work")
+
+
+def check_with_awaited_results(slice_: Slice, search: LayeredSearch) -> LocalResult:
+    """Check `slice_`, and decide `never-completes` with the results of peers as fields.
+
+    Otherwise, an input that names a result which no call has returned would count as stuck, since
+    that call can return it in the baseline.
+    """
+    result = check_by_search(slice_, search)
+    keys = [each.key for each in result.findings if each.key.kind == "never-completes"]
+    if not keys or (variant := fix_peer_results(slice_)) is None:
+        return result
+    search.is_disproven = False
+    other = check_by_search(variant, search)
+    if other.verdict == "disproven":
+        return result
+    closed = tuple(sorted({*slice_.goal.closed_findings, *keys}))
+    rest = check_by_search(
+        replace(slice_, goal=replace(slice_.goal, closed_findings=closed)), search
+    )
+    if rest.verdict != "proven":
+        return result
+    if other.cause is None:
+        return join_proofs(slice_, rest, replace(other, repeats=()))
+    return replace(create_unknown(other.cause, other.reason), missing_facts=other.missing_facts)
 
 
 def cover_generated_keys(slice_: Slice, result: LocalResult, search: LayeredSearch) -> LocalResult:

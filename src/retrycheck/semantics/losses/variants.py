@@ -31,6 +31,7 @@ from retrycheck.semantics.bounds.call_results import (
     list_consumers,
     list_result_members,
 )
+from retrycheck.semantics.losses.fixed_paths import has_fixed_result
 from retrycheck.semantics.losses.paths import (
     TRUE,
     decide_condition,
@@ -72,6 +73,22 @@ def iter_variants(slice_: Slice) -> Iterator[Variant]:
 def _replace_operations(slice_: Slice, operations: dict[str, Operation]) -> Slice:
     operation, *peers = (operations.get(each.name, each) for each in list_operations(slice_))
     return replace(slice_, operation=operation, peers=tuple(peers))
+
+
+def fix_peer_results(slice_: Slice) -> Slice | None:
+    """Turn the results of peers into fields, if every attempt gets the same ones."""
+    members, consumers = list_result_members(slice_), list_consumers(slice_)
+    is_exact = all(
+        operation is not slice_.operation
+        and operation.name not in consumers
+        and has_fixed_result(slice_, operation, step)
+        and set(step.key).issuperset(map(InputField, operation.input.identity))
+        for operation in list_operations(slice_)
+        for step in iter_steps(operation.steps)
+        if isinstance(step, Call) and step.index in dict(members[operation.name])
+    )
+    variant = _fix_call_results(slice_) if is_exact else None
+    return variant.slice if variant and variant.slice.operation == slice_.operation else None
 
 
 def _fix_call_results(slice_: Slice) -> Variant | None:

@@ -38,6 +38,7 @@ from retrycheck.semantics.bounds.cell_plans import CellPlanner
 from retrycheck.semantics.bounds.cell_runs import Cell
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.runtime import Condition, resolve_facts
+from retrycheck.semantics.losses.shared_work import is_joined_with
 
 
 class AwaitedTable(NamedTuple):
@@ -125,7 +126,8 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
 def _can_overtake(slice_: Slice, other: Operation) -> bool:
     # A subscriber that only finishes a `final_state` can get an early input of another sender.
     continuations = find_continuations(other, (slice_.operation, *slice_.peers), {})
-    return other.poll is None and slice_.operation.name not in continuations
+    is_independent = other.poll is None and slice_.operation.name not in continuations
+    return is_independent and not is_joined_with(slice_, other)
 
 
 def list_overtaken_writes(slice_: Slice, other: Operation) -> list[Write]:

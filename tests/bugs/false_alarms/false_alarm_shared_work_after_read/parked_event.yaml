@@ -1,6 +1,5 @@
 # Each side inserts its row, reads the other and sends under one key. That is correct.
 # expect app.scan/recoverability: proven
-# expected failure: work that a peer does in place of an operation that reads counts as lost
 topics:
   create_events:
     fields: {shipment_id: string}

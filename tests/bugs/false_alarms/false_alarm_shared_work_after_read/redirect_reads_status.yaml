@@ -1,6 +1,5 @@
 # A redirect and a webhook each capture an unpaid order under one key, and mark it as paid. That is correct.
 # expect shop.on_redirect/recoverability: proven
-# expected failure: work that a peer does in place of an operation that reads counts as lost
 topics:
   authorizations: {fields: {intent_id: string}, identity: intent_id}
 externals:

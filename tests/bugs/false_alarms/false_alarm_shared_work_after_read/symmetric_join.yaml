@@ -1,6 +1,5 @@
 # Each approval commits its flag, reads the other and pays under one key. That is correct.
 # expect app.approve_first/recoverability: proven
-# expected failure: work that a peer does in place of an operation that reads counts as lost
 externals:
   bank: {idempotency: by_key}
 services:

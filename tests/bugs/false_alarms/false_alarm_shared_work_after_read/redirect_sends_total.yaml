@@ -1,0 +1,29 @@
+# A redirect and a webhook each capture the stored total, and mark a pending order as paid. That is correct.
+# expect shop.on_redirect/recoverability: proven
+topics:
+  authorizations: {fields: {intent_id: string}, identity: intent_id}
+externals:
+  captures: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      orders: {key: intent_id, columns: {status: [pending, paid], total: int}, initial: {status: pending}}
+    operations:
+      on_redirect:
+        request: {fields: {intent_id: string}, identity: intent_id}
+        steps:
+          - {read: orders, key: input.intent_id, as: order}
+          - {if: order.status == paid, then: {return: ok}}
+          - {call: captures, key: input.intent_id, values: {amount: order.total}}
+          - {update: orders, key: input.intent_id, where: row.status == pending, set: {status: paid}}
+      on_webhook:
+        subscribe: authorizations
+        steps:
+          - {read: orders, key: input.intent_id, as: order}
+          - {if: order.status == paid, then: {return: ok}}
+          - {call: captures, key: input.intent_id, values: {amount: order.total}}
+          - {update: orders, key: input.intent_id, where: row.status == pending, set: {status: paid}}
+runtime:
+  operations:
+    shop.on_redirect: {routing: round_robin}
+    shop.on_webhook: {delivery: at_least_once, routing: round_robin}

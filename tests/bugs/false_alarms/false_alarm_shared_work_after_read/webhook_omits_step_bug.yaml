@@ -1,0 +1,31 @@
+# The webhook marks the order as paid without the receipt, which a retry of the redirect then skips.
+# expect shop.on_redirect/recoverability: disproven
+topics:
+  authorizations: {fields: {intent_id: string}, identity: intent_id}
+externals:
+  receipts: {idempotency: by_key}
+  captures: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      orders: {key: intent_id, columns: {status: [pending, paid]}, initial: {status: pending}}
+    operations:
+      on_redirect:
+        request: {fields: {intent_id: string}, identity: intent_id}
+        steps:
+          - {read: orders, key: input.intent_id, as: order}
+          - {if: order.status == paid, then: {return: ok}}
+          - {call: captures, key: input.intent_id}
+          - {call: receipts, key: input.intent_id}
+          - {update: orders, key: input.intent_id, set: {status: paid}}
+      on_webhook:
+        subscribe: authorizations
+        steps:
+          - {read: orders, key: input.intent_id, as: order}
+          - {if: order.status == paid, then: {return: ok}}
+          - {call: captures, key: input.intent_id}
+          - {update: orders, key: input.intent_id, set: {status: paid}}
+runtime:
+  operations:
+    shop.on_redirect: {routing: round_robin}
+    shop.on_webhook: {delivery: at_least_once, routing: round_robin}
