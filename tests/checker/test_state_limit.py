@@ -8,8 +8,8 @@ from retrycheck.checker import layers
 from retrycheck.pipeline.memory_cache import MemoryCache
 from tests.support.bug_cases import BUG_DIRECTORY
 from tests.support.cases import list_mismatches
-from tests.support.models import load_path
-from tests.support.runs import InlineExecutor, get_obligations, run_model
+from tests.support.models import load_document, load_path
+from tests.support.runs import InlineExecutor, get_obligations, get_verdicts, run_model
 
 POLLER_MODEL = BUG_DIRECTORY / "no_answer/small_models_without_answer/revision_and_poller.yaml"
 JOB_MODEL = BUG_DIRECTORY / "no_answer/small_models_without_answer/two_child_jobs.yaml"
@@ -64,3 +64,21 @@ def test_race_without_retries_is_found_after_the_limit(low_limit, monkeypatch, t
     expectation = "# expect calendar.take_server_copy/race_freedom: disproven\n"
     path.write_text(expectation + POLLER_MODEL.read_text())
     assert list_mismatches(path) == []
+
+
+def test_violation_in_a_later_list_is_found_after_the_limit(low_limit):
+    """The lists without `reset` come first, and have no violation."""
+    model = yaml.safe_load(JOB_MODEL.read_text())
+    service, key = model["services"]["batches"], {"key": "input.batch_id"}
+    service["tables"]["inbox"] = {"key": "batch_id", "bookkeeping": True}
+    service["tables"]["totals"] = {"key": "batch_id", "columns": {"total": "int"}}
+    guard = {"insert": "inbox", "on_conflict": "ignore", "as": "is_new"} | key
+    increment = {"update": "totals", "set": {"total": "row.total + 1"}} | key
+    transaction = [guard, {"if": "is_new", "then": increment}]
+    service["operations"]["fan_out"]["steps"].append({"transaction": transaction})
+    service["operations"]["reset"] = {
+        "request": {"fields": {"batch_id": "string"}, "identity": "batch_id"},
+        "steps": [{"delete": "inbox"} | key],
+    }
+    name = "batches.fan_out/idempotency"
+    assert get_verdicts(run_model(load_document(model), select=(name,))) == {name: "disproven"}

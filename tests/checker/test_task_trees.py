@@ -66,6 +66,14 @@ def test_the_limit_of_one_cube_hides_no_violation_in_another():
     assert build_in_every_order(create_result(0, subtask_count=2), others).find_violation()
 
 
+def test_a_cube_beyond_the_state_limit_ends_only_its_list():
+    others = [create_result(0, 0, limit="states"), create_result(0, 1)]
+    others.append(create_result(1, violation=TRACE))
+    limits = SearchLimits(state_count=100)
+    result = build_in_every_order(create_result(0, subtask_count=2), others, limits)
+    assert (list_tasks(result), result.find_violation()) == ([(0,), (0, 0), (1,)], TRACE)
+
+
 def test_states_count_against_their_limit_across_tasks():
     others = [create_result(0, position) for position in range(3)]
     limits = SearchLimits(state_count=25, ends_search=True)

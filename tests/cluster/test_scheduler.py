@@ -473,6 +473,25 @@ def test_a_violation_waits_a_limited_time_for_an_earlier_task():
     assert slow_batch.assignment_id in harness.stopped_ids
 
 
+@pytest.mark.parametrize("tick_count", [0, 3])
+def test_result_of_a_search_with_a_state_limit_does_not_depend_on_its_duration(tick_count):
+    """Each task has 10 states, so list 1 exceeds `state_count` in its subtask."""
+    harness = Harness(2, violation_wait_ticks=2)
+    harness.add_check(
+        "search",
+        list_count=9,
+        lists={"1": {"seconds": 9, "subtask_count": 1}, "3": {"violates": True}},
+        limits={"state_count": 15, "ends_search": True},
+    )
+    harness.answer_short_assignments()
+    harness.advance_ticks(tick_count)
+    while harness.execute_instructions():
+        harness.answer_assignment()
+    result = harness.results["search"].scenario_search
+    assert result.find_violation() is None
+    assert "more than 15 states" in result.find_limit()
+
+
 @pytest.mark.parametrize(("worker_count", "long_count"), [(1, 1), (2, 2), (4, 3), (16, 14)])
 def test_an_old_search_leaves_the_reserved_workers_to_a_young_one(worker_count, long_count):
     harness = Harness(worker_count)

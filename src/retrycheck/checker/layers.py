@@ -79,8 +79,18 @@ class LayeredSearch:
                 result.find_limit() or ""
             )
         if limits == _DEFAULT_LIMITS and result.find_limit() and not result.find_violation():
-            return self._search_without_retries(slice_, semantics) or result
+            return (
+                self._search_without_retries(slice_, semantics)
+                or self._search_later_lists(slice_, semantics)
+                or result
+            )
         return result
+
+    def _search_later_lists(self, slice_: Slice, semantics: Semantics) -> SearchResult | None:
+        """Return a result with a violation in a list after the one at the limit, or `None`."""
+        limits = replace(_SMALL_TRIAL_LIMITS, ends_search=False)
+        result = self._runner.run_search(slice_, semantics, "kernel", limits)
+        return result if result.find_violation() else None
 
     def _search_without_retries(self, slice_: Slice, semantics: Semantics) -> SearchResult | None:
         """Return a result with a violation that the full search has not reached, or `None`."""

@@ -99,7 +99,8 @@ class TaskTree:
 
     def _ends_list(self, summary: ExplorationSummary) -> bool:
         """Other cubes may have a violation, so the limit of one does not end a full search."""
-        is_stopped = summary.limit is not None and self._limits.ends_search
+        is_trial = self._limits.ends_search or self._limits.state_count is not None
+        is_stopped = summary.limit is not None and is_trial
         return is_stopped or summary.violation is not None or summary.fault is not None
 
     def _find_limit(self, cube_count: int, state_count: int, size_hint: str) -> str | None:

@@ -203,8 +203,11 @@ class SearchTable:
             job.record_rate(HEARTBEAT_SECONDS)
             job.waiting_tick_count = 0 if job.short_batch_count else job.waiting_tick_count + 1
             job.violation_tick_count += job.tree.has_violation
+            # An earlier task that reaches the limit on states discards the violation. It does so
+            # soon, unless it is partitioned, and the verdict must not depend on that time.
             if (
                 job.tree.has_violation
+                and (not job.has_state_limit or job.oversized or job.partitioned)
                 and job.violation_tick_count > self._settings.violation_wait_ticks
             ):
                 self._end_job(job)
