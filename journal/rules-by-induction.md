@@ -88,7 +88,7 @@ Of 25 seeded faults, the comparison on random models caught 22, each within 1,60
 
 - A merged attempt may deviate from its leader after its last effect. A near miss in `tests/rules` catches it.
 - No input is early. A near miss catches it.
-- A row lock outlasts a lost connection in a transaction that does not commit. The near miss `row_lock_lost_before_rollback` catches it.
+- A row lock outlasts a lost connection in a transaction that does not commit. `test_row_lock_is_lost_only_before_call_that_no_commit_follows` in `tests/rules/test_history.py` catches it.
 
 ## Not covered
 

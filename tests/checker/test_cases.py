@@ -2,8 +2,9 @@
 
 import pytest
 
+from tests.search.test_reductions import compare_model
 from tests.support.cases import list_mismatches
-from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT
+from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_path
 
 CASES_DIRECTORY = REPOSITORY_ROOT / "tests" / "cases"
 # Only the solver and the rules decide these.
@@ -57,3 +58,12 @@ def test_a_narrow_case_holds(path, name):
 @pytest.mark.parametrize("path", UNREDUCED_PATHS, ids=get_case_id)
 def test_a_narrow_case_holds_without_reductions(path):
     assert list_mismatches(path, use_rules=False, use_reductions=False) == []
+
+
+@pytest.mark.parametrize("path", sorted({*NARROW_PATHS} - {*UNREDUCED_PATHS}), ids=get_case_id)
+def test_reductions_keep_the_findings_of_a_large_case_at_smaller_bounds(path):
+    model = load_path(path).model
+    assert compare_model(model, {"inputs": 1, "redeliveries": 0}, 3) > 0
+    # Its violation needs one input. The interpreter's baseline for a trace of two takes minutes.
+    if path.stem != "sweeper_double_books":
+        assert compare_model(model, {"retries": 0, "redeliveries": 0}, 3) > 0

@@ -184,27 +184,44 @@ class Mysql(Engine):
         """Move the statements of each serializable transaction to just before its last command.
 
         MySQL takes no snapshot at that level, but locks every row that it reads, so they have the
-        same results there. The language describes the level by a snapshot. Moving an append
-        would change which row is newest, so a transaction with one counts as `read_committed`.
+        same results there. The language describes the level by a snapshot, and does not model the
+        order of overlapping appends at it. Only if the move changes that order, the transactions
+        with an append count as `read_committed`.
         """
-        schedule = schedule._replace(units=tuple(map(_weaken_appending_unit, schedule.units)))
-        units = schedule.all_units
-        last_indexes = {each.unit_index: each.command_index for each in history}
-        reordered, deferred = [], {}
-        for each in history:
-            unit = units[each.unit_index]
-            if each.command_index == last_indexes[each.unit_index]:
-                reordered += [*deferred.pop(each.unit_index, ()), each]
-            elif unit.isolation == "serializable" and unit.commands[each.command_index].table:
-                deferred.setdefault(each.unit_index, []).append(each)
-            else:
-                reordered.append(each)
-        return schedule, reordered
+        if _list_appends(schedule, _defer_serializable_statements(schedule, history)) != (
+            _list_appends(schedule, history)
+        ):
+            schedule = schedule._replace(units=tuple(map(_weaken_appending_unit, schedule.units)))
+        return schedule, _defer_serializable_statements(schedule, history)
 
     def _try_to_connect(self, process, directory):
         assert process.poll() is None, (directory / "error.log").read_text()
         with contextlib.suppress(pymysql.OperationalError):
             return self.connect(database=None)
+
+
+def _defer_serializable_statements(schedule, history):
+    units = schedule.all_units
+    last_indexes = {each.unit_index: each.command_index for each in history}
+    reordered, deferred = [], {}
+    for each in history:
+        unit = units[each.unit_index]
+        if each.command_index == last_indexes[each.unit_index]:
+            reordered += [*deferred.pop(each.unit_index, ()), each]
+        elif unit.isolation == "serializable" and unit.commands[each.command_index].table:
+            deferred.setdefault(each.unit_index, []).append(each)
+        else:
+            reordered.append(each)
+    return reordered
+
+
+def _list_appends(schedule, history):
+    """Return the observations of appends, by their key and then in the order of `history`."""
+    commands = {
+        each: schedule.all_units[each.unit_index].commands[each.command_index] for each in history
+    }
+    appends = (each for each in history if commands[each][:2] == ("insert", "history"))
+    return sorted(appends, key=lambda each: commands[each].number)
 
 
 def _weaken_appending_unit(unit):

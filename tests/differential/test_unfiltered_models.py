@@ -20,6 +20,7 @@ from tests.support.random_models import apply_random_edit, generate_random_model
 from tests.support.random_slices import list_seed_batches
 
 LOW_LIMITS = SearchLimits(3_000, 100_000, 10_000_000, ends_search=True)
+SMALLEST_BOUNDS_LIMITS = replace(LOW_LIMITS, leaf_count=100_000, state_count=20_000_000)
 LIMIT_NAMES = ("FULL", "_SMALL_TRIAL", "_DEFAULT", "_DISPROVEN", "_LONGER_LIST")
 # Tried in this order. Only the searches see them, so the checker still issues proofs.
 BOUNDS_OVERRIDES = (
@@ -27,6 +28,7 @@ BOUNDS_OVERRIDES = (
     {"inputs": 1},
     {"inputs": 1, "concurrency": 2, "retries": 1, "redeliveries": 0},
     {"inputs": 1, "concurrency": 1, "retries": 1, "redeliveries": 0},
+    {"inputs": 1, "concurrency": 1, "retries": 0, "redeliveries": 0},
 )
 
 
@@ -40,6 +42,8 @@ def generate_document(seed):
 
 def compare_at_bounds(check_property, seed, bounds_override):
     run_search, limits = layers.LayeredSearch.run_search, []
+    is_smallest = bounds_override == BOUNDS_OVERRIDES[-1]
+    search_limits = SMALLEST_BOUNDS_LIMITS if is_smallest else LOW_LIMITS
 
     def run_limited_search(search, slice_, *arguments):
         if limits:
@@ -59,7 +63,7 @@ def compare_at_bounds(check_property, seed, bounds_override):
 
     with pytest.MonkeyPatch.context() as patch:
         for name in LIMIT_NAMES:
-            patch.setattr(layers, f"{name}_LIMITS", LOW_LIMITS)
+            patch.setattr(layers, f"{name}_LIMITS", search_limits)
         patch.setattr(layers.LayeredSearch, "run_search", run_limited_search)
         for name in ("run_model", "check_task", "compute_proven_obligations"):
             function = functools.partial(call_within_limits, getattr(properties, name))

@@ -80,7 +80,11 @@ def list_solver_mismatches(path, **options):
 
 
 def draw_scenario(slice_, semantics, domain, rng):
-    """Return a scenario of `domain` with few distinct values, or `None` if it is not admissible."""
+    """Return a scenario of `domain` with few distinct values, or nothing if it is not admissible.
+
+    `ExecutionFormula` needs some tables to be empty. A second scenario has the rows that were drawn
+    for those, if it is admissible too.
+    """
     steps = [step for each in (slice_.operation, *slice_.peers) for step in iter_steps(each.steps)]
     nodes = iter_nodes(each for step in steps for each in get_expressions(step))
     literals = [node.value for node in nodes if isinstance(node, Constant)]
@@ -133,10 +137,14 @@ def draw_scenario(slice_, semantics, domain, rng):
     absent_rows = {table: None for each in domain.results for table, _ in each.inserts}
     # The interpreter's reads by prefix see only the rows that a scenario lists.
     absent_rows |= {step.table: None for step in steps if isinstance(step, PrefixRead)}
-    scenario = replace(scenario, initial_rows=scenario.initial_rows | absent_rows)
+    emptied = replace(scenario, initial_rows=scenario.initial_rows | absent_rows)
     has_invariant = any(table.invariant for table in slice_.tables.values())
     semantics = "must" if has_invariant else semantics
-    return scenario if find_scenario_error(slice_, scenario, semantics) is None else None
+    if find_scenario_error(slice_, emptied, semantics):
+        return []
+    if scenario == emptied or find_scenario_error(slice_, scenario, semantics):
+        return [emptied]
+    return [emptied, scenario]
 
 
 def iter_scenarios(slice_, semantics, list_index, rng):
@@ -182,7 +190,10 @@ def check_covered(slice_, summary, expected, context):
 
 def compare_with_interpreter(slice_, semantics, list_index, summary, rng, context):
     """Compare the proof `summary` with short executions, and the formula with random long ones."""
-    for scenario in iter_scenarios(slice_, semantics, list_index, rng):
+    for scenario, *populated_scenarios in iter_scenarios(slice_, semantics, list_index, rng):
+        for each in populated_scenarios:
+            record = explore_scenario(Interpreter(slice_, semantics, each), 0, STATE_LIMIT, True)
+            check_covered(slice_, summary, record.summary, context)
         interpreter = Interpreter(slice_, semantics, scenario)
         record = explore_scenario(interpreter, 0, STATE_LIMIT, True)
         check_covered(slice_, summary, record.summary, context)
