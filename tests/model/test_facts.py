@@ -278,5 +278,22 @@ def test_publish_order_is_checked_again_after_an_edit_of_its_sources(name, old, 
     assert [item.code for item in get_diagnostics(files, loader)] == ["contradictory-facts"]
 
 
+@pytest.mark.parametrize("name", ["b.yaml", "c.yaml"])
+def test_kafka_key_of_a_subscriber_must_include_that_of_its_topic(name):
+    preset = "{preset: {broker: kafka, key: order_id}}"
+    files = {
+        "a.yaml": "topics: {orders: {fields: {order_id: string, user: string}, identity: user}}\n"
+        "services: {shop: {operations: {bill: {subscribe: orders, steps: []}}}}",
+        "b.yaml": f"runtime: {{topics: {{orders: {preset}}}}}",
+        "c.yaml": f"runtime: {{operations: {{shop.bill: {preset}}}}}",
+    }
+    loader = ModelLoader()
+    load_files(files | {"c.yaml": files["c.yaml"].replace("order_id", "[user, order_id]")}, loader)
+    load_files(files, loader)
+    files[name] = files[name].replace("order_id", "user")
+    assert [item.code for item in get_diagnostics(files, loader)] == ["contradictory-facts"]
+    assert get_codes(files) == ["contradictory-facts"]
+
+
 def test_formatted_key_can_be_declared():
     assert load_entry("topics", f"{{ordering: {format_fact_value(KEY)}}}") == {"ordering": KEY}

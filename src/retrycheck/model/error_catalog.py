@@ -126,7 +126,8 @@ ERROR_CATALOG: dict[ErrorCode, ErrorEntry] = {
         "Correct the name. If they are two pools, list the first in `runtime.pools` as `name: {}`.",
     ),
     "contradictory-facts": ErrorEntry(
-        "A fact contradicts a preset, or `publish_order` contradicts the `ordering` of an outbox.",
+        "A fact contradicts a preset, a subscriber's preset lacks the `key` of its topic's, "
+        "or `publish_order` contradicts the `ordering` of an outbox.",
         "Remove or correct one of them. A fact may only fill in what a preset leaves open.",
     ),
     "inapplicable-fact": ErrorEntry(

@@ -9,7 +9,7 @@ from retrycheck.model.compiler.runtime import CompiledRuntime, Subject
 from retrycheck.model.declarations import Message
 from retrycheck.model.errors import format_location
 from retrycheck.model.facts import FACTS, format_fact_value
-from retrycheck.model.linking.fact_groups import PRESET_KEY, FactGroup
+from retrycheck.model.linking.fact_groups import PRESET_KEY, FactGroup, find_preset
 from retrycheck.model.linking.interfaces import ServiceInterface, get_export_key
 from retrycheck.model.presets import expand_preset
 from retrycheck.model.syntax.reader import NodeReader
@@ -27,6 +27,7 @@ class FactChecker:
     interfaces: Mapping[str, ServiceInterface]
     importers: Mapping[str, frozenset[str]]
     facts: Mapping[FactPath, FactValue]
+    groups: Mapping[str, FactGroup]
 
     def check_section(self, section: CompiledRuntime) -> None:
         """Report what `section` names and the model lacks, and each fact that cannot hold."""
@@ -58,6 +59,7 @@ class FactChecker:
         if subject.fields:
             topic = self.imports.exports.get(get_export_key("topic", signature.topic or ""))
             self._check_fields(name, subject, topic.topic if topic else signature.input)
+            self._check_partition_key(name, subject, signature.topic or "")
         if signature.kind == "poller":
             for attribute, location in subject.attributes.items():
                 definition = FACTS.get(("operations", attribute))
@@ -73,6 +75,20 @@ class FactChecker:
                 hint = "remove `early_inputs`; no input of this operation counts as early"
                 location = subject.attributes["early_inputs"]
                 self.reader.report(location, "inapplicable-fact", message, hint)
+
+    def _check_partition_key(self, name: str, subject: Subject, topic: str) -> None:
+        """Inputs with one key share a consumer only if that key determines their partition."""
+        own = find_preset(self.groups, "operations", name)
+        shared = find_preset(self.groups, "topics", topic)
+        if PRESET_KEY not in subject.attributes or own is None or shared is None:
+            return
+        if own.key and own.broker == shared.broker and not set(shared.key) <= set(own.key):
+            message = (
+                f"`{name}` has the partition key `{', '.join(own.key)}`, but the preset of its "
+                f"topic `{topic}` has `{', '.join(shared.key)}`"
+            )
+            hint = "give both presets the `key` by which the topic is partitioned"
+            self.reader.report(subject.attributes[PRESET_KEY], "contradictory-facts", message, hint)
 
     def _check_publish_order(self, topic: str, location: Location) -> None:
         sources = sorted(

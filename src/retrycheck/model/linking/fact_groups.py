@@ -5,7 +5,7 @@ not depend on how facts are spread over files, and their keys sort as their path
 """
 
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 from retrycheck.model.facts import FACTS
 from retrycheck.model.hashing import freeze_preset
@@ -43,10 +43,18 @@ class FactGroup(Value, frozen=True, array_like=True):
 def split_groups(declared: DeclaredFacts) -> dict[str, FactGroup]:
     groups: defaultdict[str, DeclaredFacts] = defaultdict(dict)
     for path, value in declared.items():
-        section, name, _ = path
-        prefix, dot, _ = name.partition(".")
-        groups[f"{section} {prefix}{dot}"][path] = value
+        groups[_get_group_key(*path[:2])][path] = value
     return {key: _build_group(entries) for key, entries in groups.items()}
+
+
+def find_preset(groups: Mapping[str, FactGroup], section: str, name: str) -> Preset | None:
+    group = groups.get(_get_group_key(section, name))
+    return None if group is None else group.presets.get((section, name, PRESET_KEY))
+
+
+def _get_group_key(section: str, name: str) -> str:
+    prefix, dot, _ = name.partition(".")
+    return f"{section} {prefix}{dot}"
 
 
 def join_groups(parts: Iterable[FactGroup]) -> FactGroup:

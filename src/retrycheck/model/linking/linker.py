@@ -26,6 +26,7 @@ from retrycheck.model.errors import Diagnostic, InvalidModelError, build_limit_e
 from retrycheck.model.hashing import compute_frozen_digest
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.linking.fact_checks import FactChecker
+from retrycheck.model.linking.fact_groups import find_preset
 from retrycheck.model.linking.fact_index import FactIndex, PoolIndex, update_facts, update_pools
 from retrycheck.model.linking.indexes import (
     Index,
@@ -348,10 +349,12 @@ class Linker:
         new.facts = update_facts(reader, old.facts, removed, added)
         outboxes = (name for section in (*removed, *added) for name in section.subjects["outboxes"])
         senders = {*edited_services, *map(get_service_name, outboxes)}
-        keys = {*changed_keys, *self._iter_receiver_keys(senders)}
+        keys = {*changed_keys, *self._iter_receiver_keys(senders), *self._iter_consumer_keys(added)}
         users = [section for key in keys for section in new.runtime_users.get(key, ())]
         imports = self._build_imports(new.exports)
-        checker = FactChecker(reader, imports, new.interfaces, new.importers, new.facts.facts)
+        checker = FactChecker(
+            reader, imports, new.interfaces, new.importers, new.facts.facts, new.facts.groups
+        )
         sections = {id(section): section for section in (*added, *users)}
         for section in sorted(sections.values(), key=lambda section: section.location):
             checker.check_section(section)
@@ -369,6 +372,16 @@ class Linker:
                 for topic in interface.sources:
                     if ("topics", topic, "publish_order") in self._new.facts.facts:
                         yield get_export_key("topic", topic)
+
+    def _iter_consumer_keys(self, sections: Iterable[CompiledRuntime]) -> Iterator[str]:
+        """Yield the keys of the services that use a topic whose preset `sections` change."""
+        for topic in (name for section in sections for name in section.subjects["topics"]):
+            old, new = (
+                find_preset(s.facts.groups, "topics", topic) for s in (self._old, self._new)
+            )
+            if old != new:
+                services = self._new.importers.get(get_export_key("topic", topic), ())
+                yield from map(get_service_key, services)
 
     def _link_sections(self, parts: list[Part]) -> list[CompiledRuntime]:
         return [
