@@ -194,11 +194,25 @@ def _are_all_blocked(machine: Machine, unsettled: int, unstarted: int, failed: i
 
 
 @compiled
+def _get_operation_bit(machine: Machine, input_index: int) -> int:
+    """Return the bit of the input's operation among the continuations, or 0 for any other.
+
+    Those from the 63rd on share a bit. That can only add a violation, which a replay then rejects.
+    """
+    operations, position = machine.model.operations, 0
+    operation_index = machine.scenario.inputs[input_index].operation
+    for index in range(operation_index):
+        if operations[index].capacity > 0:
+            position += 1
+    return 1 << min(position, 62) if operations[operation_index].capacity > 0 else 0
+
+
+@compiled
 def _includes_completing_input(machine: Machine, inputs: int) -> bool:
     """A subscriber's continuation that returns in no baseline waits for something else."""
     scenario = machine.scenario
     for index in range(scenario.input_count):
-        can_return = has_bit(scenario.returning_operations, scenario.inputs[index].operation)
+        can_return = scenario.returning_operations & _get_operation_bit(machine, index) != 0
         if has_bit(inputs, index) and (
             index < scenario.root_count or is_poller(machine, index) or can_return
         ):
@@ -372,9 +386,8 @@ def _is_complete(machine: Machine) -> bool:
         returned_inputs = read_inputs(machine, CellKind.RETURNED_INPUTS)
         incomplete_inputs |= _find_inputs(machine, Delivery.IS_STARTED) & ~returned_inputs & ~roots
         for index in range(scenario.input_count):
-            scenario.returning_operations |= (
-                has_bit(returned_inputs, index) << scenario.inputs[index].operation
-            )
+            if has_bit(returned_inputs, index):
+                scenario.returning_operations |= _get_operation_bit(machine, index)
     is_excluded = is_abandoned(machine) or read_cell(machine, scenario.paused_cell) != NULL
     if scenario.copy_inputs != 0:
         is_excluded |= (
