@@ -130,11 +130,14 @@ class MayLoop:
         is_cheap = self._slice.bounds == Bounds() and not (
             self._search.is_wide or _has_poller(self._slice)
         )
-        # `count_needed_inputs` only estimates, so a setup input is added wherever that is cheap.
         needed_count = int(is_cheap)
         if not is_loss:
             input_count = count_needed_inputs(self._slice, trace, self._collector.is_open)
-            needed_count = max(needed_count, input_count - self._slice.bounds.inputs)
+            # That count is an estimate, so only a search with a further input refutes a violation.
+            # Only a search with setup inputs has the rows that other operations write.
+            has_foreign_rows = open_foreign_tables(self._slice).tables != self._slice.tables
+            input_count = max(input_count, Bounds().inputs + 1)
+            needed_count = max(int(has_foreign_rows), input_count - self._slice.bounds.inputs)
         needs_relaxation = (not count or self._has_unreached_step) and self._needs_relaxation(
             *declared
         )

@@ -25,8 +25,19 @@ from retrycheck.model.expressions import (
     Unary,
 )
 from retrycheck.model.lists import remove_position
-from retrycheck.model.steps import Call, Let, Lookup, Read, Step, Write, iter_steps
-from retrycheck.plan.footprints import get_input_channel, iter_assignments
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Let,
+    Lookup,
+    Read,
+    Step,
+    TableStatement,
+    Write,
+    get_step_target,
+    iter_steps,
+)
+from retrycheck.plan.footprints import collect_input_fields, get_input_channel, iter_assignments
 
 KeyRelation = Literal["disjoint", "unrelated", "overlapping"]
 _RELATIONS: tuple[KeyRelation, ...] = ("disjoint", "unrelated", "overlapping")
@@ -72,6 +83,30 @@ class KeyAnalysis:
                         assignments[step.table, column].append((operation, value))
         return assignments
 
+    @functools.cached_property
+    def _entity_fields(self) -> set[tuple[str, str]]:
+        """The operations and fields that name a row or a call which one of them does not create.
+
+        Such a field identifies an entity, whatever its name.
+        """
+        users: dict[tuple[str, str], set[str]] = defaultdict(set)
+        creators: dict[tuple[str, str], set[str]] = defaultdict(set)
+        for operation in self._operations:
+            for step in iter_steps(operation.steps):
+                if isinstance(step, TableStatement | Call | Lookup):
+                    for field in collect_input_fields(step.key).intersection(
+                        operation.input.identity
+                    ):
+                        users[get_step_target(step), field].add(operation.name)
+                        if isinstance(step, Insert | Call) or operation.poll:
+                            creators[get_step_target(step), field].add(operation.name)
+        return {
+            (name, key[1])
+            for key, names in users.items()
+            if names != creators[key]
+            for name in names
+        }
+
     def _iter_origins(
         self,
         operation: Operation,
@@ -89,6 +124,7 @@ class KeyAnalysis:
                 yield from self._iter_column_origins(operation.poll.table, name, visited)
             case InputField(name):
                 is_scoped = is_scoped_field(name, operation.input.identity)
+                is_scoped = is_scoped and (operation.name, name) not in self._entity_fields
                 scope = f" of {get_input_channel(operation)}" if is_scoped else ""
                 yield Origin("source", f"field {remove_position(name)}{scope}")
             case RowColumn(name):

@@ -107,7 +107,10 @@ class LateTransitions:
         self, profile: ServiceProfile, first: Stage, send: Call | Publish
     ) -> Iterator[Hazard]:
         """An operation of the chain is no rival, and one that reacts to the rival settles it."""
-        chains, conflicts = self._chains, self._list_peer_conflicts(profile, first.name)
+        chains, peers = self._chains, _list_peer_writers(profile, first.name)
+        if not any(chains.return_paths.collect_operations(first.name, name) for name in peers):
+            return
+        conflicts = self._list_peer_conflicts(profile, first.name)
         paths = {
             name: frozenset(chains.return_paths.collect_operations(first.name, name))
             for name in {write.stage.name for each in conflicts for write in each[:2]}
@@ -160,8 +163,9 @@ class LateTransitions:
     def _list_peer_conflicts(self, profile: ServiceProfile, name: str) -> list[StatusConflict]:
         """Return the conflicts of other operations on the tables of the operation `name`."""
         tables = profile.footprints[name].accessed_tables
-        writers = {writer for table in tables for writer in list_writers(profile, table)}
-        conflicts = (c for writer in sorted(writers - {name}) for c in self._list_conflicts(writer))
+        conflicts = (
+            c for peer in _list_peer_writers(profile, name) for c in self._list_conflicts(peer)
+        )
         return [conflict for conflict in conflicts if conflict.transition.step.table in tables]
 
     def _iter_reached_conflicts(self, stage: Stage) -> Iterator[StatusConflict]:
@@ -257,6 +261,11 @@ class LateTransitions:
                 ):
                     return True
         return False
+
+
+def _list_peer_writers(profile: ServiceProfile, name: str) -> list[str]:
+    tables = profile.footprints[name].accessed_tables
+    return sorted({writer for table in tables for writer in list_writers(profile, table)} - {name})
 
 
 def _awaits_transition(first: Stage, work: Step, conflict: StatusConflict) -> bool:

@@ -129,7 +129,10 @@ class CellPlanner:
         def is_target(other: CellValue) -> bool:
             return other == value or (other == Marker.UNKNOWN and value != Marker.ABSENT)
 
-        if any(map(is_target, starts)):
+        # Only an `optional` column is known to start as `null`.
+        column = self._slice.tables[cell.table].columns.get(cell.column or "")
+        needs_write = value == Constant(None) and column is not None and not column.optional
+        if value in starts or (not needs_write and any(map(is_target, starts))):
             return Plan()
         paths = (path for start in starts for path in self.iter_paths(cell, start, visited))
         plans = (self.list_plans(path, visited)[0] for path in paths if is_target(path[-1].target))
