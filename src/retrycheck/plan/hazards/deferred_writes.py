@@ -292,7 +292,8 @@ class _Race:
             return (
                 f"which {later.stage.name} changes only later, so another input can pass the same "
                 f"test, and both do their work on {work}. Change it in the statement that tests "
-                "it, or claim it with a conditional write and do that work only if it matched."
+                "it, or claim it with a conditional write and do that work only if it matched. If "
+                f"a miss leads to undoing that work, model that as a step on {work} too."
             )
         return None
 
