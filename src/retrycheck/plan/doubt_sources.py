@@ -49,7 +49,7 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
         and len(publishers := profile.senders.get(channel, [])) == 1
         # Its own messages need a first one, so a sole publisher that subscribes has another source.
         and publishers != [name]
-        and relations.facts.get(("operations", name, "early_inputs")) == "excluded"
+        and relations.facts.get(("operations", name, "early_inputs")) != "possible"
         and list(relations.sending_services[channel]) == [service]
     ):
         yield Doubt(name, "follows_publish", channel.name, publishers[0])

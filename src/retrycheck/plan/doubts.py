@@ -105,7 +105,8 @@ def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
             if _is_delivered_before_publish(doubt, segment):
                 return (
                     f"But the message arrives before {subject}, its only publisher, has sent it. "
-                    f"Let {doubt.operation} `fail` until the rows of the publisher exist."
+                    f"Let {doubt.operation} `fail` until the rows of the publisher exist. If "
+                    "messages have another source, declare its `early_inputs` as `possible`."
                 )
         case "upserts_row":
             if segment.violation.target == target and segment.violation.code in _CHOICE_CODES:
