@@ -131,12 +131,20 @@ class ExpressionParser:
 
     def _is_phrase(self, tokens: tuple[Token, ...]) -> bool:
         """Return whether `tokens` are plain words, such as `payment received`."""
-        return len(tokens) > 1 and all(
-            token.kind == "word"
-            and "." not in token.text
-            and normalize_word(token.text).partition(".")[0] not in ("input", "row", "exists", "()")
-            and token.text not in self._scope.let_names
-            for token in tokens
+        text = normalize_word("".join(token.text for token in tokens))
+        has_call = (
+            any(f"{name}(" in text for name in ("fresh", "expired", "exists")) or "()" in text
+        )
+        return (
+            len(tokens) > 1
+            and not has_call
+            and all(
+                token.kind == "word"
+                and "." not in token.text
+                and normalize_word(token.text).partition(".")[0] not in ("input", "row", "exists")
+                and token.text not in self._scope.let_names
+                for token in tokens
+            )
         )
 
     def _parse_binary(self, minimum_precedence: int, depth: int) -> Term:

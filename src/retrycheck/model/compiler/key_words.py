@@ -14,7 +14,7 @@ _GENERATOR = (
     r"uuid|guid|ulid|cuid|ksuid|nanoid|nonce|random|rand|now|timestamp|time"
     r"|(?:new|gen|generated?|fresh)[ _-]?id"
 )
-_QUALIFIER = r"new|generated?|gen|get|current|random|utc|date|millis|hex|id|key|[v\d _-]"
+_QUALIFIER = r"new|generated?|gen|get|fresh|current|random|utc|date|millis|hex|id|key|[v\d _-]"
 _GENERATED_VALUE_PATTERN = re.compile(
     rf"(?:{_QUALIFIER})*(?:{_GENERATOR})(?:{_QUALIFIER})*", re.IGNORECASE
 )

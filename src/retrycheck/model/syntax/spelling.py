@@ -24,7 +24,8 @@ def normalize_word(word: str) -> str:
     """Return `word` without invisible characters, and with ASCII for its typographic variants."""
     replacements = {"Cf": "", "Pd": "-"}
     text = unicodedata.normalize("NFKC", word).replace("\N{IDEOGRAPHIC FULL STOP}", ".")
-    return "".join(replacements.get(unicodedata.category(each), each) for each in text)
+    visible = (each for each in text if "VARIATION SELECTOR" not in unicodedata.name(each, ""))
+    return "".join(replacements.get(unicodedata.category(each), each) for each in visible)
 
 
 def is_misspelling(word: str, name: str) -> bool:
