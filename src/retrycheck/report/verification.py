@@ -86,7 +86,14 @@ def _replay_segment(
         input_constraints=segment.goal.input_constraints | slice_.goal.input_constraints,
     )
     slice_ = replace(slice_, goal=goal)
-    replayed = replay_trace(slice_, semantics, extend_trace(slice_, segment.trace))
+    trace = extend_trace(slice_, segment.trace)
+    try:
+        replayed = replay_trace(slice_, semantics, trace)
+    except ReplayError:
+        if semantics == "must" or all(action.kind != "stale" for action in trace.actions):
+            raise
+        # An unconfirmed finding has a must trace, whose `stale` action may does not need or offer.
+        replayed = replay_trace(slice_, "must", trace)
     if is_comparable and replayed != segment:
         # A check describes only what its reduced slice holds.
         reduced = replay_trace(reduce_slice(slice_), semantics, segment.trace)
