@@ -152,7 +152,7 @@ def _iter_merged_sends(relations: Relations, profile: ServiceProfile) -> Iterato
     for name in {name for names in profile.senders.values() for name in names}:
         for send, field in iter_omitted_fields(profile.service.operations[name], get_message):
             channel = get_output_channel(send)
-            if needs_own_effect(send, get_message(channel), _iter_receivers(relations, channel)):
+            if needs_own_effect(send, get_message, lambda each: _iter_receivers(relations, each)):
                 yield get_premise("separates_inputs", channel, field, name)
 
 

@@ -62,21 +62,43 @@ def can_merge_inputs(slice_: Slice) -> bool:
 
 
 def needs_own_effect(
-    send: Publish | Call, message: Message, receivers: Iterable[Operation]
+    send: Publish | Call,
+    get_sent_message: Callable[[Channel], Message],
+    iter_receivers: Callable[[Channel], Iterable[Operation]],
 ) -> bool:
-    """Tell whether `send` is `required`, its identity has an amount, or a receiver counts that."""
+    """Tell whether `send` is `required`, its identity has an amount, or a receiver counts that.
+
+    A receiver that passes the whole identity on stands for its own receivers.
+    """
+    message = get_sent_message(get_output_channel(send))
     if send.required or any(
         message.fields[name].kind == "int" and not isinstance(send.values[name], Constant)
         for name in message.identity
     ):
         return True
-    identity = set(map(InputField, message.identity))
+    pending = [(get_output_channel(send), frozenset(map(InputField, message.identity)))]
+    for channel, identity in pending:
+        for receiver in iter_receivers(channel):
+            if _counts_identity(receiver, identity):
+                return True
+            for step in filter(is_send, iter_steps(receiver.steps)):
+                target = get_output_channel(step)
+                names = get_sent_message(target).identity
+                passed = {
+                    name: step.values[name] for name in names if step.values[name] in identity
+                }
+                hop = target, frozenset(map(InputField, passed))
+                if identity == set(passed.values()) and not step.bookkeeping and hop not in pending:
+                    pending.append(hop)
+    return False
+
+
+def _counts_identity(receiver: Operation, identity: frozenset[InputField]) -> bool:
     return any(
         isinstance(value, Binary)
         and value.left == RowColumn(column)
         and len(step.assignments or ()) == 1
         and identity <= set(step.key)
-        for receiver in receivers
         for step in iter_steps(receiver.steps)
         if isinstance(step, Insert | Update) and not step.bookkeeping
         for column, value in (step.assignments or {}).items()

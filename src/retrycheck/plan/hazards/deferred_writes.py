@@ -11,6 +11,7 @@ from collections.abc import Iterator, Mapping
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import (
     Call,
+    Fail,
     Publish,
     Step,
     Write,
@@ -31,6 +32,7 @@ from retrycheck.plan.hazards.chains import (
 from retrycheck.plan.hazards.handoffs import Source, create_source, list_writers
 from retrycheck.plan.hazards.missed_writes import find_conditional_steps
 from retrycheck.plan.hazards.preconditions import OTHER_VALUE, Condition, Subject, get_written_value
+from retrycheck.plan.hazards.status_conflicts import admits_status
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.schema.requirements import get_service_name
 
@@ -96,7 +98,7 @@ class _Race:
             if get_service_name(later.cell.table) != get_service_name(cell.table):
                 continue
             if not is_same_cell(later.cell, cell):
-                race = self._describe_write_skew(later)
+                race = self._describe_write_skew(later) or self._describe_lost_credit(later)
             elif self._is_sent:
                 race = self._describe_lost_update(later) or self._describe_second_debit(later)
             else:
@@ -371,6 +373,34 @@ class _Race:
             f"which {later.stage.name} subtracts only later, so another input can send the same "
             "amount. Subtract or reserve it in the transaction that reads it."
         )
+
+    def _describe_lost_credit(self, later: StageWrite) -> str | None:
+        """The first stage has taken an amount that `later` adds only if the test still passes."""
+        stage = later.stage
+        if (
+            self._is_sent
+            or later.sign != "+"
+            or not later.has_test(self._cell)
+            or not any(w.sign == "-" for w in self._source.chains.list_writes(self._first.name))
+        ):
+            return None
+        cell = later.write.cell._replace(column=self._cell.column)
+        for change in self._changes:
+            if (
+                not admits_status(stage, later.step, cell, change.value)
+                and not self._collect_undone_targets(later)
+                and not any(
+                    (is_marked_as_work(step) or isinstance(step, Fail))
+                    and admits_status(stage, step, cell, change.value)
+                    for step in stage.analysis.flow.steps
+                )
+            ):
+                return (
+                    f"and {change.stage.name} can change that before {stage.name} adds the amount "
+                    "that it has subtracted, which is then lost. Return the amount if that write "
+                    "misses."
+                )
+        return None
 
     def _describe_write_skew(self, later: StageWrite) -> str | None:
         cell = self._cell

@@ -31,6 +31,7 @@ from retrycheck.plan.hazards.status_conflicts import (
     admits_status,
     has_handler,
     interrupts_claim,
+    is_requeue,
     list_enabled_steps,
     list_reactions,
     list_status_conflicts,
@@ -219,7 +220,11 @@ class LateTransitions:
         transition, change, _ = conflict
         if effect is None or not _can_intervene(first, work, conflict):
             return
-        if self._can_undo(conflict, effect) or interrupts_claim(self._chains, first, conflict):
+        if (
+            self._can_undo(conflict, effect)
+            or interrupts_claim(self._chains, first, conflict)
+            or is_requeue(self._chains, conflict)
+        ):
             return
         cell, target = transition.cell, get_step_target(work)
         is_own = transition.stage.name == first.name

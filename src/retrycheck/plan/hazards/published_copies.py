@@ -12,6 +12,7 @@ from retrycheck.plan.footprints import Channel
 from retrycheck.plan.hazards.cell_accesses import Cell, can_share_row
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.delivery_order import check_delivery_order
+from retrycheck.plan.hazards.effects import admits_claims
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.hazards.projections import iter_sent_cells
@@ -62,15 +63,30 @@ def _iter_sources(chains: Chains, copy: StageWrite) -> Iterator[_Source]:
     relations = chains.relations
     channel = Channel(copy.stage.analysis.operation.topic or "", is_topic=True)
     assert isinstance(copy.write.value, InputField)
-    for feeder in relations.feeders.get(channel, ()):
-        stage = chains.get_first_stage(feeder.operation)
-        flow = stage.analysis.flow
-        for publish in flow.steps:
-            if isinstance(publish, Publish) and publish.topic == channel.name:
-                parts = (part for part in copy.cell.key if isinstance(part, InputField))
-                key = {flow.resolve_value(publish.values[part.name]) for part in parts}
-                for source in _iter_stored_cells(chains, stage, publish, copy.write.value.name):
-                    yield from [source] * (set(source.cell.key) == key)
+    stages = (chains.get_first_stage(each.operation) for each in relations.feeders.get(channel, ()))
+    publishes = [
+        (stage, step)
+        for stage in stages
+        for step in stage.analysis.flow.steps
+        if isinstance(step, Publish) and step.topic == channel.name
+    ]
+    for stage, publish in publishes:
+        parts = (part for part in copy.cell.key if isinstance(part, InputField))
+        key = {stage.analysis.flow.resolve_value(publish.values[part.name]) for part in parts}
+        for source in _iter_stored_cells(chains, stage, publish, copy.write.value.name):
+            if set(source.cell.key) == key and (len(publishes) > 1 or _can_repeat(chains, source)):
+                yield source
+
+
+def _can_repeat(chains: Chains, source: _Source) -> bool:
+    """Tell whether a second input of the operation can write the cell of `source` again."""
+    stage, publish, _, cell = source
+    writes = (each for each in chains.list_writes(stage.name) if each.cell == cell)
+    operation = stage.analysis.operation
+    return bool(operation.poll) or (
+        can_share_row(operation.input.identity, cell, cell)
+        and any(admits_claims(stage, publish, cell, write) for write in writes)
+    )
 
 
 def _iter_stored_cells(

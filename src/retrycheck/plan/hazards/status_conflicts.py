@@ -8,6 +8,7 @@ from retrycheck.model.steps import Delete, Read, Step, Update
 from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
 from retrycheck.plan.hazards.cell_accesses import Cell, can_overlap
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
+from retrycheck.plan.hazards.effects import is_irreversible
 from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
@@ -100,6 +101,31 @@ def interrupts_claim(chains: Chains, first: Stage, conflict: StatusConflict) -> 
         for claim in chains.list_writes(first.name)
         if can_overlap(claim.cell, change.cell) and claim.value == status
         for earlier in _list_admitted_statuses(chains, claim)
+    )
+
+
+def is_requeue(chains: Chains, conflict: StatusConflict) -> bool:
+    """Tell whether a worker takes the rival's status up again, and nothing else can end it."""
+    transition, change, status = conflict
+    profile = chains.relations.profiles[get_service_name(change.stage.name)]
+    successors = [
+        write
+        for name in list_writers(profile, change.cell.table)
+        for write in chains.list_writes(name)
+        if can_overlap(write.cell, change.cell) and write.value != change.value
+        if _can_follow(write, change.value)
+    ]
+    workers = {
+        write.stage.name
+        for write in successors
+        if write.value == status
+        and (write.stage.analysis.operation.poll or write.stage.name == transition.stage.name)
+    }
+    steps = (step for step in change.stage.analysis.flow.steps if step is not change.step)
+    return (
+        bool(workers)
+        and all(write.stage.name in workers for write in successors)
+        and not any(is_irreversible(chains.relations, change.stage, step) for step in steps)
     )
 
 
