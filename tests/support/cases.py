@@ -51,6 +51,7 @@ def list_mismatches(path, seconds=600.0, **options):
         elif (
             actual.verdict not in ADMITTED_VERDICTS.get(verdict, (verdict,))
             or actual.cause in INCONCLUSIVE_CAUSES
+            or "A fault prevented" in actual.reason
         ):
             mismatches.append(
                 f"{name}: expected {verdict}, got {actual.verdict} by {actual.method}: "

@@ -9,26 +9,53 @@ from retrycheck.model.steps import (
     Step,
     TableStatement,
     Update,
-    Write,
     get_expressions,
     get_step_target,
 )
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
-from retrycheck.plan.footprints import is_send
+from retrycheck.plan.footprints import get_key, is_send
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
 from retrycheck.plan.hazards.cell_accesses import can_share_row
-from retrycheck.plan.hazards.chains import Chains, StageWrite
+from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.effects import get_deduplication_key, is_irreversible
 from retrycheck.plan.hazards.preconditions import OTHER_VALUE
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
 
 
 def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
     steps = profile.footprints[name].steps
-    if not any(isinstance(step, Update) and step.where for step in steps):
+    claims: list[tuple[Step, StageWrite]] = [
+        (c.step, c) for c in _iter_untested_claims(chains, name)
+    ]
+    for call in filter(is_marked_as_work, steps):
+        if isinstance(call, Call) and call.calls_operation and not call.compensates:
+            claims += (
+                (call, claim)
+                for callee in list_transitive_callees(chains.relations, call.target)
+                for claim in _iter_untested_claims(chains, callee)
+                if claim.is_increment
+            )
+    for entry, claim in claims:
+        stage = chains.get_first_stage(name)
+        for work in (each for each in steps if _is_separate_work(chains, stage, entry, each)):
+            if claim.is_increment or _can_await(stage.analysis.flow, work, entry):
+                target = get_step_target(work)
+                reason = (
+                    f"The update of {claim.cell.table}.{claim.cell.column} misses if another input "
+                    f"came first, and the work on {target} is done all the same. Do that work only "
+                    "if the update matched. If the work does not need it, bind the result with "
+                    "`as` and return it."
+                )
+                yield Hazard(name, "repeats_test", target, reason)
+
+
+def _iter_untested_claims(chains: Chains, name: str) -> Iterator[StageWrite]:
+    profile = chains.relations.profiles[get_service_name(name)]
+    operation, steps = profile.service.operations[name], profile.footprints[name].steps
+    if operation.poll or not any(isinstance(step, Update) and step.where for step in steps):
         return
-    operation = profile.service.operations[name]
     requirement = operation.requirements.get("idempotency")
     keys = [operation.input.identity, *([requirement.key] if requirement else ())]
     for claim in chains.list_writes(name):
@@ -36,21 +63,13 @@ def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> I
         if (
             isinstance(step, Update)
             and step.where
-            and not (step.bookkeeping or step.required or operation.poll)
+            and not (step.bookkeeping or step.required)
             and None not in cell.key
             and all(can_share_row(key, cell, cell) for key in keys)
             and _excludes_next_input(claim)
             and not _is_tested(claim)
         ):
-            for work in (each for each in steps if _is_separate_work(chains, claim, each)):
-                target = get_step_target(work)
-                reason = (
-                    f"Its update of {cell.table}.{cell.column} misses if another input came first, "
-                    f"and it does the work on {target} all the same. Do that work only if the "
-                    "update matched. If the work does not need it, bind the result with `as` and "
-                    "return it."
-                )
-                yield Hazard(name, "repeats_test", target, reason)
+            yield claim
 
 
 def _excludes_next_input(claim: StageWrite) -> bool:
@@ -91,15 +110,11 @@ def _runs_with(flow: DataFlow, update: Step, work: Step) -> bool:
     return all(flow.depends_on(work, each) or flow.depends_on(each, work) for each in branches)
 
 
-def _is_separate_work(chains: Chains, claim: StageWrite, step: Step) -> bool:
-    """Tell whether `step` does lasting work for each of two inputs that name the row of `claim`."""
-    stage, relations, flow = claim.stage, chains.relations, claim.stage.analysis.flow
-    if (
-        (isinstance(step, Write) and (step.table, step.key) == (claim.step.table, claim.step.key))
-        or not flow.can_both_run(step, claim.step)
-        or not (claim.is_increment or _can_await(flow, step, claim.step))
-        or not _runs_with(flow, claim.step, step)
-    ):
+def _is_separate_work(chains: Chains, stage: Stage, entry: Step, step: Step) -> bool:
+    """Tell whether `step` does lasting work for each of two inputs that compete in `entry`."""
+    relations, flow = chains.relations, stage.analysis.flow
+    is_same_target = all(get(step) == get(entry) for get in (get_step_target, get_key))
+    if is_same_target or not flow.can_both_run(step, entry) or not _runs_with(flow, entry, step):
         return False
     if isinstance(step, Call) and step.calls_operation:
         callees = map(chains.get_first_stage, list_transitive_callees(relations, step.target))
@@ -110,5 +125,5 @@ def _is_separate_work(chains: Chains, claim: StageWrite, step: Step) -> bool:
     ):
         return is_irreversible(relations, stage, step)
     key = get_deduplication_key(relations, step)
-    row_fields = stage.collect_origins(claim.step.key)
+    row_fields = stage.collect_origins(get_key(entry))
     return is_marked_as_work(step) and not stage.collect_origins(key) <= row_fields

@@ -84,7 +84,9 @@ class LateTransitions:
                 and self._follows_success(first, call, write)
                 and not has_handler(conflict, call.index)
             ):
-                yield from self._check_conflict(first, call, self._find_call(first, call), conflict)
+                yield from self._check_conflict(
+                    first, call, self._find_effect(first, call), conflict
+                )
 
     def _iter_callee_transitions(self, first: Stage, call: Call) -> Iterator[Hazard]:
         flow = first.analysis.flow
@@ -101,7 +103,7 @@ class LateTransitions:
                     if self._follows_success(first, call, later) and not (
                         has_handler(conflict) or (is_tested and is_reported)
                     ):
-                        effect = self._find_call(first, call)
+                        effect = self._find_effect(first, call)
                         yield from self._check_conflict(first, call, effect, conflict)
 
     def _iter_dropped_replies(
@@ -176,12 +178,12 @@ class LateTransitions:
                 cell = stage.translate_cell(transition.cell)
                 yield conflict._replace(transition=transition._replace(cell=cell))
 
-    def _find_call(self, first: Stage, call: Call) -> _Effect | None:
-        """Return the irreversible work that `call` is, or that its callees do."""
-        effects = [_Effect(first, call)]
-        if call.calls_operation:
-            callees = frozenset(list_transitive_callees(self._relations, call.target))
-            stages = self._chains.list_stages(first, [call], callees, False)
+    def _find_effect(self, first: Stage, work: Step) -> _Effect | None:
+        """Return the irreversible work that `work` is, or that its callees do."""
+        effects = [_Effect(first, work)]
+        if isinstance(work, Call) and work.calls_operation and first.can_run(work):
+            callees = frozenset(list_transitive_callees(self._relations, work.target))
+            stages = self._chains.list_stages(first, [work], callees, False)
             effects = [_Effect(s, step) for s in stages for step in s.analysis.flow.steps]
         return next(filter(self._can_apply, effects), None)
 
@@ -190,8 +192,12 @@ class LateTransitions:
         for stage in self._chains.list_stages(first, [send], path, False):
             steps = stage.analysis.flow.steps
             replies = [s for s in steps if is_send(s) and self._chains.feeds_any(stage, s, path)]
-            for effect in filter(self._can_apply, (_Effect(stage, step) for step in steps)):
-                if any(self._follows_success(*effect, reply) for reply in replies):
+            for step in filter(is_marked_as_work, steps if replies else ()):
+                if (
+                    isinstance(step, Call | Write)
+                    and any(self._follows_success(stage, step, reply) for reply in replies)
+                    and (effect := self._find_effect(stage, step))
+                ):
                     return effect
         return None
 

@@ -3,8 +3,9 @@
 from collections.abc import Iterator
 
 from retrycheck.model.expressions import InputField
-from retrycheck.model.steps import Read, Step, get_step_target
-from retrycheck.plan.data_flows import Use, is_marked_as_work
+from retrycheck.model.steps import Step, get_expressions, get_step_target
+from retrycheck.plan.data_flows import is_marked_as_work
+from retrycheck.plan.footprints import Channel
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
 from retrycheck.plan.hazards.cell_accesses import (
     CellWrite,
@@ -50,7 +51,8 @@ def _check_write(chains: Chains, first: Stage, step: Step, write: CellWrite) -> 
         has_table = cell.table.partition(".")[2] in footprint.tested_tables
         if has_table and cell.column in footprint.field_uses.columns and reader != first.name:
             followed |= chains.return_paths.collect_operations(first.name, reader)
-            followed.add(reader)
+            callers = relations.feeders.get(Channel(reader, is_topic=False), ())
+            followed.update((reader, *(caller.operation for caller in callers)))
     for handoff in filter(is_handoff, analysis.flow.steps if followed else ()):
         if not analysis.flow.can_both_run(step, handoff):
             continue
@@ -77,10 +79,9 @@ def _iter_dependent_work(chains: Chains, stage: Stage, write: CellWrite) -> Iter
     """Yield the increments by the cell of `write`, and the sends of it that each input makes."""
     analysis, flow, cell = stage.analysis, stage.analysis.flow, write.cell
     row_fields = {part.name for part in cell.key if isinstance(part, InputField)}
-    for read in (step for step in flow.steps if isinstance(step, Read)):
-        if stage.translate_cell(analysis.create_cell(read, cell.column)) != cell:
+    for use in sorted(flow.collect_uses(e for step in flow.steps for e in get_expressions(step))):
+        if cell not in map(stage.translate_cell, analysis.list_cells(use)):
             continue
-        use = Use(read.index, cell.column)
         for send in filter(stage.can_run, iter_sends(chains, flow, use)):
             key = get_deduplication_key(chains.relations, send)
             if not key or not stage.collect_origins(key) <= row_fields:

@@ -32,24 +32,24 @@ from retrycheck.schema.requirements import get_service_name
 
 
 def iter_read_skews(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
-    """Find work on a sum of two reads, between which another input can move an amount."""
+    """Find work on two reads, between which another input can move an amount."""
     footprint = profile.footprints[name]
     if sum(isinstance(step, Read | PrefixRead) for step in footprint.steps) < 2:
         return
     flow = profile.get_data_flow(name)
-    for work, uses in _iter_sums(flow):
+    for work, uses, is_sum in _iter_use_pairs(flow):
         analysis = chains.get_first_stage(name).analysis
         first, second = (flow.steps[use.step_index] for use in uses)
         if first is second or _share_snapshot(flow, first, second):
             continue
         for cell, other in product(*map(analysis.list_cells, uses)):
-            for change, locked in _iter_moves(chains, cell, other):
+            for change, locked in _iter_moves(chains, cell, other, is_sum):
                 # A key that comes from a row is taken to belong to the lock that both hold.
                 held = {lock[:2] for lock in analysis.collect_locks(first, second)}
                 if None in (*cell.key, *other.key) and any(e[:2] in held for e in locked.locks):
                     continue
                 reason = (
-                    f"It adds up what two reads have seen of {cell.table} and {other.table}. "
+                    f"It combines what two reads have seen of {cell.table} and {other.table}. "
                     f"{change.stage.name} can change both in between, so that an amount counts "
                     "twice or not at all. Read both in one `snapshot` transaction, or the first "
                     "with `for_update`."
@@ -59,18 +59,23 @@ def iter_read_skews(chains: Chains, profile: ServiceProfile, name: str) -> Itera
                 yield check_section(chains.relations, section, rival, [locked], reason, target)
 
 
-def _iter_sums(flow: DataFlow) -> Iterator[tuple[Step, tuple[Use, Use]]]:
-    """Yield each two uses of one sum or difference, with the first work that it reaches."""
-    found = set[tuple[Use, Use]]()
+def _iter_use_pairs(flow: DataFlow) -> Iterator[tuple[Step, tuple[Use, Use], bool]]:
+    """Yield each two uses that reach one piece of work, and whether one sum has both."""
+    found = set[tuple[tuple[Use, Use], bool]]()
     works = list(filter(is_marked_as_work, flow.steps))
     for step in (each for each in flow.steps if isinstance(each, If) or is_marked_as_work(each)):
-        for node in flow.iter_nodes(get_expressions(step)):
-            if isinstance(node, Binary) and node.operator in ("+", "-"):
-                for uses in combinations(sorted(flow.collect_uses([node])), 2):
-                    work = next((w for w in works if w is step or flow.depends_on(w, step)), None)
-                    if work is not None and uses not in found:
-                        found.add(uses)
-                        yield work, uses
+        groups = [
+            (flow.collect_uses([node]), True)
+            for node in flow.iter_nodes(get_expressions(step))
+            if isinstance(node, Binary) and node.operator in ("+", "-")
+        ]
+        groups.append((flow.collect_uses(getattr(step, "values", {}).values()), False))
+        for group, is_sum in groups:
+            for uses in combinations(sorted(group), 2):
+                work = next((w for w in works if w is step or flow.depends_on(w, step)), None)
+                if work is not None and (uses, is_sum) not in found:
+                    found.add((uses, is_sum))
+                    yield work, uses, is_sum
 
 
 def _share_snapshot(flow: DataFlow, *reads: Step) -> bool:
@@ -85,14 +90,20 @@ def _share_snapshot(flow: DataFlow, *reads: Step) -> bool:
     )
 
 
-def _iter_moves(chains: Chains, cell: Cell, other: Cell) -> Iterator[tuple[StageWrite, CellWrite]]:
-    """Yield each write of `cell` that commits with one of `other`, with the locks of both."""
+def _iter_moves(
+    chains: Chains, cell: Cell, other: Cell, is_sum: bool
+) -> Iterator[tuple[StageWrite, CellWrite]]:
+    """Yield each write of `cell` that commits with one of `other`, with the locks of both.
+
+    Without `is_sum`, only opposite increments show that the two cells belong together.
+    """
     owner = chains.relations.profiles[get_service_name(cell.table)]
     for rival in list_writers(owner, cell.table) if cell != other else ():
         for first, second in product(chains.list_writes(rival), repeat=2):
             analysis = first.stage.analysis
             if (
                 first is not second
+                and (is_sum or {first.sign, second.sign} == {"+", "-"})
                 and can_overlap(first.cell, cell)
                 and can_overlap(second.cell, other)
                 and (

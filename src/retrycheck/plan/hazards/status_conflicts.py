@@ -154,9 +154,10 @@ def _iter_conflicts(
         # An operation that can store the same status records the same work, as a webhook does.
         if rival == name or (cell.column and any(c.value == transition.value for c in changes)):
             continue
-        is_subscriber = profile.footprints[rival].input_channel.is_topic
+        channel = profile.footprints[rival].input_channel
+        has_remote_sender = channel.is_topic and channel not in profile.senders
         for change in changes:
-            is_reply = bool(cell.column) and is_subscriber and change.value in own_values
+            is_reply = bool(cell.column) and has_remote_sender and change.value in own_values
             if change.value is not None and not (is_reply or _can_follow(transition, change.value)):
                 conflicts = (StatusConflict(transition, change, status) for status in statuses)
                 yield from filter(_relies_on_order, conflicts)
