@@ -6,4 +6,5 @@
 - **Fix.** `published_copies.py` and `crossed_copies.py` give unknown. The source of a copy can now be a callee.
 - **Options.** Every subscriber that overwrites a cell with its publisher's value made 64 more operations of the generated company (seed 4217) unknown, 0.7% of its obligations: they store a note in a record that requests also edit. Limited to tables that only subscribers write, it is 3. Limiting it to topics with one publisher was rejected, since a second publisher would then remove the hazard.
 - **Open.** A setting that goes to a `by_key` external has the steps of a notification of that change, which may arrive in any order. Only the kind `overwrite` says that the external keeps the last value, and with it the search finds the race.
+- **A new false alarm.** `cart_line_fix` has the steps of `remote_cache_fill_bug`, and is unknown with it. The wrong proof is the worse of the two, so the guard stays, and its reason names the mark that settles it.
 - **Test.** `tests/bugs/races/copies_diverge`.

@@ -105,7 +105,9 @@ def _iter_provider_copies(
                     reason = (
                         f"It stores in {write.cell.table} what {query.target} has answered. If "
                         f"{rival} handles a change in between, the old value stays. Let that "
-                        "operation set a column, such as a version, which this write tests."
+                        "operation set a column, such as a version, which this write tests. If "
+                        "its message does not mean that the answer has changed, mark the call "
+                        "`bookkeeping`."
                     )
                     section = CriticalSection(analysis, query, write.cell, step)
                     yield check_section(chains.relations, section, rival, [change.write], reason)

@@ -11,6 +11,7 @@ from retrycheck.model.steps import (
     Update,
     get_expressions,
     get_step_target,
+    iter_steps,
 )
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import get_key, is_send
@@ -33,8 +34,7 @@ def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> I
         if isinstance(call, Call) and call.calls_operation and not call.compensates:
             claims += (
                 (call, claim)
-                for callee in list_transitive_callees(chains.relations, call.target)
-                for claim in _iter_untested_claims(chains, callee)
+                for claim in _iter_untested_claims(chains, call.target)
                 if claim.is_increment
             )
     for entry, claim in claims:
@@ -115,6 +115,8 @@ def _is_separate_work(chains: Chains, stage: Stage, entry: Step, step: Step) -> 
     relations, flow = chains.relations, stage.analysis.flow
     is_same_target = all(get(step) == get(entry) for get in (get_step_target, get_key))
     if is_same_target or not flow.can_both_run(step, entry) or not _runs_with(flow, entry, step):
+        return False
+    if step in iter_steps(getattr(entry, "on_timeout", None) or ()):
         return False
     if isinstance(step, Call) and step.calls_operation:
         callees = map(chains.get_first_stage, list_transitive_callees(relations, step.target))

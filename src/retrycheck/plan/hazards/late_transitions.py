@@ -18,7 +18,7 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.plan.data_flows import is_marked_as_work
-from retrycheck.plan.footprints import is_send
+from retrycheck.plan.footprints import get_output_channel, is_send
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
 from retrycheck.plan.hazards.cell_accesses import Cell
 from retrycheck.plan.hazards.chains import Chains, Stage
@@ -230,6 +230,7 @@ class LateTransitions:
             self._can_undo(conflict, effect)
             or interrupts_claim(self._chains, first, conflict)
             or is_requeue(self._chains, conflict)
+            or self._reports_result(change.stage.name, first, work, effect)
         ):
             return
         cell, target = transition.cell, get_step_target(work)
@@ -247,6 +248,29 @@ class LateTransitions:
             yield check_section(self._relations, section, rival, [change.write], reason, target)
         else:
             yield Hazard(first.name, "repeats_test", target, reason)
+
+    def _reports_result(self, rival: str, first: Stage, work: Step, effect: _Effect) -> bool:
+        """Tell whether only the operations that know the result of `effect` send to `rival`.
+
+        A publish that does not depend on `work`, such as a timer, knows no result.
+        """
+        relations, pending = self._relations, [rival]
+        for name in pending:
+            profile = relations.profiles[get_service_name(name)]
+            channel = profile.footprints[name].input_channel
+            senders = [each.operation for each in relations.feeders.get(channel, ())]
+            if not senders or profile.service.operations[name].poll:
+                return False
+            for sender in senders:
+                if effect.stage.name not in list_transitive_callees(relations, sender):
+                    pending += [] if sender in pending else [sender]
+                elif sender == first.name and not all(
+                    first.analysis.flow.depends_on(step, work)
+                    for step in first.analysis.flow.steps
+                    if isinstance(step, Publish) and get_output_channel(step) == channel
+                ):
+                    return False
+        return first.name not in pending
 
     def _can_undo(self, conflict: StatusConflict, effect: _Effect) -> bool:
         """Tell whether the rival reaches the external of `effect`, or the service that did it."""

@@ -157,7 +157,7 @@ def _iter_row_sources(flow: DataFlow, insert: Insert) -> Iterator[Expression]:
 def _check_insert(
     chains: Chains, stage: Stage, section: CriticalSection, rival: str, is_stored: bool
 ) -> Iterator[Hazard]:
-    analysis, read, cell, insert = section
+    analysis, _, cell, insert = section
     assert isinstance(insert, Insert)
     row, writes = analysis.create_cell(insert, EXISTENCE), chains.list_writes(rival)
     changes = [each for each in writes if can_overlap(each.cell, cell)]
@@ -171,19 +171,47 @@ def _check_insert(
             and _can_follow_miss(change, miss)
             and (is_stored or _changes_decision(stage, section, change))
             and not _is_read_again(section)
-            and not (
-                any(is_serializable(step, read, insert) for step in analysis.flow.steps)
-                and any(is_serializable(step, change.step, miss.step) for step in flow.steps)
-            )
         ):
+            test = _find_last_test(section, change, is_stored)
+            write = _keep_common_locks(change, miss)
+            is_serial = any(is_serializable(s, test, insert) for s in analysis.flow.steps) and any(
+                is_serializable(step, change.step, miss.step) for step in flow.steps
+            )
+            is_claimed = isinstance(test, Write) and any(
+                lock.description == describe_lock(test) for lock in write.locks
+            )
+            if is_serial or is_claimed:
+                continue
             reason = (
                 f"It inserts into {row.table} according to what it has read of {cell.table}. "
                 f"In between, {rival} can change that, and its own write to {row.table} then "
                 "misses the new row. Let both hold one lock, such as `for_update` on a row that "
                 "exists, or make both transactions `serializable`."
             )
-            write = _keep_common_locks(change, miss)
-            yield check_section(chains.relations, section, rival, [write], reason)
+            # The insert is not committed yet at a later test that can roll it back.
+            last = section._replace(reader=test, work=max(test, insert, key=lambda s: s.index))
+            yield check_section(chains.relations, last, rival, [write], reason, insert.table)
+
+
+def _find_last_test(section: CriticalSection, change: StageWrite, is_stored: bool) -> Step:
+    """Return the last statement on which the insert depends, and that notices `change`.
+
+    A stored value needs a comparison, of itself or of a version.
+    """
+    analysis, test, cell, insert = section
+    versions = {cell._replace(column=column) for column in change.write.columns}
+    for step in analysis.flow.list_dependencies(insert):
+        if step.index <= section.reader.index:
+            continue
+        if isinstance(step, Read) and analysis.create_cell(step, cell.column) == cell:
+            tested, compared = analysis.collect_guards(insert, step.index)
+        elif isinstance(step, Write) and analysis.flow.share_transaction(step, insert):
+            tested, compared = analysis.collect_tests(step)
+        else:
+            continue
+        if versions & compared or (cell in tested and not is_stored):
+            test = step
+    return test
 
 
 def _can_follow_miss(change: StageWrite, miss: StageWrite) -> bool:

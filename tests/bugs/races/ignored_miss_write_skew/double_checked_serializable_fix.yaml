@@ -1,0 +1,53 @@
+# A serializable transaction repeats an unlocked test.
+# expect app.create/race_freedom: proven
+services:
+  app:
+    tables:
+      orders:
+        key: [oid]
+        columns:
+          status: [open, closed]
+        initial: present
+      tasks:
+        key: [oid]
+        columns:
+          status: [open, closed]
+        initial: absent
+    operations:
+      create:
+        request:
+          fields: {oid: string}
+          identity: oid
+        steps:
+        - {read: orders, key: input.oid, as: p}
+        - if: p.status == closed
+          then:
+          - {return: ok}
+        - isolation: serializable
+          transaction:
+          - {read: orders, key: input.oid, as: o, for_update: true}
+          - if: o.status == open
+            then:
+            - insert: tasks
+              key: input.oid
+              values: {status: open}
+              on_conflict: ignore
+      close:
+        request:
+          fields: {oid: string}
+          identity: oid
+        steps:
+        - isolation: serializable
+          transaction:
+          - update: orders
+            key: input.oid
+            set: {status: closed}
+          - update: tasks
+            key: input.oid
+            set: {status: closed}
+runtime:
+  operations:
+    app.create: {routing: round_robin, delivery: at_least_once}
+    app.close: {routing: round_robin, delivery: at_least_once}
+  services:
+    app: {lock_wait: bounded, connection_loss: excluded}
