@@ -10,5 +10,5 @@
 
 - **Found by.** Two independent tests of the verdicts, by models.
 - **Symptom.** A job paid the amount of a later request, and a callee paid the payee of a concurrent one.
-- **Fix.** `shared_arguments.py`. The earlier guess, that the steps equal those of a subscriber which forwards the latest state, was wrong: that one sends several columns, overwrites, or is keyed by the row. The test for one handler already told these apart, and now follows the input to jobs and callees. For a job, only an `int` counts, since it is meant to see the newest address.
+- **Fix.** `shared_arguments.py`. The earlier guess, that the steps equal those of a subscriber which forwards the latest state, held only in part: that one mostly sends several columns, overwrites, or is keyed by the row. The test for one handler already told these apart, and now follows the input to jobs and callees. For a job, only an `int` counts, since it is meant to see the newest address. A notice of only the newest amount, `notify_latest_price_fix`, does have the same steps, and now needs a mark.
 - **Test.** `tests/bugs/races/shared_row_read_back`.

@@ -16,7 +16,7 @@ from retrycheck.model.steps import (
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import get_key, is_send
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
-from retrycheck.plan.hazards.cell_accesses import can_share_row
+from retrycheck.plan.hazards.cell_accesses import can_share_row, get_assignments
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.effects import get_deduplication_key, is_irreversible
 from retrycheck.plan.hazards.preconditions import OTHER_VALUE
@@ -73,13 +73,19 @@ def _iter_untested_claims(chains: Chains, name: str) -> Iterator[StageWrite]:
 
 
 def _excludes_next_input(claim: StageWrite) -> bool:
-    """Tell whether `claim` takes from a limited amount, or ends the status that it requires."""
+    """Tell whether `claim` takes from a limited amount, or stores the one owner of its row.
+
+    A write of only literals, such as a dirty flag, is meant to miss from the second input on.
+    """
     stage, step, write, _ = claim
     tested, compared = stage.analysis.collect_tests(step)
     if write.cell not in tested - compared:
         return False
     condition = stage.get_condition(step)
-    return claim.is_increment or not condition.admits_value(write.cell, claim.value or OTHER_VALUE)
+    has_owner = bool(stage.analysis.flow.collect_fields(get_assignments(step).values()))
+    return claim.is_increment or (
+        has_owner and not condition.admits_value(write.cell, claim.value or OTHER_VALUE)
+    )
 
 
 def _is_tested(claim: StageWrite) -> bool:

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from retrycheck.model.expressions import InputField
-from retrycheck.model.steps import Step, get_expressions, get_step_target
+from retrycheck.model.steps import Read, Step, get_expressions, get_step_target
 from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
@@ -65,7 +65,7 @@ def _check_write(chains: Chains, first: Stage, step: Step, write: CellWrite) -> 
                     f"It stores {write.value.name} in {cell.table}.{cell.column}, where "
                     f"{stage.name} reads it for {get_step_target(work)} when it can hold the value "
                     "of another input. Send the field itself, or keep it in a row under the "
-                    "identity."
+                    "identity. If the newest value is meant, mark that `read` `bookkeeping`."
                 )
                 if stage.is_deferred:
                     yield Hazard(first.name, "repeats_test", get_step_target(handoff), reason)
@@ -80,7 +80,8 @@ def _iter_dependent_work(chains: Chains, stage: Stage, write: CellWrite) -> Iter
     analysis, flow, cell = stage.analysis, stage.analysis.flow, write.cell
     row_fields = {part.name for part in cell.key if isinstance(part, InputField)}
     for use in sorted(flow.collect_uses(e for step in flow.steps for e in get_expressions(step))):
-        if cell not in map(stage.translate_cell, analysis.list_cells(use)):
+        is_marked = isinstance(read := flow.steps[use.step_index], Read) and read.bookkeeping
+        if is_marked or cell not in map(stage.translate_cell, analysis.list_cells(use)):
             continue
         for send in filter(stage.can_run, iter_sends(chains, flow, use)):
             key = get_deduplication_key(chains.relations, send)

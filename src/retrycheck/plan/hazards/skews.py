@@ -177,7 +177,8 @@ def _check_insert(
             is_serial = any(is_serializable(s, test, insert) for s in analysis.flow.steps) and any(
                 is_serializable(step, change.step, miss.step) for step in flow.steps
             )
-            is_claimed = isinstance(test, Write) and any(
+            # Such a test holds its row lock until the insert is committed.
+            is_claimed = (isinstance(test, Write) or test.index > insert.index) and any(
                 lock.description == describe_lock(test) for lock in write.locks
             )
             if is_serial or is_claimed:
@@ -188,9 +189,8 @@ def _check_insert(
                 "misses the new row. Let both hold one lock, such as `for_update` on a row that "
                 "exists, or make both transactions `serializable`."
             )
-            # The insert is not committed yet at a later test that can roll it back.
-            last = section._replace(reader=test, work=max(test, insert, key=lambda s: s.index))
-            yield check_section(chains.relations, last, rival, [write], reason, insert.table)
+            last = section._replace(reader=test)
+            yield check_section(chains.relations, last, rival, [write], reason)
 
 
 def _find_last_test(section: CriticalSection, change: StageWrite, is_stored: bool) -> Step:
