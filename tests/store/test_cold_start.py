@@ -76,7 +76,7 @@ def test_node_that_joined_but_has_not_caught_up_does_not_vote():
         store.restore_disk(b)
         store.start(b)
         # B is in etcd by now, and A dies before B can receive WAL.
-        patroni = wait_until(lambda: store.find_process(b, "-m patroni"))
+        patroni = wait_until(lambda: store.find_process(b, "patroni.yaml"))
         patroni.suspend()
         store.kill(a)
         patroni.resume()

@@ -34,10 +34,6 @@ COPIES = "relkind = 'r' AND relnamespace = to_regnamespace('row_copies')"
 TOAST_TABLES = f"oid IN (SELECT reltoastrelid FROM pg_class WHERE {ORIGINALS})"
 
 
-class SpreadError(Exception):
-    pass
-
-
 @pytest.fixture
 def nodes():
     """The buffers are smaller than the catalogs, as they are smaller than a large store."""
@@ -102,19 +98,18 @@ def read_rows(nodes, index):
 @contextlib.contextmanager
 def delay_verification(nodes, leader):
     """Hold the verification at a locked table, and evict the servers' tables from the buffers."""
-    with connect_to_node(nodes, leader, "postgres") as connection:
+    with contextlib.closing(connect_to_node(nodes, leader, "postgres")) as connection:
         connection.execute("CREATE TABLE barrier ()")
-        with connection.transaction():
-            connection.execute("LOCK barrier")
-            waiters = "SELECT FROM pg_locks WHERE relation = 'barrier'::regclass AND NOT granted"
-            wait_until(lambda: connection.execute(waiters).rowcount)
-            connection.execute("CHECKPOINT")
-            for _ in range(10):
-                connection.execute(
-                    "SELECT count(get_raw_page(oid::regclass::text, number)) "
-                    "FROM pg_class, generate_series(0, relpages - 1) AS number"
-                )
-            yield
+        connection.execute("BEGIN; LOCK barrier")
+        waiters = "SELECT FROM pg_locks WHERE relation = 'barrier'::regclass AND NOT granted"
+        wait_until(lambda: connection.execute(waiters).rowcount)
+        connection.execute("CHECKPOINT")
+        for _ in range(10):
+            connection.execute(
+                "SELECT count(get_raw_page(oid::regclass::text, number)) "
+                "FROM pg_class, generate_series(0, relpages - 1) AS number"
+            )
+        yield
 
 
 def damage_files(nodes, index, condition, damage):
@@ -137,13 +132,12 @@ def keep_two_blocks(content):
 
 
 def wait_for_standby(nodes, leader):
-    """Return a standby, once it has replayed all WAL."""
-    with connect_to_node(nodes, leader, "postgres") as connection:
-        (position,) = connection.execute("SELECT pg_logical_emit_message(true, '', '')").fetchone()
+    """Return a node other than `leader`, once it has a commit that follows all earlier WAL."""
+    query = "SELECT pg_current_xact_id()::text"
+    ((transaction_id,),) = run_query_until_available(nodes.url, query)
+    is_visible = f"SELECT pg_visible_in_snapshot('{transaction_id}', pg_current_snapshot())"
     standby = (leader + 1) % len(INDEXES)
-    wait_until(
-        lambda: query_node(nodes, standby, f"SELECT pg_last_wal_replay_lsn() >= '{position}'")
-    )
+    wait_until(lambda: query_node(nodes, standby, is_visible))
     return standby
 
 
@@ -190,6 +184,13 @@ def test_writes_to_damaged_files_of_the_leader_lose_no_row(nodes, store, conditi
     wait_for_rows(nodes, expected_rows)
 
 
+def empty_projects_on_every_node(nodes, leader):
+    """A standby cannot read a locked table, so it accepts this WAL, as an earlier release does."""
+    damage_files(nodes, leader, "oid = 'projects'::regclass", zero_file)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        query_node(nodes, leader, "LOCK projects; INSERT INTO projects VALUES ('new', 1, '')")
+
+
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_page_that_is_empty_on_every_node_is_restored(nodes, store, is_restarted):
     store.write(migrate_schema)
@@ -198,7 +199,7 @@ def test_page_that_is_empty_on_every_node_is_restored(nodes, store, is_restarted
     leader = nodes.wait_until_caught_up()
     expected_rows = read_rows(nodes, leader)
     with contextlib.suppress(psycopg.OperationalError), delay_verification(nodes, leader):
-        damage_files(nodes, leader, "oid = 'projects'::regclass", zero_file)
+        empty_projects_on_every_node(nodes, leader)
         # The first would take the lost row's index entry, and the second would replace its head.
         for name in ("new", "old"):
             with pytest.raises(StoreUnavailableError, match="projects is damaged"):
@@ -244,7 +245,7 @@ def test_backup_whose_snapshot_precedes_a_repair_has_the_lost_rows(nodes, store)
     leader, row_count = nodes.wait_until_caught_up(), count_backup_rows(store)
     with contextlib.ExitStack() as delay:
         delay.enter_context(delay_verification(nodes, leader))
-        damage_files(nodes, leader, "oid = 'projects'::regclass", zero_file)
+        empty_projects_on_every_node(nodes, leader)
         with pytest.raises(StoreUnavailableError):
             publish_project(store, "new")
 
@@ -277,32 +278,55 @@ def test_rows_of_a_released_schema_get_copies_that_follow_a_migration(
     wait_for_rows(nodes, expected_rows)
 
 
-@pytest.mark.xfail(strict=True, raises=SpreadError, reason="one insert empties both pages")
-def test_zeros_in_a_row_and_in_its_copy_do_not_reach_the_standbys(nodes, store):
+def wait_for_successor(nodes, leader):
+    nodes.wait_for_statuses(lambda found: any(found[i].is_primary for i in found.keys() - {leader}))
+
+
+@pytest.mark.parametrize("damage", [zero_file, empty_file])
+def test_zeros_in_a_row_and_in_its_copy_do_not_reach_the_standbys(nodes, store, damage):
     store.write(migrate_schema)
     store.write(tokens.insert_token, tokens.generate_token(), "old")
     wait_for_copies(store)
     leader = nodes.wait_until_caught_up()
+    expected_rows = read_rows(nodes, leader)
     with delay_verification(nodes, leader):
-        damage_files(nodes, leader, "relname = 'tokens'", zero_file)
+        damage_files(nodes, leader, "relname = 'tokens'", damage)
         with contextlib.suppress(StoreError):
             store.write(tokens.insert_token, tokens.generate_token(), "new")
         count = "SELECT count(*) FROM row_copies.tokens WHERE submitter = 'old'"
-        if not query_node(nodes, wait_for_standby(nodes, leader), count):
-            raise SpreadError
+        assert query_node(nodes, wait_for_standby(nodes, leader), count)
+        wait_for_successor(nodes, leader)
+    wait_for_rows(nodes, expected_rows)
 
 
-@pytest.mark.xfail(strict=True, raises=SpreadError, reason="a catalog has no copy")
-def test_zeros_in_a_catalog_do_not_reach_the_standbys(nodes, store):
+def test_emptied_pages_on_the_newest_disk_do_not_survive_a_cold_start(nodes, store):
     store.write(migrate_schema)
+    store.write(tokens.insert_token, tokens.generate_token(), "old")
     wait_for_copies(store)
     leader = nodes.wait_until_caught_up()
+    expected_rows = read_rows(nodes, leader)
+    with delay_verification(nodes, leader):
+        nodes.kill(*set(INDEXES) - {leader})
+        damage_files(nodes, leader, "relname = 'tokens'", zero_file)
+        insert = "INSERT INTO tokens (secret_digest, submitter, created_at) VALUES ('', 'new', 1)"
+        with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+            query_node(nodes, leader, f"SET synchronous_commit = local; {insert}")
+        query_node(nodes, leader, "CHECKPOINT")
+        nodes.kill(leader)
+    nodes.start(*INDEXES)
+    wait_for_rows(nodes, expected_rows)
+
+
+def test_zeros_in_a_catalog_do_not_reach_the_standbys(nodes, store):
+    store.write(migrate_schema)
+    write_rows(store, "old")
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    expected_rows = read_rows(nodes, leader)
     with delay_verification(nodes, leader):
         damage_files(nodes, leader, "relname = 'pg_trigger'", zero_file)
         with contextlib.suppress(psycopg.Error):
             query_node(nodes, leader, "SELECT count(*) FROM tokens")
         check = "SELECT bt_index_check('pg_trigger_tgrelid_tgname_index', true)"
-        try:
-            query_node(nodes, wait_for_standby(nodes, leader), check)
-        except psycopg.errors.DataCorrupted as error:
-            raise SpreadError from error
+        query_node(nodes, wait_for_standby(nodes, leader), check)
+    wait_for_rows(nodes, expected_rows)

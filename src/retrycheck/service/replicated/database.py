@@ -126,15 +126,22 @@ class _ThreadedConnection:
 class DatabaseMonitor(_ThreadedConnection):
     """A superuser connection to `member`. Each method returns None if PostgreSQL fails."""
 
-    def __init__(self, member: Member, directory: NodeDirectory, is_local: bool = False) -> None:
+    def __init__(
+        self,
+        member: Member,
+        directory: NodeDirectory,
+        is_local: bool = False,
+        database: str = "postgres",
+        options: str = "-c synchronous_commit=local",
+    ) -> None:
         conninfo = psycopg.conninfo.make_conninfo(
             host=member.host,
             port=member.first_port,
             user=SUPERUSER,
-            dbname="postgres",
+            dbname=database,
             # Such a connection accepts both SQL and IDENTIFY_SYSTEM.
             replication="database",
-            options="-c synchronous_commit=local",
+            options=options,
             connect_timeout=_CONNECT_TIMEOUT_SECONDS,
             tcp_user_timeout=_CONNECT_TIMEOUT_SECONDS * 1000,
             **build_tls_parameters(directory),

@@ -22,12 +22,14 @@ _LOCK_POLL_SECONDS = 0.05
 
 
 class NodeDirectory:
-    """Only `data_path`, `lineage_path`, `epoch_path` and the two markers outlive a start."""
+    """Only `data_path`, `lineage_path`, `epoch_path` and the markers outlive a start."""
 
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
         # The operator has declared that this disk may start the store while the others are empty.
         self.sole_copy_marker = self.path / "sole-copy"
+        # The data is damaged in a way that an inspection may not find.
+        self.damage_marker = self.path / "damaged"
         self.lineage_path = self.path / "lineage.json"
         self.epoch_path = self.path / "epoch"
         self.run_path = self.path / "run"
@@ -94,6 +96,7 @@ class NodeDirectory:
         create_marker(self.incomplete_marker)
         self.programs.transfer_ownership(self.incomplete_marker)
         self.sole_copy_marker.unlink(missing_ok=True)
+        self.damage_marker.unlink(missing_ok=True)
         self.lineage_path.unlink(missing_ok=True)
         remove_directory(self.data_path)
 

@@ -69,6 +69,7 @@ def declare_sole_copy(directory: NodeDirectory) -> None:
     with directory.lock():
         if not directory.has_data():
             raise ConfigurationError(f"{directory.path} holds no store")
+        directory.damage_marker.unlink(missing_ok=True)
         create_marker(directory.sole_copy_marker)
 
 

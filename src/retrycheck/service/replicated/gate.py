@@ -77,6 +77,7 @@ class NodeStatus(msgspec.Struct):
     bootstraps only as the sole copy. The leader repairs the `repairable_tables` of every node.
     `known_positions` is what this node last saw of each node; see `positions`.
     `epoch` is that of the last generation that the node entered; see `compute_epoch`.
+    `refused_nonce` is that of the leader whose WAL would remove rows of this node; see `wal_relay`.
     """
 
     index: int
@@ -95,6 +96,7 @@ class NodeStatus(msgspec.Struct):
     is_damaged: bool = False
     repairable_tables: dict[str, int] = {}
     known_positions: dict[int, Position | None] = {}
+    refused_nonce: str | None = None
 
     @property
     def is_primary(self) -> bool:

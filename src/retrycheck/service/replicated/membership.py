@@ -15,6 +15,7 @@ import msgspec
 from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated import gate, positions
 from retrycheck.service.replicated.database import DatabaseMonitor, TableRepairer
+from retrycheck.service.replicated.directory import create_marker
 from retrycheck.service.replicated.disk import DiskProbe, Inspection
 from retrycheck.service.replicated.etcd import EtcdClient, EtcdUnavailableError, start_etcd
 from retrycheck.service.replicated.fitness import LeaderAssessment
@@ -29,6 +30,7 @@ from retrycheck.service.replicated.patroni import (
 from retrycheck.service.replicated.peers import REQUEST_TIMEOUT_SECONDS, StatusClient
 from retrycheck.service.replicated.processes import is_stalled
 from retrycheck.service.replicated.settings import NodeSettings
+from retrycheck.service.replicated.wal_relay import WalRelay
 
 _POLL_SECONDS = 0.2
 _VOTE_POLL_SECONDS = 0.05
@@ -107,6 +109,7 @@ class Membership:
         self._repair_requests: set[int] | None = None
         self._repair_event = asyncio.Event()
         self._probe = probe
+        self._relay = WalRelay(settings)
         self._assessment = LeaderAssessment()
         self._is_switching_over = False
         self._stall_timeout_seconds = stall_timeout_seconds
@@ -143,7 +146,8 @@ class Membership:
         verification = asyncio.create_task(self._verify_data_forever())
         alignment = asyncio.create_task(self._align_etcd_forever())
         try:
-            await self._serve_generation(etcd_process)
+            async with self._relay.serve_standby():
+                await self._serve_generation(etcd_process)
         finally:
             verification.cancel()
             alignment.cancel()
@@ -224,6 +228,7 @@ class Membership:
 
     async def read_status(self) -> NodeStatus:
         database = await self._monitor.read_state() if self.patroni else None
+        database = database and self._relay.resolve_upstreams(database)
         sync_seconds = self._probe.get_sync_seconds()
         return msgspec.structs.replace(self._status, database=database, sync_seconds=sync_seconds)
 
@@ -368,6 +373,7 @@ class Membership:
         self._record_positions(own, leader, peers)
         await self._confirm_timeline(own, peers)
         await self._verify_history(own)
+        await self._compare_refusals(own, leader, peers)
         await self._replace_damaged_data(own, leader, peers)
         if leader is not None and leader is not own:
             await self._follow_leader(own, leader)
@@ -384,7 +390,7 @@ class Membership:
     async def _start_bootstrap(self) -> None:
         if await self._etcd.has_cluster_version():
             await self._etcd.put_value("config", DYNAMIC_CONFIGURATION)
-            self.patroni = start_patroni(self._settings, can_lead=True)
+            self.patroni = start_patroni(self._settings, self._relay, can_lead=True)
         elif (
             self._version_timer.measure_seconds(not self._has_removed_member)
             > _ABSENT_MEMBER_SECONDS
@@ -414,7 +420,7 @@ class Membership:
                 return
             await self._write_lineage(self._base_timeline)
             self._catch_up_target = leader.database.position
-            self.patroni = start_patroni(self._settings, can_lead=False)
+            self.patroni = start_patroni(self._settings, self._relay, can_lead=False)
         target = self._catch_up_target if self._is_verified else None
         if target is not None and own.database is not None and own.database.position >= target:
             allow_leadership(self._settings, self.patroni)
@@ -440,6 +446,20 @@ class Membership:
             _LOGGER.error("the data is damaged: the history of timeline %d has changed", timeline)
             self._status.is_damaged = True
         self._histories[timeline] = content
+
+    async def _compare_refusals(
+        self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]
+    ) -> None:
+        """One standby alone can refuse WAL because of its own damage."""
+        self._status.refused_nonce = None
+        if leader and (refusal := self._relay.refusal) and refusal.sender_index == leader.index:
+            self._status.refused_nonce = leader.nonce
+        refusal_count = sum(peer.refused_nonce == own.nonce for peer in peers)
+        if refusal_count >= gate.MAJORITY and not own.is_damaged:
+            _LOGGER.error("the data is damaged: both standbys have rows that this node has lost")
+            # The empty page may be valid by now.
+            await asyncio.to_thread(create_marker, self._settings.directory.damage_marker)
+            self._status.is_damaged = True
 
     async def _detect_stall(
         self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]

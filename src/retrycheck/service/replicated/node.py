@@ -117,7 +117,8 @@ class _Supervisor:
     async def _run_membership(self) -> None:
         settings = self._settings
         inspection = await inspect_disk(settings)
-        if self._failed_start_count >= _MAX_FAILED_START_COUNT:
+        is_marked = settings.directory.damage_marker.exists()
+        if is_marked or self._failed_start_count >= _MAX_FAILED_START_COUNT:
             inspection = inspection._replace(is_intact=False)
         is_suspect = not inspection.is_intact and settings.directory.has_data()
         # PostgreSQL also fails on a full disk, which may be the only one with a confirmed commit.

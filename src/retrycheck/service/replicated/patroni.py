@@ -9,7 +9,7 @@ from pathlib import Path
 
 import yaml
 
-from retrycheck.service.replicated import promotion_hook
+from retrycheck.service.replicated import patroni_launcher, promotion_hook
 from retrycheck.service.replicated.database import (
     ACCESS_RULES,
     SHARED_PARAMETERS,
@@ -20,6 +20,7 @@ from retrycheck.service.replicated.etcd import SCOPE
 from retrycheck.service.replicated.identity import SUPERUSER
 from retrycheck.service.replicated.members import Port
 from retrycheck.service.replicated.settings import NodeSettings
+from retrycheck.service.replicated.wal_relay import WalRelay
 
 # The value of Patroni's key `config`.
 DYNAMIC_CONFIGURATION = json.dumps(
@@ -56,9 +57,13 @@ PGSSLMODE=require PGSSLCERT={identity} PGSSLKEY={identity} exec {program} --quie
 """
 
 
-def start_patroni(settings: NodeSettings, can_lead: bool) -> subprocess.Popen[bytes]:
+def start_patroni(
+    settings: NodeSettings, relay: WalRelay, can_lead: bool
+) -> subprocess.Popen[bytes]:
     path = _write_configuration(settings, can_lead)
-    return settings.directory.programs.start_python("patroni", path)
+    environment = {patroni_launcher.UPSTREAMS_VARIABLE: json.dumps(relay.upstreams)}
+    programs = settings.directory.programs
+    return programs.start_python(patroni_launcher.__name__, path, environment=environment)
 
 
 def allow_leadership(settings: NodeSettings, process: subprocess.Popen[bytes]) -> None:

@@ -71,13 +71,16 @@ class Programs:
             stdin=subprocess.DEVNULL,
         )
 
-    def start_python(self, module: str, *arguments: Argument) -> subprocess.Popen[bytes]:
+    def start_python(
+        self, module: str, *arguments: Argument, environment: Mapping[str, str]
+    ) -> subprocess.Popen[bytes]:
         """Start a module of this installation, which may lie in root's home directory.
 
         The process then keeps the capability to read files. `build_restricted_command` removes it.
         """
         options = () if self._is_python_readable else _READ_CAPABILITY_OPTIONS
-        return self.start_program(*options, sys.executable, "-P", "-m", module, *arguments)
+        command = (*options, sys.executable, "-P", "-m", module, *arguments)
+        return self.start_program(*command, environment=environment)
 
     def build_restricted_command(self, program: Path) -> list[str]:
         return [str(self.setpriv), "--inh-caps=-all", "--ambient-caps=-all", str(program)]

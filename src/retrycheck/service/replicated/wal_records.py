@@ -1,0 +1,173 @@
+"""Finds the records of a WAL stream that assume that rows are gone. There is no I/O here.
+
+The layouts are those of PostgreSQL 15 and later, in the machine's byte order, with pages of 8 KiB
+and an alignment of 8 bytes.
+"""
+
+import struct
+from collections.abc import Iterator
+from typing import NamedTuple
+
+PAGE_BYTES = 8192
+
+# Magic number, flags, timeline, address, and the remaining length of a continued record.
+_PAGE_HEADER = struct.Struct("=HHIQI4x")
+_LONG_PAGE_HEADER_BYTES = 40
+_PAGE_CONTINUES_RECORD, _PAGE_HAS_LONG_HEADER = 0x1, 0x2
+_RECORD_LENGTH = struct.Struct("=I")
+# The LSN of the previous record, the operation, and the resource manager.
+_RECORD_HEADER = struct.Struct("=8xQBB6x")
+_XLOG_MANAGER, _HEAP2_MANAGER, _HEAP_MANAGER, _BTREE_MANAGER = 0, 9, 10, 11
+_INITIALIZES_PAGE = 0x80
+# The block's identifier in the record, its fork with flags, and the length of its data.
+_BLOCK_HEADER = struct.Struct("=BBH")
+_MAX_BLOCK_ID = 32
+_FORK_MASK, _BLOCK_HAS_IMAGE, _BLOCK_HAS_SAME_RELATION = 0x0F, 0x10, 0x80
+# The length of the image, the offset of its omitted free space, and flags.
+_IMAGE_HEADER = struct.Struct("=HHB")
+_IMAGE_IS_COMPRESSED = 0x1C
+_RELATION = struct.Struct("=III")
+_BLOCK_NUMBER = struct.Struct("=I")
+# The lengths of the headers that follow those of the blocks, by identifier.
+_OTHER_HEADER_BYTES = {252: 5, 253: 3, 254: 5, 255: 2}
+_MAIN_DATA_IDS = (254, 255)
+_FIRST_USER_OID = 16384
+# The end of the line pointers, and the flags of a B-tree page.
+_INDEX_PAGE = struct.Struct(f"=12xH{PAGE_BYTES - 18}xH2x")
+_INDEX_PAGE_IS_LEAF, _INDEX_PAGE_TYPE_MASK = 0x1, 0x1D
+_LINE_POINTERS_OFFSET = 24
+_LINE_POINTER = struct.Struct("=I")
+_ITEM_OFFSET_MASK, _ITEM_IS_DEAD = 0x7FFF, 0x18000
+_ITEM_LENGTH_SHIFT = 17
+_TID = struct.Struct("=HHH")
+
+
+class RelationFile(NamedTuple):
+    tablespace_oid: int
+    database_oid: int
+    file_number: int
+
+
+class Removal(NamedTuple):
+    """The record at `lsn` initializes `block` of a table, or marks `tids` as dead in an index."""
+
+    lsn: int
+    previous_lsn: int
+    relation: RelationFile
+    block: int
+    tids: tuple[tuple[int, int], ...] = ()
+
+
+class _BlockReference(NamedTuple):
+    relation: RelationFile
+    block: int
+    image: bytes
+
+
+class RemovalFinder:
+    """A stream starts at a page, and each of its chunks ends with a page or a record."""
+
+    def __init__(self) -> None:
+        self._next_lsn = 0
+        # None if the stream has started within the current record.
+        self._record_lsn: int | None = None
+        self._parts: list[bytes] = []
+        self._missing_byte_count = 0
+        self._last_record_lsn = 0
+
+    def get_last_record_lsn(self, chunk_lsn: int) -> int:
+        """Return the LSN of the last whole record before the next chunk, or 0 if it is unknown."""
+        return self._last_record_lsn if chunk_lsn == self._next_lsn else 0
+
+    def find_removals(self, chunk_lsn: int, chunk: bytes) -> Iterator[Removal]:
+        for lsn, record in self.split_records(chunk_lsn, chunk):
+            previous_lsn, operation, manager = _RECORD_HEADER.unpack_from(record)
+            if manager in (_HEAP_MANAGER, _HEAP2_MANAGER) and operation & _INITIALIZES_PAGE:
+                relation, block, _ = _decode_blocks(record)[0]
+                yield Removal(lsn, previous_lsn, relation, block)
+            elif manager in (_XLOG_MANAGER, _BTREE_MANAGER):
+                for relation, block, image in _decode_blocks(record):
+                    # The leader builds the other indexes again; see `repairs`.
+                    is_catalog = relation.file_number < _FIRST_USER_OID
+                    if is_catalog and image and (tids := _list_dead_tids(image)):
+                        yield Removal(lsn, previous_lsn, relation, block, tids)
+
+    def split_records(self, chunk_lsn: int, chunk: bytes) -> Iterator[tuple[int, bytes]]:
+        """Yield the LSN and the content of each record that ends in `chunk`."""
+        if chunk_lsn != self._next_lsn:
+            self._missing_byte_count = self._last_record_lsn = 0
+        self._next_lsn, offset = chunk_lsn + len(chunk), 0
+        while offset < len(chunk):
+            page_end = min(len(chunk), offset + PAGE_BYTES - (chunk_lsn + offset) % PAGE_BYTES)
+            if (chunk_lsn + offset) % PAGE_BYTES == 0:
+                offset += self._read_page_header(chunk, offset)
+                continue
+            if not self._missing_byte_count:
+                (self._missing_byte_count,) = _RECORD_LENGTH.unpack_from(chunk, offset)
+                self._record_lsn, self._parts = chunk_lsn + offset, []
+            if not self._missing_byte_count:
+                # Zeros fill the rest of a segment after a switch.
+                offset = page_end
+                continue
+            part = chunk[offset : min(page_end, offset + self._missing_byte_count)]
+            self._parts.append(part)
+            self._missing_byte_count -= len(part)
+            offset += len(part) + -len(part) % 8
+            if not self._missing_byte_count and self._record_lsn is not None:
+                self._last_record_lsn = self._record_lsn
+                yield self._record_lsn, b"".join(self._parts)
+
+    def _read_page_header(self, chunk: bytes, offset: int) -> int:
+        """Return its length. A crash can leave a record that the next page does not continue."""
+        _, flags, _, _, remaining_byte_count = _PAGE_HEADER.unpack_from(chunk, offset)
+        expected_count = remaining_byte_count if flags & _PAGE_CONTINUES_RECORD else 0
+        if expected_count != self._missing_byte_count:
+            self._record_lsn, self._missing_byte_count = None, expected_count
+        return _LONG_PAGE_HEADER_BYTES if flags & _PAGE_HAS_LONG_HEADER else _PAGE_HEADER.size
+
+
+def _decode_blocks(record: bytes) -> list[_BlockReference]:
+    """All headers come first, and then the image and the data of each block."""
+    offset, payload_bytes, headers = _RECORD_HEADER.size, 0, []
+    while offset + payload_bytes < len(record):
+        if (block_id := record[offset]) > _MAX_BLOCK_ID:
+            offset += _OTHER_HEADER_BYTES[block_id]
+            if block_id in _MAIN_DATA_IDS:
+                break
+            continue
+        _, flags, data_bytes = _BLOCK_HEADER.unpack_from(record, offset)
+        offset += _BLOCK_HEADER.size
+        image_bytes = hole_offset = image_flags = 0
+        if flags & _BLOCK_HAS_IMAGE:
+            image_bytes, hole_offset, image_flags = _IMAGE_HEADER.unpack_from(record, offset)
+            # A compressed image with a hole also has the length of the hole.
+            offset += _IMAGE_HEADER.size + 2 * bool(
+                image_flags & _IMAGE_IS_COMPRESSED and hole_offset
+            )
+        if not flags & _BLOCK_HAS_SAME_RELATION:
+            relation = RelationFile(*_RELATION.unpack_from(record, offset))
+            offset += _RELATION.size
+        (block,) = _BLOCK_NUMBER.unpack_from(record, offset)
+        offset += _BLOCK_NUMBER.size
+        is_readable = not (flags & _FORK_MASK or image_flags & _IMAGE_IS_COMPRESSED)
+        headers.append((relation, block, payload_bytes, image_bytes * is_readable, hole_offset))
+        payload_bytes += image_bytes + data_bytes
+    references = []
+    for relation, block, start, image_bytes, hole_offset in headers:
+        if image := record[offset + start : offset + start + image_bytes]:
+            image = image[:hole_offset] + bytes(PAGE_BYTES - image_bytes) + image[hole_offset:]
+        references.append(_BlockReference(relation, block, image))
+    return references
+
+
+def _list_dead_tids(page: bytes) -> tuple[tuple[int, int], ...]:
+    """Return the rows of the dead entries of a B-tree leaf. A table's dead items have no length."""
+    pointers_end, flags = _INDEX_PAGE.unpack(page)
+    if flags & _INDEX_PAGE_TYPE_MASK != _INDEX_PAGE_IS_LEAF:
+        return ()
+    entries = (
+        _TID.unpack_from(page, pointer & _ITEM_OFFSET_MASK)
+        for (pointer,) in _LINE_POINTER.iter_unpack(page[_LINE_POINTERS_OFFSET:pointers_end])
+        if pointer & _ITEM_IS_DEAD == _ITEM_IS_DEAD and pointer >> _ITEM_LENGTH_SHIFT
+    )
+    return tuple((high << 16 | low, number) for high, low, number in entries)

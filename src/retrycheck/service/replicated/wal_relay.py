@@ -1,0 +1,185 @@
+"""Passes the leader's WAL to this node's standby, up to a record that would remove its rows.
+
+PostgreSQL takes a page of zeros, or one beyond the end of a truncated file, for a new one. The WAL
+of the leader's first insert there would empty the intact page of each standby, even after a
+rollback. A standby that never receives that record keeps its rows and confirms no later commit, so
+it can lead without any loss.
+"""
+
+import asyncio
+import contextlib
+import functools
+import logging
+import os
+import secrets
+import socket
+import ssl
+import struct
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+import msgspec
+
+from retrycheck.cluster.addresses import join_address
+from retrycheck.service.replicated.gate import DatabaseState
+from retrycheck.service.replicated.identity import create_tls_context
+from retrycheck.service.replicated.members import Member
+from retrycheck.service.replicated.removals import RemovalChecker
+from retrycheck.service.replicated.settings import NodeSettings
+from retrycheck.service.replicated.wal_records import RemovalFinder
+
+_CONNECT_TIMEOUT_SECONDS = 15.0
+_BUFFER_BYTES = 2**18
+_TLS_REQUEST = struct.pack("!II", 8, 80877103)
+# The type of a message, and its length without the type.
+_MESSAGE_HEADER = struct.Struct("!cI")
+_COPY_DATA = b"d"
+# The type of the data, the LSN of the chunk, and the sender's position and clock.
+_CHUNK_HEADER = struct.Struct("!cQ16s")
+_WAL_DATA = b"w"
+_PEER_CREDENTIALS = struct.Struct("=iII")
+_LOGGER = logging.getLogger(__name__)
+
+
+class Refusal(NamedTuple):
+    sender_index: int
+    lsn: int
+
+
+class _Chunk:
+    """One message with WAL, which can be sent in parts."""
+
+    def __init__(self, body: bytes, writer: asyncio.StreamWriter) -> None:
+        _, self.lsn, self._sender_state = _CHUNK_HEADER.unpack_from(body)
+        self.content = body[_CHUNK_HEADER.size :]
+        self._writer = writer
+
+    async def send_until(self, end_lsn: int) -> None:
+        if part := self.content[: max(0, end_lsn - self.lsn)]:
+            body = _CHUNK_HEADER.pack(_WAL_DATA, self.lsn, self._sender_state) + part
+            self.lsn, self.content = self.lsn + len(part), self.content[len(part) :]
+            await _send_message(self._writer, _COPY_DATA, body)
+
+
+class WalRelay:
+    """`upstreams` has, by node name, the libpq parameters of an abstract Unix socket."""
+
+    def __init__(self, settings: NodeSettings) -> None:
+        self._settings = settings
+        self._host = f"@retrycheck-{secrets.token_hex(8)}"
+        self._tasks: set[asyncio.Task[None]] = set()
+        self.upstreams = {p.name: {"host": self._host, "port": p.index + 1} for p in settings.peers}
+        self.refusal: Refusal | None = None
+
+    @contextlib.asynccontextmanager
+    async def serve_standby(self) -> AsyncIterator[None]:
+        with contextlib.ExitStack() as servers:
+            for peer in self._settings.peers:
+                server = await asyncio.start_unix_server(
+                    functools.partial(self._accept_connection, peer),
+                    f"\0{self._host[1:]}/.s.PGSQL.{peer.index + 1}",
+                )
+                servers.callback(server.close)
+            try:
+                yield
+            finally:
+                for task in self._tasks:
+                    task.cancel()
+
+    def resolve_upstreams(self, state: DatabaseState) -> DatabaseState:
+        """Replace each socket of this relay in `state` with the address of its node."""
+        peers = self._settings.peers
+        addresses = {join_address(self._host, p.index + 1): p.get_address() for p in peers}
+        upstreams = frozenset(addresses.get(upstream, upstream) for upstream in state.upstreams)
+        return msgspec.structs.replace(state, upstreams=upstreams)
+
+    def _accept_connection(
+        self, peer: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        """An abstract socket has no permissions, and `peer` admits this relay as the superuser."""
+        credentials = writer.get_extra_info("socket").getsockopt(
+            socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER_CREDENTIALS.size
+        )
+        _, user_id, _ = _PEER_CREDENTIALS.unpack(credentials)
+        account = self._settings.directory.programs.account
+        if user_id != (account.pw_uid if account else os.geteuid()):
+            writer.close()
+            return
+        task = asyncio.create_task(self._relay_connection(peer, reader, writer))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _relay_connection(
+        self, peer: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.ExitStack() as resources:
+            resources.callback(writer.close)
+            checker = resources.enter_context(contextlib.closing(RemovalChecker(self._settings)))
+            try:
+                peer_reader, peer_writer = await self._connect_to_peer(peer, resources)
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(_forward_replies(reader, peer_writer))
+                    await self._forward_wal(peer, peer_reader, writer, checker)
+            except* (OSError, EOFError) as errors:
+                # The standby logs its lost connection, and connects again.
+                _LOGGER.debug("the WAL stream of %s has ended: %s", peer.name, errors.exceptions)
+
+    async def _connect_to_peer(
+        self, peer: Member, resources: contextlib.ExitStack
+    ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
+        directory = self._settings.directory
+        async with asyncio.timeout(_CONNECT_TIMEOUT_SECONDS):
+            reader, writer = await asyncio.open_connection(
+                peer.host, peer.first_port, limit=_BUFFER_BYTES
+            )
+            resources.callback(writer.transport.abort)
+            writer.write(_TLS_REQUEST)
+            await reader.readexactly(1)
+            paths = (directory.authority_path, directory.identity_path)
+            context = create_tls_context(ssl.PROTOCOL_TLS_CLIENT, *paths)
+            await writer.start_tls(context, server_hostname=peer.host)
+        return reader, writer
+
+    async def _forward_wal(
+        self,
+        peer: Member,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        checker: RemovalChecker,
+    ) -> None:
+        finder = RemovalFinder()
+        while True:
+            kind, length = _MESSAGE_HEADER.unpack(await reader.readexactly(_MESSAGE_HEADER.size))
+            body = await reader.readexactly(length + 1 - _MESSAGE_HEADER.size)
+            if kind != _COPY_DATA or not body.startswith(_WAL_DATA):
+                await _send_message(writer, kind, body)
+                continue
+            chunk = _Chunk(body, writer)
+            sent_lsn = finder.get_last_record_lsn(chunk.lsn)
+            for removal in finder.find_removals(chunk.lsn, chunk.content):
+                send_earlier_wal = functools.partial(chunk.send_until, removal.lsn)
+                table = await checker.find_affected_table(removal, sent_lsn, send_earlier_wal)
+                if table is not None:
+                    self._record_refusal(Refusal(peer.index, removal.lsn), table)
+                    raise ConnectionAbortedError
+            await chunk.send_until(chunk.lsn + len(chunk.content))
+            if self.refusal and finder.get_last_record_lsn(chunk.lsn) >= self.refusal.lsn:
+                self.refusal = None
+
+    def _record_refusal(self, refusal: Refusal, table: str) -> None:
+        if refusal != self.refusal:
+            message = "refusing the WAL of node %d: the record at LSN %X/%X would remove rows of %s"
+            _LOGGER.error(message, refusal.sender_index, *divmod(refusal.lsn, 2**32), table)
+        self.refusal = refusal
+
+
+async def _forward_replies(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    while content := await reader.read(_BUFFER_BYTES):
+        writer.write(content)
+        await writer.drain()
+    raise EOFError
+
+
+async def _send_message(writer: asyncio.StreamWriter, kind: bytes, body: bytes) -> None:
+    writer.write(_MESSAGE_HEADER.pack(kind, _MESSAGE_HEADER.size - 1 + len(body)) + body)
+    await writer.drain()
