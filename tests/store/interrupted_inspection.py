@@ -1,4 +1,4 @@
-"""Inspects a disk, signals the postmaster before the first verification, and prints `is_intact`."""
+"""Inspects a disk, signals four postmasters before their verification, and prints `is_intact`."""
 
 import asyncio
 import itertools
@@ -17,16 +17,17 @@ from retrycheck.service.replicated.settings import NodeSettings
 
 def run_inspection(path, addresses, index, signal_name):
     directory, members = NodeDirectory(Path(path)), parse_members(addresses)
-    verify_data, attempt_numbers = DatabaseMonitor.verify_data, itertools.count(1)
+    verify_data, attempt_numbers = DatabaseMonitor.verify_data, itertools.count()
 
     def signal_postmaster(name):
         os.kill(int(directory.pid_path.read_text().split()[0]), signal.Signals[name])
 
     async def verify_with_signal(monitor):
-        if (attempt_number := next(attempt_numbers)) == 1:
+        postmaster_index, index = divmod(next(attempt_numbers), disk._VERIFICATION_ATTEMPT_COUNT)
+        if postmaster_index < 4 and index == 0:
             signal_postmaster(signal_name)
         is_intact = await verify_data(monitor)
-        if signal_name == "SIGSTOP" and attempt_number == disk._VERIFICATION_ATTEMPT_COUNT:
+        if signal_name == "SIGSTOP" and index == disk._VERIFICATION_ATTEMPT_COUNT - 1:
             signal_postmaster("SIGCONT")
         return is_intact
 

@@ -49,6 +49,27 @@ def test_two_nodes_without_the_confirmed_writes_wait_for_the_third(replace_disk)
         assert writer.find_lost_numbers() == set()
 
 
+@pytest.mark.parametrize("fault", ["kill postmaster", "kill replay", "pause replay"])
+def test_signals_during_the_replay_of_the_newest_disk_lose_no_write(fault):
+    with ReplicatedStore() as store:
+        c = store.wait_until_caught_up()
+        with Writer(store.url) as writer:
+            for index in set(INDEXES) - {c}:
+                store.save_disk(index)
+            store.kill(c)
+            b = store.wait_until_caught_up()
+            writer.wait_for_commits()
+        # The control file of this standby keeps the old timeline until its next restartpoint.
+        (a,) = set(INDEXES) - {b, c}
+        store.kill(a, b)
+        store.restore_disk(b)
+        store.start(b, c)
+        store.command = (sys.executable, Path(__file__).with_name("interrupted_replay.py"), fault)
+        store.start(a)
+        assert store.wait_until_caught_up() == a
+        assert writer.find_lost_numbers() == set()
+
+
 def test_the_same_sequence_loses_confirmed_writes_without_the_gate():
     with ReplicatedStore() as store:
         writer, a, b, c = write_without_node_c(store)

@@ -9,9 +9,9 @@ import subprocess
 import sys
 from pathlib import Path
 
+import psycopg
 import pytest
 
-from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated.database import DatabaseMonitor
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.identity import APPLICATION_DATABASE
@@ -44,6 +44,10 @@ def zero_file(content):
 
 def flip_bit(content):
     return content[:8000] + bytes([content[8000] ^ 1]) + content[8001:]
+
+
+def flip_first_digit(content):
+    return bytes([content[0] ^ 1]) + content[1:]
 
 
 def truncate_file(content):
@@ -114,6 +118,8 @@ def test_standby_with_a_damaged_file_clones_the_leader(store, name, damage):
         ("pg_extension", zero_first_block),
         ("postgresql.base.conf", overwrite_header),
         ("postgresql.auto.conf", overwrite_header),
+        ("PG_VERSION", flip_first_digit),
+        ("pg_wal/00000002.history", flip_first_digit),
     ],
 )
 def test_store_restarts_with_a_damaged_file_on_its_newest_disk(store, name, damage):
@@ -156,6 +162,20 @@ def test_running_standby_replaces_a_damaged_file_that_it_has_read_before(store, 
     store.wait_for_statuses(lambda nodes: index in nodes and nodes[index].nonce != nonce)
     assert_each_node_has_all_rows(store)
     assert path.read_bytes() == content
+
+
+def test_leader_whose_checkpoints_fail_is_replaced(store):
+    leader = store.wait_until_caught_up()
+    (path := find_file(store, leader, "pg_logical/snapshots")).rmdir()
+
+    def is_repaired():
+        for index in INDEXES:
+            with contextlib.suppress(psycopg.Error):
+                query_node(store, index, "CHECKPOINT")
+        return path.exists()
+
+    wait_until(is_repaired, 240)
+    assert_each_node_has_all_rows(store)
 
 
 def test_flipped_bit_in_a_template_does_not_stop_a_clone(store):
@@ -236,7 +256,6 @@ class RestartLoopError(Exception):
     """One node starts PostgreSQL repeatedly, and the store has no primary."""
 
 
-@pytest.mark.xfail(strict=True, raises=RestartLoopError, reason="only a promotion reads the file")
 def test_store_restarts_if_the_promotion_of_its_newest_disk_fails(store):
     leader = store.wait_until_caught_up()
     directory = NodeDirectory(store.get_path(leader))
@@ -258,7 +277,6 @@ def test_store_restarts_if_the_promotion_of_its_newest_disk_fails(store):
     assert_each_node_has_all_rows(store)
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigurationError, reason="PG_VERSION has no checksum")
 def test_directory_opens_with_a_flipped_bit_in_its_version(tmp_path):
     data_path = NodeDirectory(tmp_path).data_path
     (data_path / "base/1").mkdir(parents=True)

@@ -22,6 +22,7 @@ from retrycheck.service.replicated.identity import (
 )
 from retrycheck.service.replicated.integrity import verify_data
 from retrycheck.service.replicated.members import Member
+from retrycheck.service.replicated.postgres_log import LINE_PREFIX
 from retrycheck.service.replicated.row_copies import Connection
 
 # A standby needs at least the limits of its primary, so all nodes share these.
@@ -75,6 +76,9 @@ def build_local_parameters(directory: NodeDirectory) -> dict[str, str]:
         # The replay of a vacuum would otherwise cancel each long statement of a verification.
         "hot_standby_feedback": "on",
         "log_checkpoints": "off",
+        "log_line_prefix": LINE_PREFIX,
+        "log_destination": "stderr",
+        "logging_collector": "off",
     }
 
 

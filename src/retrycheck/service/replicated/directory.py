@@ -2,9 +2,11 @@
 
 import contextlib
 import fcntl
+import logging
 import os
 import re
 import shutil
+import statistics
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -19,10 +21,13 @@ from retrycheck.service.replicated.programs import Programs
 # The supervisor of a killed node holds the lock until it has killed the other processes.
 _LOCK_TIMEOUT_SECONDS = 5.0
 _LOCK_POLL_SECONDS = 0.05
+# The databases `template1` and `postgres` have copies of the version file.
+_VERSION_FILES = ("base/1/PG_VERSION", "base/5/PG_VERSION", "PG_VERSION")
+_LOGGER = logging.getLogger(__name__)
 
 
 class NodeDirectory:
-    """Only `data_path`, `lineage_path`, `epoch_path` and the markers outlive a start."""
+    """Nothing in `run_path` or `etcd_path` outlives a start."""
 
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
@@ -32,6 +37,7 @@ class NodeDirectory:
         self.damage_marker = self.path / "damaged"
         self.lineage_path = self.path / "lineage.json"
         self.epoch_path = self.path / "epoch"
+        self.history_path = self.path / "history"
         self.run_path = self.path / "run"
         self.authority_path = self.run_path / "authority.pem"
         self.identity_path = self.run_path / "identity.pem"
@@ -86,17 +92,33 @@ class NodeDirectory:
         with replace_file(self.epoch_path) as file:
             file.write(b"%d" % epoch)
 
-    def read_history(self, timeline: int) -> bytes | None:
-        """Return the content of the history file of `timeline`, or None if it is unreadable."""
+    def verify_history(self, timeline: int) -> bool:
+        """Compare the history file of the data's `timeline` with its copy, or create that copy.
+
+        That file has no checksum and never changes, and a promotion copies it to every node.
+        """
+        name, content, copy = f"{timeline:08X}.history", b"", b""
         with contextlib.suppress(OSError):
-            return (self.data_path / f"pg_wal/{timeline:08X}.history").read_bytes()
-        return None
+            content = (self.data_path / "pg_wal" / name).read_bytes()
+        with contextlib.suppress(FileNotFoundError):
+            copy = self.history_path.read_bytes()
+        copied_name, _, copied_content = copy.partition(b"\n")
+        has_copy = copied_name == name.encode()
+        if content and not has_copy:
+            # On a full disk, the next call tries again.
+            with contextlib.suppress(OSError), replace_file(self.history_path) as file:
+                file.write(b"%s\n%s" % (name.encode(), content))
+        elif has_copy and copied_content != content:
+            _LOGGER.error("the data is damaged: the history of timeline %d has changed", timeline)
+            return False
+        return True
 
     def discard_data(self) -> None:
         create_marker(self.incomplete_marker)
         self.programs.transfer_ownership(self.incomplete_marker)
         self.sole_copy_marker.unlink(missing_ok=True)
         self.damage_marker.unlink(missing_ok=True)
+        self.history_path.unlink(missing_ok=True)
         self.lineage_path.unlink(missing_ok=True)
         remove_directory(self.data_path)
 
@@ -109,12 +131,13 @@ class NodeDirectory:
         return path
 
     def _read_data_version(self) -> str | None:
-        path = self.data_path / "PG_VERSION"
-        try:
-            version = path.read_bytes().strip()
-        except (FileNotFoundError, NotADirectoryError):
-            return None
-        return version.decode() if version.isdigit() else None
+        """The files have no checksum, so their majority decides."""
+        versions = []
+        for name in _VERSION_FILES:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                versions.append((self.data_path / name).read_bytes().strip())
+        numbers = [version.decode() for version in versions if version.isdigit()]
+        return statistics.mode(numbers) if numbers else None
 
     def _grant_access(self) -> None:
         if (account := self.programs.account) is None:

@@ -22,7 +22,8 @@ from retrycheck.service.replicated.database import (
 from retrycheck.service.replicated.directory import NodeDirectory, create_marker, remove_directory
 from retrycheck.service.replicated.gate import DatabaseState
 from retrycheck.service.replicated.identity import SUPERUSER
-from retrycheck.service.replicated.processes import kill_descendants, kill_processes
+from retrycheck.service.replicated.postgres_log import PostgresLog
+from retrycheck.service.replicated.processes import is_stalled, kill_descendants, kill_processes
 from retrycheck.service.replicated.settings import NodeSettings
 
 _POLL_SECONDS = 0.05
@@ -104,21 +105,6 @@ def has_free_space(directory: NodeDirectory) -> bool:
 
 
 async def inspect_disk(settings: NodeSettings) -> Inspection:
-    """Inspect the data, again with a new postmaster if the verification does not finish.
-
-    Data that no postmaster can read, although nothing else uses it, must not start a generation.
-    """
-    for _ in range(_INSPECTION_ATTEMPT_COUNT):
-        inspection = await _inspect_disk_once(settings)
-        if inspection.state is None or inspection.is_intact is not None:
-            return inspection
-        _LOGGER.warning("the verification of %s did not finish", settings.directory.data_path)
-        # The children of a killed postmaster may still hold its shared memory.
-        kill_descendants()
-    return inspection._replace(is_intact=False)
-
-
-async def _inspect_disk_once(settings: NodeSettings) -> Inspection:
     """Replay all local WAL, and verify the data.
 
     PostgreSQL runs as a standby without a primary. Ordinary crash recovery would append to the
@@ -134,15 +120,39 @@ async def _inspect_disk_once(settings: NodeSettings) -> Inspection:
     directory.pid_path.unlink(missing_ok=True)
     if _needs_wal_of_primary(directory):
         return Inspection()
-    directory.programs.run_program("touch", directory.data_path / "standby.signal")
-    # A diverged standby may have fetched the history of a timeline that it cannot follow.
-    for timeline in ("latest", "current"):
-        if (inspection := await _replay_wal(settings, timeline)) != Inspection():
-            if inspection.state is not None:
-                _remove_later_histories(directory, inspection.state.position.timeline)
+    state, is_intact = await _repeat_inspection(settings)
+    directory.pid_path.unlink(missing_ok=True)
+    if state is not None:
+        _remove_later_histories(directory, state.position.timeline)
+        is_intact = is_intact and directory.verify_history(state.position.timeline)
+    return Inspection(state, is_intact)
+
+
+async def _repeat_inspection(settings: NodeSettings) -> Inspection:
+    """Start postmasters until one finishes, or several have logged a failure of their own.
+
+    Data that no postmaster can read, although nothing else uses it, must not start a generation.
+    """
+    directory, timeline, failure_count = settings.directory, "latest", 0
+    while True:
+        with contextlib.closing(PostgresLog()) as log:
+            inspection = await _replay_wal(settings, timeline, log)
+        # The children of a killed postmaster may still hold its shared memory.
+        kill_descendants()
+        log.wait_for_end()
+        if inspection.is_intact is not None and not log.checkpoint_error_count:
             return inspection
-    _LOGGER.error("PostgreSQL cannot start from %s", directory.data_path)
-    return Inspection()
+        if log.has_diverged and timeline == "latest":
+            # A diverged standby may have fetched the history of a timeline that it cannot follow.
+            timeline = "current"
+            continue
+        failure_count += bool(log.failure_count or log.checkpoint_error_count)
+        if failure_count >= _INSPECTION_ATTEMPT_COUNT:
+            _LOGGER.error("PostgreSQL cannot start from %s", directory.data_path)
+            return Inspection(inspection.state, False if inspection.state else None)
+        _LOGGER.warning("the inspection of %s did not finish", directory.data_path)
+        await wait_for_free_space(directory)
+        await asyncio.sleep(_VERIFICATION_RETRY_SECONDS)
 
 
 def _remove_later_histories(directory: NodeDirectory, timeline: int) -> None:
@@ -175,8 +185,12 @@ def _needs_wal_of_primary(directory: NodeDirectory) -> bool:
     return bool(has_backup_start) or (directory.data_path / "backup_label").exists()
 
 
-async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
+async def _replay_wal(settings: NodeSettings, timeline: str, log: PostgresLog) -> Inspection:
     directory, local = settings.directory, settings.local_member
+    directory.pid_path.unlink(missing_ok=True)
+    directory.programs.run_program("touch", signal_path := directory.data_path / "standby.signal")
+    if not signal_path.exists():
+        return Inspection()
     parameters = {
         **SHARED_PARAMETERS,
         **build_local_parameters(directory),
@@ -191,6 +205,7 @@ async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
         directory.programs.postgres_directory / "postgres",
         *("-D", directory.data_path),
         *(f"--{name}={value}" for name, value in parameters.items()),
+        stderr=log.descriptor,
     )
     result, idle_count, segments = Inspection(), 0, list[str | None]()
     state = None
@@ -204,7 +219,8 @@ async def _replay_wal(settings: NodeSettings, timeline: str) -> Inspection:
             idle_count = 0 if result.state else idle_count + 1
             if idle_count * _POLL_SECONDS > _REPLAY_SAMPLE_SECONDS:
                 idle_count = 0
-                segments.append(_read_replayed_segment(process.pid))
+                is_paused = is_stalled(process.pid)
+                segments.append(None if is_paused else _read_replayed_segment(process.pid))
                 has_stalled = segments[-1] and segments.count(segments[-1]) >= _STALLED_SAMPLE_COUNT
                 is_refusing = state is None and not directory.is_postgres_starting()
                 if has_stalled or (is_refusing and await monitor.verify_data() is False):

@@ -28,6 +28,7 @@ from retrycheck.service.replicated.patroni import (
     start_patroni,
 )
 from retrycheck.service.replicated.peers import REQUEST_TIMEOUT_SECONDS, StatusClient
+from retrycheck.service.replicated.postgres_log import PostgresLog
 from retrycheck.service.replicated.processes import is_stalled
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.replicated.wal_relay import WalRelay
@@ -94,13 +95,13 @@ class Membership:
         session: aiohttp.ClientSession,
         monitor: DatabaseMonitor,
         probe: DiskProbe,
+        log: PostgresLog,
         inspection: Inspection,
         stall_timeout_seconds: float,
     ) -> None:
         self.patroni: subprocess.Popen[bytes] | None = None
         # It is set while two other nodes have every confirmed commit of this one.
         self.discardable_event = asyncio.Event()
-        self._histories: dict[int, bytes | None] = {}
         self._settings = settings
         self._session = session
         self._monitor = monitor
@@ -110,6 +111,9 @@ class Membership:
         self._repair_event = asyncio.Event()
         self._probe = probe
         self._relay = WalRelay(settings)
+        self._log = log
+        # The `crash_count` of `log` at the start of a promotion, until this node leads.
+        self._earlier_crash_count: int | None = None
         self._assessment = LeaderAssessment()
         self._is_switching_over = False
         self._stall_timeout_seconds = stall_timeout_seconds
@@ -245,6 +249,7 @@ class Membership:
             async with asyncio.timeout(_VOTE_TIMEOUT_SECONDS):
                 own = await next(asyncio.as_completed(tasks))
                 await self._write_lineage(self._base_timeline or own.position.timeline)
+                self._earlier_crash_count = self._log.crash_count
                 return await self._close_timeline(own.position)
         except TimeoutError:
             _LOGGER.warning("no caught-up node votes for the promotion of this node")
@@ -373,6 +378,7 @@ class Membership:
         self._record_positions(own, leader, peers)
         await self._confirm_timeline(own, peers)
         await self._verify_history(own)
+        self._detect_logged_failures(own)
         await self._compare_refusals(own, leader, peers)
         await self._replace_damaged_data(own, leader, peers)
         if leader is not None and leader is not own:
@@ -390,7 +396,7 @@ class Membership:
     async def _start_bootstrap(self) -> None:
         if await self._etcd.has_cluster_version():
             await self._etcd.put_value("config", DYNAMIC_CONFIGURATION)
-            self.patroni = start_patroni(self._settings, self._relay, can_lead=True)
+            self.patroni = start_patroni(self._settings, self._relay, self._log, can_lead=True)
         elif (
             self._version_timer.measure_seconds(not self._has_removed_member)
             > _ABSENT_MEMBER_SECONDS
@@ -420,7 +426,7 @@ class Membership:
                 return
             await self._write_lineage(self._base_timeline)
             self._catch_up_target = leader.database.position
-            self.patroni = start_patroni(self._settings, self._relay, can_lead=False)
+            self.patroni = start_patroni(self._settings, self._relay, self._log, can_lead=False)
         target = self._catch_up_target if self._is_verified else None
         if target is not None and own.database is not None and own.database.position >= target:
             allow_leadership(self._settings, self.patroni)
@@ -437,15 +443,21 @@ class Membership:
             self.discardable_event.clear()
 
     async def _verify_history(self, own: NodeStatus) -> None:
-        """That file has no checksum and never changes, and a promotion copies it to every node."""
-        if own.database is None:
+        if own.database is None or own.is_damaged:
             return
         timeline = own.database.position.timeline
-        content = await asyncio.to_thread(self._settings.directory.read_history, timeline)
-        if self._histories.get(timeline) not in (None, content):
-            _LOGGER.error("the data is damaged: the history of timeline %d has changed", timeline)
+        if not await asyncio.to_thread(self._settings.directory.verify_history, timeline):
             self._status.is_damaged = True
-        self._histories[timeline] = content
+
+    def _detect_logged_failures(self, own: NodeStatus) -> None:
+        """Some files are read only by a promotion, or written only by a checkpoint."""
+        if self._log.checkpoint_error_count and not own.is_damaged:
+            _LOGGER.error("the data is damaged: a checkpoint has failed")
+            self._status.is_damaged = True
+        if own.is_primary:
+            self._earlier_crash_count = None
+        elif self._earlier_crash_count not in (None, self._log.crash_count):
+            raise StartFailedError("PostgreSQL has crashed in its promotion")
 
     async def _compare_refusals(
         self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]
@@ -505,9 +517,9 @@ class Membership:
     def _detect_failed_bootstrap(self, own: NodeStatus) -> None:
         """The PID file exists during a replay of WAL, however long that takes."""
         self._has_started |= own.database is not None
-        is_running = self.patroni is not None and not is_stalled(self.patroni.pid)
-        is_expected = own.is_bootstrapping and is_running and self._has_etcd_quorum
+        is_expected = own.is_bootstrapping and self._has_etcd_quorum
         is_down = is_expected and not self._settings.directory.pid_path.exists()
+        is_down = is_down and self.patroni is not None and not is_stalled(self.patroni.pid)
         if self._start_timer.measure_seconds(is_down) > _START_SECONDS:
             raise StartFailedError(f"PostgreSQL has not started in {_START_SECONDS:.0f} s")
 

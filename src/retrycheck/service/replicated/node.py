@@ -1,6 +1,7 @@
 """The supervisor of a store node: serves its status, and restarts its programs."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import signal
@@ -33,6 +34,7 @@ from retrycheck.service.replicated.membership import (
     SwitchoverError,
 )
 from retrycheck.service.replicated.peers import STATUS_ROUTE, SWITCHOVER_ROUTE, create_session
+from retrycheck.service.replicated.postgres_log import PostgresLog
 from retrycheck.service.replicated.processes import (
     WATCHDOG_DEATH_SIGNAL,
     kill_descendants,
@@ -126,11 +128,13 @@ class _Supervisor:
             return
         disk, timeout_seconds = inspection.state, self._stall_timeout_seconds
         _LOGGER.info("the disk is %s", f"at {disk.position}" if disk else "empty or unusable")
+        log = PostgresLog()
         self._membership = Membership(
-            settings, self._session, self._monitor, self._probe, inspection, timeout_seconds
+            settings, self._session, self._monitor, self._probe, log, inspection, timeout_seconds
         )
         try:
-            await self._membership.run()
+            with contextlib.closing(log):
+                await self._membership.run()
         except RestartNeededError as error:
             _LOGGER.warning("restarting: %s", error)
             has_failed = isinstance(error, StartFailedError) and settings.directory.has_data()

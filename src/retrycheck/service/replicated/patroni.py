@@ -19,6 +19,7 @@ from retrycheck.service.replicated.database import (
 from retrycheck.service.replicated.etcd import SCOPE
 from retrycheck.service.replicated.identity import SUPERUSER
 from retrycheck.service.replicated.members import Port
+from retrycheck.service.replicated.postgres_log import PostgresLog
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.replicated.wal_relay import WalRelay
 
@@ -58,12 +59,14 @@ PGSSLMODE=require PGSSLCERT={identity} PGSSLKEY={identity} exec {program} --quie
 
 
 def start_patroni(
-    settings: NodeSettings, relay: WalRelay, can_lead: bool
+    settings: NodeSettings, relay: WalRelay, log: PostgresLog, can_lead: bool
 ) -> subprocess.Popen[bytes]:
     path = _write_configuration(settings, can_lead)
     environment = {patroni_launcher.UPSTREAMS_VARIABLE: json.dumps(relay.upstreams)}
     programs = settings.directory.programs
-    return programs.start_python(patroni_launcher.__name__, path, environment=environment)
+    return programs.start_python(
+        patroni_launcher.__name__, path, environment=environment, stderr=log.descriptor
+    )
 
 
 def allow_leadership(settings: NodeSettings, process: subprocess.Popen[bytes]) -> None:

@@ -22,6 +22,7 @@ _PR_SET_CHILD_SUBREAPER = 36
 _POLL_SECONDS = 0.02
 _WATCHDOG_POLL_SECONDS = 0.1
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
+_STALLED_STATUSES = {psutil.STATUS_STOPPED, psutil.STATUS_TRACING_STOP, psutil.STATUS_DISK_SLEEP}
 # This signal also wakes a supervisor that was paused.
 WATCHDOG_DEATH_SIGNAL = signal.SIGCONT
 
@@ -53,9 +54,11 @@ def fork_supervisor(parent_pid: int | None) -> int | None:
 
 
 def is_stalled(pid: int) -> bool:
-    """Return whether the process is paused, or waits for a disk."""
+    """Return whether the process or one of its descendants is paused, or waits for a disk."""
     with contextlib.suppress(psutil.NoSuchProcess):
-        return psutil.Process(pid).status() in (psutil.STATUS_STOPPED, psutil.STATUS_DISK_SLEEP)
+        root = psutil.Process(pid)
+        statuses = {process.status() for process in (root, *root.children(recursive=True))}
+        return bool(statuses & _STALLED_STATUSES)
     return False
 
 

@@ -62,17 +62,21 @@ class Programs:
         )
 
     def start_program(
-        self, *command: Argument, environment: Mapping[str, str] | None = None
+        self,
+        *command: Argument,
+        environment: Mapping[str, str] | None = None,
+        stderr: int | None = None,
     ) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
             self._drop_privileges(*command),
             env=_build_environment(environment or {}),
             cwd="/",
             stdin=subprocess.DEVNULL,
+            stderr=stderr,
         )
 
     def start_python(
-        self, module: str, *arguments: Argument, environment: Mapping[str, str]
+        self, module: str, *arguments: Argument, environment: Mapping[str, str], stderr: int
     ) -> subprocess.Popen[bytes]:
         """Start a module of this installation, which may lie in root's home directory.
 
@@ -80,7 +84,7 @@ class Programs:
         """
         options = () if self._is_python_readable else _READ_CAPABILITY_OPTIONS
         command = (*options, sys.executable, "-P", "-m", module, *arguments)
-        return self.start_program(*command, environment=environment)
+        return self.start_program(*command, environment=environment, stderr=stderr)
 
     def build_restricted_command(self, program: Path) -> list[str]:
         return [str(self.setpriv), "--inh-caps=-all", "--ambient-caps=-all", str(program)]
