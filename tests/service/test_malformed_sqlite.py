@@ -9,13 +9,20 @@ from pathlib import Path
 
 import pytest
 
-from retrycheck.service.storage import tokens
+from retrycheck.service.storage import projects, runs, tokens
 from retrycheck.service.storage.backup import restore_backup, write_backup
-from retrycheck.service.storage.migrations import migrate_schema
+from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
 from retrycheck.service.storage.transactions import Mode, StoreError
-from tests.support.stores import Store, count_backup_rows, create_run
+from tests.support.stores import (
+    Store,
+    count_backup_rows,
+    create_run,
+    publish_project,
+    try_first_publication,
+)
 
 TABLES = ("runs", "blobs", "report_pages", "tokens", "servers", "schema_migrations")
+MIGRATION_TREES = ("schema_migrations", "sqlite_autoindex_schema_migrations_1")
 
 
 def open_store(path, **options):
@@ -97,10 +104,7 @@ def test_zeroed_sector_and_damaged_frame_reach_no_backup(tmp_path):
         assert store.read_report(run_id) == restored.read_report(run_id) == b"the report"
 
 
-@pytest.mark.parametrize(
-    "is_restarted",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="no periodic check"))],
-)
+@pytest.mark.parametrize("is_restarted", [True, False])
 def test_zeroed_sector_of_an_index_keeps_an_idempotency_key(tmp_path, is_restarted):
     with (
         open_store(path := tmp_path / "store") as store,
@@ -112,6 +116,62 @@ def test_zeroed_sector_of_an_index_keeps_an_idempotency_key(tmp_path, is_restart
             connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         zero_last_sector(path, "sqlite_autoindex_runs_2")
         assert not (successor if is_restarted else store).admit_run(run._replace(id="new")).is_new
+
+
+def collect_replies(store, new_runs):
+    """The changes come first, so that no query has found the damage for them."""
+    return [
+        store.write(runs.cancel_run, new_runs[-1].id, "alice").status,
+        store.write(tokens.revoke_tokens, "alice"),
+        [store.admit_run(run._replace(id="retry")) for run in new_runs],
+        store.read(runs.list_runs, runs.RunFilter(), 100),
+        store.read(runs.list_runs, runs.RunFilter("p", labels=[("project", "p")]), 100),
+        store.read(projects.get_project, "p"),
+        store.read(projects.get_heads, ["p"]),
+        store.read_report(new_runs[0].id),
+        sorted(lease.fence.run_id for lease in store.claim_runs()),
+        store.read(get_schema_version),
+    ]
+
+
+def test_zeros_in_any_sector_of_a_table_or_an_index_change_no_reply(tmp_path):
+    new_runs = [create_run() for _ in range(6)]
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        store.write(tokens.insert_token, "token", "alice")
+        for run in new_runs[:3]:
+            store.finish_run([b"report"], run)
+        for run in new_runs[3:]:
+            store.admit_run(run)
+        publish_project(store, "p")
+        pages = store.query("SELECT pgoffset, name FROM dbstat WHERE name NOT GLOB 'sqlite_[ms]*'")
+    content = path.read_bytes()
+    with open_store(path) as store:
+        expected_replies = collect_replies(store, new_runs)
+    sectors = [(name, start + offset) for start, name in pages for offset in range(0, 4096, 512)]
+    for name, offset in sectors:
+        if any(content[offset : offset + 512]):
+            path.write_bytes(content[:offset] + bytes(512) + content[offset + 512 :])
+            with open_store(path) as store:
+                assert collect_replies(store, new_runs) == expected_replies, (name, offset)
+
+
+def test_cleared_bit_in_a_cell_count_repeats_no_migration(path):
+    offsets = find_root_offsets(path)
+    flip_bits(path, *(offset + 4 for name, offset in offsets.items() if name in MIGRATION_TREES))
+    with open_store(path) as store:
+        assert store.write(migrate_schema) == len(MIGRATIONS)
+
+
+def test_hidden_head_is_not_replaced_by_a_first_publication(tmp_path):
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        publish_project(store, "p")
+        heads = store.read(projects.get_heads, ["p"])
+    zero_last_sector(path, "sqlite_autoindex_projects_1")
+    with open_store(path) as store:
+        assert not try_first_publication(store, "p")
+        assert store.read(projects.get_heads, ["p"]) == heads
 
 
 def test_open_connection_of_another_server_sees_the_rebuilt_file(path):
@@ -142,3 +202,26 @@ def test_damaged_schema_page_loses_no_row(path):
     flip_bits(path, 100)
     with open_store(path) as store:
         assert store.count_rows("tokens") == 1
+
+
+@pytest.mark.parametrize(
+    "damage",
+    [
+        pytest.param(lambda content: b"", id="empty file"),
+        pytest.param(lambda content: content[:8192], id="two pages"),
+        pytest.param(lambda content: bytes(len(content)), id="only zeros"),
+        pytest.param(lambda content: bytes(100) + content[100:], id="header"),
+        pytest.param(lambda content: content.replace(b"TABLE runs", b"TABLD runs"), id="schema"),
+    ],
+)
+def test_file_that_cannot_be_repaired_is_reported_and_left_alone(path, damage):
+    path.write_bytes(content := damage(path.read_bytes()))
+    with (
+        open_store(path, should_verify=True) as store,
+        pytest.raises(StoreError, match="admin restore"),
+    ):
+        store.write(migrate_schema)
+    assert path.read_bytes() == content
+    path.unlink()
+    with open_store(path) as store:
+        assert store.write(migrate_schema) == len(MIGRATIONS)

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from retrycheck.service.storage import projects, runs, tokens
+from retrycheck.service.storage import projects, tokens
 from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, migrate_schema
 from retrycheck.service.storage.transactions import Mode, StoreError, StoreUnavailableError
@@ -22,7 +22,7 @@ from tests.support.replicated_store import (
     query_node,
     run_query_until_available,
 )
-from tests.support.stores import Store, count_backup_rows, create_run
+from tests.support.stores import Store, count_backup_rows, publish_project
 
 BLOCK_BYTES = 8192
 TABLES = (
@@ -58,13 +58,6 @@ def wait_for_copies(store):
     count = "SELECT sum(relnatts + {}) FROM pg_class WHERE {}"
     query = f"SELECT ({count.format(1, ORIGINALS)}) = ({count.format(0, COPIES)})"
     wait_until(lambda: store.query(query) == [(True,)])
-
-
-def publish_project(store, name):
-    run = create_run(project=name, details=runs.RunDetails(labels={"project": name}))
-    request = projects.PublicationRequest("alice", run.idempotency_key, b"", name, "a", run.files)
-    change = projects.HeadChange(projects.Head(), {"a": None}, run)
-    assert store.write(projects.save_publication, request, change)
 
 
 def finish_runs(store):

@@ -9,6 +9,7 @@ from retrycheck.client.compression import decompress_frames
 from retrycheck.client.manifest import build_manifest
 from retrycheck.client.names import generate_run_id
 from retrycheck.schema.options import RunOptions
+from retrycheck.service.storage import projects, runs
 from retrycheck.service.storage.admission import ADMIT_RUN, NewRun
 from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.blobs import compress_blobs, read_frames
@@ -122,6 +123,17 @@ class Store:
         chunk_digests = [chunk for digest in digests for chunk in pages[digest]]
         frames = asyncio.run(read_frames(self.database, set(chunk_digests)))
         return b"".join(decompress_frames(frames[digest]) for digest in chunk_digests)
+
+
+def publish_project(store, name):
+    assert try_first_publication(store, name)
+
+
+def try_first_publication(store, name):
+    run = create_run(project=name, details=runs.RunDetails(labels={"project": name}))
+    request = projects.PublicationRequest("alice", run.idempotency_key, b"", name, "a", run.files)
+    change = projects.HeadChange(projects.Head(), {"a": None}, run)
+    return store.write(projects.save_publication, request, change)
 
 
 def count_backup_rows(store):

@@ -172,6 +172,10 @@ def save_publication(
 
 def _replace_head(transaction: Transaction, project: str, change: HeadChange) -> bool:
     previous = change.previous
+    # SQLite compares a query with the copy. The INSERT would take a hidden row for an absent one.
+    versions = transaction.query("SELECT version FROM projects WHERE name = ?", project)
+    if versions not in ([], [(previous.version,)]):
+        return False
     manifest, run_id = previous.manifest, previous.run_id
     if None in change.errors.values():
         manifest, run_id = (change.run.files.manifest, change.run.id) if change.run else (b"", None)

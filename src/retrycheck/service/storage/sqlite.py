@@ -22,6 +22,11 @@ from pathlib import Path
 from typing import TypeVar
 
 from retrycheck.batching import iter_batches
+from retrycheck.service.storage.sqlite_comparison import (
+    CopyMismatchError,
+    StatementComparator,
+    list_value_repairs,
+)
 from retrycheck.service.storage.sqlite_copies import (
     create_copies,
     find_copy,
@@ -39,6 +44,7 @@ from retrycheck.service.storage.transactions import (
 
 _ROW_BATCH_SIZE = 200
 _KEY_BATCH_SIZE = 4096
+_HEADER_BYTES = 100
 _LOCK_POLL_SECONDS = 0.001
 # An attempt reads the whole file, and blocks the writers meanwhile.
 _REBUILD_RETRY_SECONDS = 60.0
@@ -46,7 +52,12 @@ _PRAGMAS = (
     "journal_mode = WAL",
     "synchronous = FULL",
     "fullfsync = ON",
+    "cell_size_check = ON",
     f"journal_size_limit = {64 * 2**20}",
+)
+_DAMAGE_ADVICE = (
+    "; the copies of its tables cannot repair this damage, so stop the servers, move the file away "
+    "with its -wal and -shm files, and run `retrycheck admin restore`"
 )
 _LOGGER = logging.getLogger(__name__)
 
@@ -57,11 +68,15 @@ class SqliteTransaction:
     # A write transaction excludes every other writer.
     skip_locked_clause = ""
 
-    def __init__(self, connection: sqlite3.Connection) -> None:
+    def __init__(self, connection: sqlite3.Connection, comparator: StatementComparator) -> None:
         self._connection = connection
+        self._comparator = comparator
 
     def query(self, sql: str, *parameters: object) -> list[Row]:
-        return self._connection.execute(sql, parameters).fetchall()
+        self._comparator.compare_change(sql, parameters)
+        rows = self._connection.execute(sql, parameters).fetchall()
+        self._comparator.compare_result(sql, parameters, rows)
+        return rows
 
     def query_keys(self, sql: str, keys: Sequence[object], *parameters: object) -> list[Row]:
         rows: list[Row] = []
@@ -71,6 +86,8 @@ class SqliteTransaction:
         return rows
 
     def execute_many(self, sql: str, rows: Iterable[Sequence[object]]) -> int:
+        rows = list(rows)
+        self._comparator.compare_change(sql, *rows)
         return self._connection.executemany(sql, rows).rowcount
 
     def insert_rows(self, sql: str, rows: Sequence[Row]) -> int:
@@ -137,7 +154,13 @@ class SqliteSession:
                     raise StoreUnavailableError(f"SQLite file {self._path}: {error}") from error
             except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
                 # SQLite's message can quote a damaged schema.
-                raise StoreError(f"SQLite file {self._path}: {error}") from error
+                is_damage = type(error) in (
+                    sqlite3.DatabaseError,
+                    CopyMismatchError,
+                    UnicodeDecodeError,
+                )
+                advice = _DAMAGE_ADVICE if is_damage and self._has_copies else ""
+                raise StoreError(f"SQLite file {self._path}: {error}{advice}") from error
             # SQLite's own busy handler backs off to 100 ms, which would dominate a run's latency.
             time.sleep(_LOCK_POLL_SECONDS)
 
@@ -156,20 +179,47 @@ class SqliteSession:
         try:
             if mode is Mode.SNAPSHOT or (mode is Mode.WRITE and not self._is_verified):
                 self._verify_file(connection)
-            return self._run_statements(connection, mode, function)
+            return self._run_compared_statements(connection, mode, function)
         except sqlite3.DatabaseError as error:
             error_name = getattr(error, "sqlite_errorname", "")
             if error_name == "SQLITE_CORRUPT_INDEX":
                 self._rebuild_indexes(connection)
             elif error_name != "SQLITE_CORRUPT" or not self._rebuild_file(connection):
                 raise
-        return self._run_statements(connection, mode, function)
+        return self._run_compared_statements(connection, mode, function)
+
+    def _run_compared_statements(
+        self, connection: sqlite3.Connection, mode: Mode, function: Callable[[Transaction], _Result]
+    ) -> _Result:
+        """Repair the file at the first difference. Believe only intact tables afterwards."""
+        is_verified = False
+        while True:
+            try:
+                return self._run_statements(connection, mode, function)
+            except CopyMismatchError as error:
+                if not is_verified:
+                    _LOGGER.error("SQLite file %s: %s", self._path, error)
+                    self._verify_file(connection)
+                    is_verified = True
+                elif all(is_intact(connection, table) for table in error.tables):
+                    self._comparator.exempt_query(error.sql)
+                else:
+                    raise
 
     def _verify_file(self, connection: sqlite3.Connection) -> None:
         """SQLite reads a zeroed cell as a row of NULLs, without an error."""
-        if self._has_copies and not is_intact(connection, None):
-            self._rebuild_file(connection)
+        if self._has_copies and (is_intact(connection, None) or self._rebuild_file(connection)):
+            self._repair_values(connection)
         self._is_verified = True
+
+    def _repair_values(self, connection: sqlite3.Connection) -> None:
+        if not list_value_repairs(connection):
+            return
+        with lock_writers(self._path), connection:
+            connection.execute("BEGIN IMMEDIATE")
+            for statement in list_value_repairs(connection):
+                connection.execute(statement)
+        _LOGGER.error("%s had zeros in a value, which is restored from its copy", self._path)
 
     def _rebuild_indexes(self, connection: sqlite3.Connection) -> None:
         # One row that differs from its index entry would fail every transaction that changes it.
@@ -203,9 +253,15 @@ class SqliteSession:
                 self._copy_new_tables(connection)
             connection.execute("BEGIN IMMEDIATE" if mode is Mode.WRITE else "BEGIN")
             with connection:
-                return function(SqliteTransaction(connection))
+                if self._has_copies:
+                    self._comparator.load_schema()
+                return function(SqliteTransaction(connection, self._comparator))
 
     def _connect(self) -> sqlite3.Connection:
+        # SQLite would take the file for a new one, and delete its WAL.
+        was_written = self._has_copies and get_lock_path(self._path).exists()
+        if was_written and self._path.stat().st_size < _HEADER_BYTES:
+            raise sqlite3.DatabaseError("the file is truncated")
         connection = sqlite3.connect(
             self._path, timeout=0, isolation_level=None, check_same_thread=False
         )
@@ -213,7 +269,13 @@ class SqliteSession:
         connection.text_factory = lambda content: content.decode(errors="replace")
         for pragma in _PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")
+        self._comparator = StatementComparator(connection)
         return connection
+
+
+def get_lock_path(path: Path) -> Path:
+    """That file is created after the header of the database `path`."""
+    return Path(f"{path.resolve()}-lock")
 
 
 @contextlib.contextmanager
@@ -222,7 +284,7 @@ def lock_writers(path: Path) -> Iterator[None]:
 
     The lock has its own file, because closing a descriptor of `path` would drop SQLite's locks.
     """
-    descriptor = os.open(f"{path.resolve()}-lock", os.O_CREAT | os.O_RDONLY, 0o644)
+    descriptor = os.open(get_lock_path(path), os.O_CREAT | os.O_RDONLY, 0o644)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         yield

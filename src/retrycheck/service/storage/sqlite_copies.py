@@ -28,19 +28,25 @@ _CREATE_COPY = """
     CREATE TRIGGER delete_{copy} AFTER DELETE ON {table}
         BEGIN DELETE FROM {copy} WHERE ({key}) = ({old_key}); END;
 """
+_MISSING_INDEXES_QUERY = f"""
+    SELECT name, coalesce(substr(sql, instr(sql, '(')),
+        (SELECT '(' || group_concat(name) || ')' FROM pragma_index_info(list.name)))
+    FROM pragma_index_list(?) AS list JOIN sqlite_master USING (name)
+    WHERE origin <> 'pk' AND '{_COPY_PREFIX}' || name NOT IN (SELECT name FROM sqlite_master)
+"""
 _LOGGER = logging.getLogger(__name__)
 
 
 def find_copy(connection: sqlite3.Connection, table: str) -> str | None:
     copy = _COPY_PREFIX + table
-    return copy if _list_columns(connection, table) == _list_columns(connection, copy) else None
+    return copy if list_columns(connection, table) == list_columns(connection, copy) else None
 
 
 def create_copies(connection: sqlite3.Connection) -> None:
     """Copy each table that has no copy, or other columns than its copy."""
-    for table in _list_tables(connection):
-        columns = _list_columns(connection, table)
-        key = _list_columns(connection, table, "pk > 0 ORDER BY pk")
+    for table in list_tables(connection):
+        columns = list_columns(connection, table)
+        key = list_columns(connection, table, "pk > 0 ORDER BY pk")
         if table == _RECOMPUTABLE_TABLE or not key or find_copy(connection, table):
             continue
         if not is_intact(connection, table):
@@ -57,6 +63,19 @@ def create_copies(connection: sqlite3.Connection) -> None:
         )
         with connection:
             connection.executescript(script)
+    for table in list_tables(connection):
+        if find_copy(connection, table):
+            statements = list_missing_indexes(connection, table)
+            if statements and is_intact(connection, _COPY_PREFIX + table):
+                connection.executescript(";".join(statements))
+
+
+def list_missing_indexes(connection: sqlite3.Connection, table: str) -> list[str]:
+    """Return the statements that let each query of `table` run as fast on its copy."""
+    return [
+        f"CREATE INDEX {_COPY_PREFIX}{name} ON {_COPY_PREFIX}{table} {definition}"
+        for name, definition in connection.execute(_MISSING_INDEXES_QUERY, [table])
+    ]
 
 
 def rebuild_file(connection: sqlite3.Connection) -> bool:
@@ -64,7 +83,7 @@ def rebuild_file(connection: sqlite3.Connection) -> bool:
     if is_intact(connection, None):
         return True
     sources = {}
-    for table in set(_list_tables(connection)) - {_RECOMPUTABLE_TABLE}:
+    for table in set(list_tables(connection)) - {_RECOMPUTABLE_TABLE}:
         pair = filter(None, (table, find_copy(connection, table)))
         if not (source := next((name for name in pair if is_intact(connection, name)), None)):
             return False
@@ -93,18 +112,18 @@ def rebuild_file(connection: sqlite3.Connection) -> bool:
 def _copy_rows(
     connection: sqlite3.Connection, source: str, rebuilt: sqlite3.Connection, table: str
 ) -> None:
-    placeholders = ",".join("?" * len(_list_columns(connection, table)))
+    placeholders = ",".join("?" * len(list_columns(connection, table)))
     rows = connection.execute(f"SELECT * FROM {source}")
     with rebuilt:
         rebuilt.executemany(f"INSERT OR REPLACE INTO {table} VALUES ({placeholders})", rows)
 
 
-def _list_tables(connection: sqlite3.Connection) -> list[str]:
+def list_tables(connection: sqlite3.Connection) -> list[str]:
     rows = connection.execute("SELECT name FROM sqlite_master WHERE type = 'table'")
     return [name for (name,) in rows if not name.startswith((_COPY_PREFIX, "sqlite_"))]
 
 
-def _list_columns(connection: sqlite3.Connection, table: str, clause: str = "true") -> list[str]:
+def list_columns(connection: sqlite3.Connection, table: str, clause: str = "true") -> list[str]:
     rows = connection.execute(f"SELECT name FROM pragma_table_info(?) WHERE {clause}", [table])
     return [name for (name,) in rows]
 

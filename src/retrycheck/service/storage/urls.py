@@ -4,7 +4,7 @@ import sqlite3
 from pathlib import Path
 
 from retrycheck.service.storage.database import TRANSACTION_TIMEOUT_SECONDS, Database
-from retrycheck.service.storage.sqlite import SqliteSession
+from retrycheck.service.storage.sqlite import SqliteSession, get_lock_path
 from retrycheck.service.storage.transactions import StoreError
 
 STORE_VARIABLE = "RETRYCHECK_STORE"
@@ -34,6 +34,7 @@ def open_database(
             raise StoreError(f"{url} does not name a file in an existing directory")
         # SQLite would create the file readable by everyone, and it holds the users' models.
         if not path.exists():
+            get_lock_path(path).unlink(missing_ok=True)
             path.touch(mode=0o600)
         return Database(
             lambda: SqliteSession(path, not is_cache, should_verify),
