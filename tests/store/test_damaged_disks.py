@@ -119,7 +119,6 @@ def test_standby_with_a_damaged_file_clones_the_leader(store, name, damage):
         ("postgresql.base.conf", overwrite_header),
         ("postgresql.auto.conf", overwrite_header),
         ("PG_VERSION", flip_first_digit),
-        ("pg_wal/00000002.history", flip_first_digit),
     ],
 )
 def test_store_restarts_with_a_damaged_file_on_its_newest_disk(store, name, damage):
@@ -162,6 +161,22 @@ def test_running_standby_replaces_a_damaged_file_that_it_has_read_before(store, 
     store.wait_for_statuses(lambda nodes: index in nodes and nodes[index].nonce != nonce)
     assert_each_node_has_all_rows(store)
     assert path.read_bytes() == content
+
+
+def test_history_that_is_damaged_while_its_node_is_down_does_not_spread(store):
+    def find_history(index):
+        return max((store.get_path(index) / "state/postgres").glob("pg_wal/*.history"))
+
+    leader = store.wait_until_caught_up()
+    store.kill(*set(INDEXES) - {leader})
+    query_node(store, leader, "CHECKPOINT")
+    store.kill(leader)
+    content = find_history(leader).read_bytes()
+    # One bit in the LSN of the first promotion.
+    find_history(leader).write_bytes(content[:4] + flip_first_digit(content[4:]))
+    store.start(*INDEXES)
+    assert_each_node_has_all_rows(store)
+    assert all(find_history(index).read_bytes().startswith(content) for index in INDEXES)
 
 
 def test_leader_whose_checkpoints_fail_is_replaced(store):

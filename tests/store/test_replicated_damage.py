@@ -172,7 +172,8 @@ def test_writes_to_damaged_files_of_the_leader_lose_no_row(nodes, store, conditi
             ):
                 with contextlib.suppress(StoreError):
                     function(store, *arguments)
-        with contextlib.suppress(psycopg.InternalError):
+        # The leader may have resigned, because the standbys refuse its WAL.
+        with contextlib.suppress(psycopg.InternalError, psycopg.OperationalError):
             query_node(nodes, leader, f"VACUUM {', '.join(TABLES)}")
     wait_for_rows(nodes, expected_rows)
 
