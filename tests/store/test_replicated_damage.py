@@ -311,7 +311,8 @@ def test_emptied_pages_on_the_newest_disk_do_not_survive_a_cold_start(nodes, sto
     wait_for_rows(nodes, expected_rows)
 
 
-def test_zeros_in_a_catalog_do_not_reach_the_standbys(nodes, store):
+@pytest.mark.parametrize("statement", ["SELECT count(*) FROM tokens", "VACUUM pg_trigger"])
+def test_zeros_in_a_catalog_do_not_reach_the_standbys(nodes, store, statement):
     store.write(migrate_schema)
     write_rows(store, "old")
     wait_for_copies(store)
@@ -320,7 +321,8 @@ def test_zeros_in_a_catalog_do_not_reach_the_standbys(nodes, store):
     with delay_verification(nodes, leader):
         damage_files(nodes, leader, "relname = 'pg_trigger'", zero_file)
         with contextlib.suppress(psycopg.Error):
-            query_node(nodes, leader, "SELECT count(*) FROM tokens")
+            query_node(nodes, leader, statement)
         check = "SELECT bt_index_check('pg_trigger_tgrelid_tgname_index', true)"
-        query_node(nodes, wait_for_standby(nodes, leader), check)
+        query_node(nodes, standby := wait_for_standby(nodes, leader), check)
+        assert query_node(nodes, standby, "SELECT count(ctid) FROM pg_trigger")
     wait_for_rows(nodes, expected_rows)

@@ -94,6 +94,14 @@ _INVALID_FILE_QUERY = f"""
         ELSE nullif((page_header(get_raw_page(%(name)s::text, number))).lsn, '0/0') < redo_lsn END
     LIMIT 1
 """
+# A vacuum would cut off pages of zeros on every node. It locks the catalog for that, so a standby
+# cannot look for rows there first. `row_copies` sets the same options for the servers' tables.
+_DISABLE_TRUNCATION = "ALTER TABLE {} SET (vacuum_truncate = false, toast.vacuum_truncate = false)"
+_TRUNCATABLE_CATALOGS_QUERY = """
+    SELECT relname FROM pg_class
+    WHERE relnamespace = 'pg_catalog'::regnamespace AND relkind = 'r' AND reloptions IS NULL
+        AND NOT pg_is_in_recovery()
+"""
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -171,6 +179,7 @@ def _is_open(connection: Connection) -> bool:
 
 
 def _verify_relations(connection: Connection) -> dict[str, int]:
+    _disable_catalog_truncation(connection)
     has_extensions = _create_extensions(connection)
     has_timestamps = connection.execute("SHOW track_commit_timestamp").fetchone() == ("on",)
     copies = {row[0]: {row[1]: row[2]} for row in connection.execute(_REPAIRABLE_INDEXES_QUERY)}
@@ -207,6 +216,15 @@ def _verify_commits(connection: Connection, table: str) -> None:
     with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
         if row := connection.execute(_LOST_COMMIT_QUERY, {"table": table}).fetchone():
             raise _DamageError(f"the commit log lacks transaction {row[0]}, which changed {table}")
+
+
+def _disable_catalog_truncation(connection: Connection) -> None:
+    if not (names := connection.execute(_TRUNCATABLE_CATALOGS_QUERY).fetchall()):
+        return
+    with connection.transaction():
+        connection.execute("SET LOCAL allow_system_table_mods = on")
+        for (name,) in names:
+            connection.execute(sql.SQL(_DISABLE_TRUNCATION).format(sql.Identifier(name)))
 
 
 def _create_extensions(connection: Connection) -> bool:

@@ -4,6 +4,7 @@ The layouts are those of PostgreSQL 15 and later, in the machine's byte order, w
 and an alignment of 8 bytes.
 """
 
+import contextlib
 import struct
 from collections.abc import Iterator
 from typing import NamedTuple
@@ -81,16 +82,9 @@ class RemovalFinder:
 
     def find_removals(self, chunk_lsn: int, chunk: bytes) -> Iterator[Removal]:
         for lsn, record in self.split_records(chunk_lsn, chunk):
-            previous_lsn, operation, manager = _RECORD_HEADER.unpack_from(record)
-            if manager in (_HEAP_MANAGER, _HEAP2_MANAGER) and operation & _INITIALIZES_PAGE:
-                relation, block, _ = _decode_blocks(record)[0]
-                yield Removal(lsn, previous_lsn, relation, block)
-            elif manager in (_XLOG_MANAGER, _BTREE_MANAGER):
-                for relation, block, image in _decode_blocks(record):
-                    # The leader builds the other indexes again; see `repairs`.
-                    is_catalog = relation.file_number < _FIRST_USER_OID
-                    if is_catalog and image and (tids := _list_dead_tids(image)):
-                        yield Removal(lsn, previous_lsn, relation, block, tids)
+            # The standby rejects a damaged record by its checksum, unless it already has it.
+            with contextlib.suppress(struct.error, LookupError):
+                yield from _decode_removals(lsn, record)
 
     def split_records(self, chunk_lsn: int, chunk: bytes) -> Iterator[tuple[int, bytes]]:
         """Yield the LSN and the content of each record that ends in `chunk`."""
@@ -126,9 +120,23 @@ class RemovalFinder:
         return _LONG_PAGE_HEADER_BYTES if flags & _PAGE_HAS_LONG_HEADER else _PAGE_HEADER.size
 
 
+def _decode_removals(lsn: int, record: bytes) -> Iterator[Removal]:
+    previous_lsn, operation, manager = _RECORD_HEADER.unpack_from(record)
+    if manager in (_HEAP_MANAGER, _HEAP2_MANAGER) and operation & _INITIALIZES_PAGE:
+        relation, block, _ = _decode_blocks(record)[0]
+        yield Removal(lsn, previous_lsn, relation, block)
+    elif manager in (_XLOG_MANAGER, _BTREE_MANAGER):
+        for relation, block, image in _decode_blocks(record):
+            # The leader builds the other indexes again; see `repairs`.
+            is_catalog = relation.file_number < _FIRST_USER_OID
+            if is_catalog and image and (tids := _list_dead_tids(image)):
+                yield Removal(lsn, previous_lsn, relation, block, tids)
+
+
 def _decode_blocks(record: bytes) -> list[_BlockReference]:
     """All headers come first, and then the image and the data of each block."""
     offset, payload_bytes, headers = _RECORD_HEADER.size, 0, []
+    relation = RelationFile(0, 0, 0)
     while offset + payload_bytes < len(record):
         if (block_id := record[offset]) > _MAX_BLOCK_ID:
             offset += _OTHER_HEADER_BYTES[block_id]
