@@ -17,5 +17,4 @@ status meanwhile, so the gate waits. Three unfinished inspections in a row count
 **Rejected options.** The exit code does not show a pause. Without a limit on inspections, damage
 that crashes each verification would keep the store down.
 
-**Limits**, from the code and not reproduced. A signal in each of three inspections still counts as
-damage. Two kills in a row before the position is read still make the disk unusable.
+**Limits.** Repeated signals, and one during the replay, still lost runs: see `bug-signal-in-replay-loses-runs.md`.

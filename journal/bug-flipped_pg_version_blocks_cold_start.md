@@ -1,4 +1,4 @@
-# A flipped bit in `PG_VERSION` blocks a cold start (open)
+# A flipped bit in `PG_VERSION` blocks a cold start
 
 Found by an independent test of cold starts, by a model.
 
@@ -7,9 +7,11 @@ Found by an independent test of cold starts, by a model.
 
 **Cause.** `NodeDirectory._read_data_version` accepts any number, and the file has no checksum.
 
-**Options, not tried.** Treating an uninstalled version as damage would mark intact disks as
-unusable after an accidental upgrade of PostgreSQL. A comparison with `base/*/PG_VERSION` could tell
-the two cases apart.
+**Fix.** The majority of that file and its copies in `base/1` and `base/5` selects the programs.
+PostgreSQL then rejects the data, and the node clones the leader.
 
-**Test.** `test_directory_opens_with_a_flipped_bit_in_its_version` in
-`tests/store/test_damaged_disks.py`, a strict expected failure.
+**Rejected option.** Treating an uninstalled version as damage would mark intact disks as
+unusable after an accidental upgrade of PostgreSQL.
+
+**Test.** `test_directory_opens_with_a_flipped_bit_in_its_version` and
+`test_store_restarts_with_a_damaged_file_on_its_newest_disk` in `tests/store/test_damaged_disks.py`.

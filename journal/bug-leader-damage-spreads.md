@@ -27,6 +27,5 @@
   against 18.6, 24.2 and 23.4, and a cached result 61, 56 and 86 µs against 24, 25 and 25. A first
   measurement showed no cost, because it ran before the copies existed. The pause between passes is
   now 10 times a pass instead of 20, since a pass reads twice as much: up to 9% of a core.
-- **Open.** Zeros in both copies of a row: the trigger finds the loss only through the copy, whose page
-  it then empties too. A third copy would only move that limit. Zeros in a catalog: it cannot have a trigger.
-- **Test.** `tests/store/test_replicated_damage.py`, with both open cases as expected failures
+- **Left open then.** Zeros in both copies of a row, and in a catalog: see `bug-zeros-in-both-copies-spread.md`.
+- **Test.** `tests/store/test_replicated_damage.py`

@@ -17,5 +17,5 @@
   revocation skipped a hidden token, and now fails instead, and a project's status now reads the copy
   (`tests/store/test_replicated_damage.py`).
 - **Open.** The header and the schema's pages, without which SQLite finds neither copy, and a truncated file.
-  A running server does not repeat `integrity_check`; that was not attempted.
+  See `bug-sqlite-zeros-are-believed.md`, also for damage while a server runs.
 - **Test.** `tests/service/test_malformed_sqlite.py`
