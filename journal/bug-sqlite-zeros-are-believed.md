@@ -13,7 +13,8 @@
 - **Rejected options.** A periodic `integrity_check` leaves a window that grows with the file. SQLite's checksum VFS is not in
   Python's module, and earlier releases would not maintain its checksums.
 - **Numbers.** In the 516 tests of `tests/service`, no query differed outside the tests of damage.
-- **Cost.** COST
+- **Cost.** Medians of three alternating runs, at a load of 40 on 32 cores: one run's transactions took 6.4, 14.1 and 13.5 ms against
+  5.4, 7.0 and 10.5 before.
 - **Open.** The header, the schema's pages and a truncation still need a backup. A second copy of the schema beside the file would
   have to follow each rebuild, and each migration of another release, atomically; it was not built. A truncation removes
   both copies of the newest rows.

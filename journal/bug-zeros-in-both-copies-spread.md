@@ -23,7 +23,8 @@
   - A delayed replay: commits after the record are confirmed already, so two histories would need a merge.
   - A check of truncation records: the standby holds the vacuum's exclusive lock by then, and would keep it.
 - **What failed.** One `DO` block for the catalogs' options: its loop holds `pg_class` open, which it must alter.
-- **Cost.** COST
+- **Cost.** Medians of three alternating runs, at a load of 40 on 32 cores: one run's transactions took 27, 37 and 28 ms against
+  24, 51 and 39 before, and those of a report of 8 MB 487, 527 and 703 ms against 250, 410 and 363.
   Patroni has no setting for the host in `primary_conninfo`, so `patroni_launcher.py` replaces one of its methods.
   A paused supervisor now stops its standby's stream. From the code, not observed: if a conflict blocks the replay of
   both standbys just as the leader reuses a page, commits wait for up to 30 s.
