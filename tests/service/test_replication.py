@@ -68,6 +68,23 @@ def test_unreplicated_report_is_not_served_and_a_failover_keeps_the_run(pair):
     assert store.read_report(fence.run_id) == b"final"
 
 
+def test_one_timeout_moves_all_pools_from_a_deposed_primary_to_its_successor(pair):
+    primary, standby, _ = pair
+    url = f"postgresql://postgres@127.0.0.1:{primary.port},127.0.0.1:{standby.port}/postgres"
+    with (
+        contextlib.closing(Store(url)) as store,
+        contextlib.closing(Store(url)) as other_store,
+        concurrent.futures.ThreadPoolExecutor() as executor,
+    ):
+        assert other_store.query("SHOW port") == [(str(primary.port),)]
+        standby.query("SELECT pg_promote()")
+        future = executor.submit(store.query, "SHOW port")
+        wait_until(lambda: primary.query(f"SELECT pid {WAITING_BACKENDS}"))
+        store.database.interrupt_calls(minimum_seconds=0)
+        assert isinstance(future.exception(), StoreUnavailableError)
+        assert store.query("SHOW port") == other_store.query("SHOW port") == [(str(standby.port),)]
+
+
 def test_sessions_wait_for_the_standby_whatever_the_default(pair):
     primary, _, store = pair
     primary.query("ALTER DATABASE postgres SET synchronous_commit = off")

@@ -15,6 +15,7 @@ from tests.support.replicated_store import (
     Writer,
     pause_wal_sender,
     run_query_until_available,
+    wait_for_other_leader,
 )
 
 
@@ -56,12 +57,6 @@ def assess_leader(sync_seconds=(0, 0, 0), round_trips=(0, 0, 0), get_counters=la
 )
 def test_leader_is_unfit_only_if_the_standbys_would_serve_better(observation, is_unfit):
     assert (assess_leader(**observation) is not None) == is_unfit
-
-
-def wait_for_other_leader(store, leader):
-    store.wait_for_statuses(
-        lambda found: any(s.is_primary and i != leader for i, s in found.items())
-    )
 
 
 def test_unfit_leaders_are_replaced_and_no_write_is_lost():

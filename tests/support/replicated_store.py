@@ -31,8 +31,8 @@ from retrycheck.service.replicated.identity import (
     build_store_url,
 )
 from retrycheck.service.replicated.local import reserve_members
-from retrycheck.service.replicated.members import format_members
-from retrycheck.service.replicated.peers import connect_to_nodes
+from retrycheck.service.replicated.members import Port, format_members
+from retrycheck.service.replicated.peers import connect_to_nodes, create_session
 from retrycheck.service.storage.transactions import Mode, StoreError
 from retrycheck.service.storage.urls import open_database
 from tests.support.cluster import COMMAND, kill_process_tree, run_command, wait_until
@@ -59,6 +59,7 @@ class ReplicatedStore:
     def __init__(self, is_started=True):
         self.processes = {}
         self.command = COMMAND
+        self.command_prefixes = {}
         self.secret = generate_secret()
         self._is_started = is_started
 
@@ -69,6 +70,7 @@ class ReplicatedStore:
             self.path.chmod(0o755)
             self.members = reserve_members(resources)
             self.url = build_store_url(self.members, self.secret)
+            self.set_up_network(resources)
             resources.push(self._stop_nodes)
             if self._is_started:
                 assert self.run_action("init", f"--data-dir={self.get_path(0)}").returncode == 0
@@ -79,6 +81,9 @@ class ReplicatedStore:
 
     def __exit__(self, *exception):
         self._resources.__exit__(*exception)
+
+    def set_up_network(self, resources):
+        """All nodes share the loopback device, unless a subclass overrides this."""
 
     def get_path(self, index):
         return self.path / f"node{index}"
@@ -95,7 +100,13 @@ class ReplicatedStore:
             options += [self.get_nodes_option(), f"--parent-pid={os.getpid()}"]
             with (self.path / f"node{index}.log").open("ab") as log_file:
                 self.processes[index] = subprocess.Popen(
-                    [*self.command, "store", "run", *options],
+                    [
+                        *self.command_prefixes.get(index, ()),
+                        *self.command,
+                        "store",
+                        "run",
+                        *options,
+                    ],
                     env=os.environ | {STORE_SECRET_VARIABLE: self.secret},
                     stdout=log_file,
                     stderr=log_file,
@@ -179,6 +190,30 @@ class ReplicatedStore:
             print(f"exit codes: {exit_codes}")
             for path in sorted(self.path.glob("*.log")):
                 print(f"--- {path.name}\n{path.read_text(errors='replace')[-20_000:]}")
+
+
+def wait_for_other_leader(store, leader):
+    store.wait_for_statuses(
+        lambda found: any(s.is_primary and i != leader for i, s in found.items())
+    )
+
+
+async def is_etcd_leading(store, index):
+    directory = NodeDirectory(store.get_path(index))
+    url = f"{store.members[index].get_url(Port.ETCD_CLIENT)}/v3/maintenance/status"
+    async with (
+        create_session(directory.authority_path, directory.identity_path) as session,
+        session.post(url, json={}, timeout=None) as response,
+    ):
+        status = await response.json()
+    return status.get("leader") == status["header"]["member_id"]
+
+
+def wait_for_etcd_leadership(store):
+    """Wait until the leader's etcd leads too, and return the leader's index."""
+    leader = store.wait_until_caught_up()
+    wait_until(lambda: asyncio.run(is_etcd_leading(store, leader)))
+    return leader
 
 
 def connect_to_node(store, index, database=APPLICATION_DATABASE):

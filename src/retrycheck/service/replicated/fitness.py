@@ -3,6 +3,9 @@
 The leader is *unfit* if a commit through it takes much longer than one through the two standbys
 would, if it sends them no WAL, or if servers reach the standbys but not the leader. A server that
 looks for the leader connects to every node in turn, so a standby sees it.
+
+A slow leader stays unfit after its Patroni has demoted it, because its etcd still leads, and makes
+the requests of every candidate time out.
 """
 
 import math
@@ -23,6 +26,10 @@ _CONNECT_SECONDS = 1.0
 _MIN_ATTEMPT_COUNT = 2
 # A standby connects again after 15 s of silence, and discards its data after a stall of 30 s.
 _MAX_STALL_SECONDS = 20.0
+
+
+def is_much_slower(leader_seconds: float, standby_seconds: float) -> bool:
+    return leader_seconds > max(_MIN_SLOW_SECONDS, _SLOWNESS_FACTOR * standby_seconds)
 
 
 class LeaderAssessment:
@@ -46,7 +53,10 @@ class LeaderAssessment:
         now: float,
     ) -> str | None:
         """Add an observation. `other` is the second standby, and round trips are by node index."""
+        is_primary = leader.database is not None and leader.database.is_primary
         if leader.index != self._leader_index:
+            if not is_primary:
+                return None
             self._leader_index = leader.index
             self._samples.clear()
             self._stall = None
@@ -62,8 +72,10 @@ class LeaderAssessment:
             )
         )
         seconds, standby_seconds = map(statistics.median, zip(*self._samples, strict=True))
-        if seconds > max(_MIN_SLOW_SECONDS, _SLOWNESS_FACTOR * standby_seconds):
+        if is_much_slower(seconds, standby_seconds):
             return f"needs {seconds:.2f} s for a commit, and the standbys {standby_seconds:.2f} s"
+        if not is_primary:
+            return None
         if (stall_seconds := self._measure_stall(own, leader, now)) > _MAX_STALL_SECONDS:
             return f"has not sent its new WAL for {stall_seconds:.0f} s"
         attempt_time = self._activity_times.get(own.index, -math.inf)

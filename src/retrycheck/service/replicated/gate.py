@@ -75,6 +75,7 @@ class NodeStatus(msgspec.Struct):
     `disk` and `lineage` are from the start. An empty or unusable `disk` is None. `sync_seconds` is
     how long the disk now takes to flush a write. A node that `is_damaged` does not catch up, and
     bootstraps only as the sole copy. The leader repairs the `repairable_tables` of every node.
+    `is_suspicion_shared` is true if the other standby can vote and has the same `suspected_leader`.
     `known_positions` is what this node last saw of each node; see `positions`.
     `epoch` is that of the last generation that the node entered; see `compute_epoch`.
     `refused_nonce` is that of the leader whose WAL would remove rows of this node; see `wal_relay`.
@@ -92,6 +93,7 @@ class NodeStatus(msgspec.Struct):
     is_caught_up: bool = False
     database: DatabaseState | None = None
     suspected_leader: str | None = None
+    is_suspicion_shared: bool = False
     sync_seconds: float = 0.0
     is_damaged: bool = False
     repairable_tables: dict[str, int] = {}
@@ -161,14 +163,14 @@ def is_vote_granted(candidate: NodeStatus, candidate_address: str, voter: NodeSt
     )
 
 
+def can_vote(peer: NodeStatus, own: NodeStatus) -> bool:
+    """Return whether `peer` can take part in an election in the generation of `own`."""
+    return peer.is_caught_up and peer.database is not None and peer.generation == own.generation
+
+
 def can_resign(own: NodeStatus, peers: Sequence[NodeStatus]) -> bool:
     """Return whether `own` leads, and the others can elect a successor without it."""
-    voters = [
-        peer
-        for peer in peers
-        if peer.is_caught_up and peer.database is not None and peer.generation == own.generation
-    ]
-    return own.is_primary and len(voters) >= MAJORITY
+    return own.is_primary and sum(can_vote(peer, own) for peer in peers) >= MAJORITY
 
 
 def can_elect_leader(own: NodeStatus, peers: Sequence[NodeStatus]) -> bool:

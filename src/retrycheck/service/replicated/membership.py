@@ -13,12 +13,12 @@ import aiohttp
 import msgspec
 
 from retrycheck.service.errors import ConfigurationError
-from retrycheck.service.replicated import gate, positions
+from retrycheck.service.replicated import gate, positions, resignation
 from retrycheck.service.replicated.database import DatabaseMonitor, TableRepairer
 from retrycheck.service.replicated.directory import create_marker
 from retrycheck.service.replicated.disk import DiskProbe, Inspection
 from retrycheck.service.replicated.etcd import EtcdClient, EtcdUnavailableError, start_etcd
-from retrycheck.service.replicated.fitness import LeaderAssessment
+from retrycheck.service.replicated.fitness import LeaderAssessment, is_much_slower
 from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
 from retrycheck.service.replicated.identity import derive_password
 from retrycheck.service.replicated.members import Member, format_members
@@ -131,6 +131,8 @@ class Membership:
         )
         self._is_verified = inspection.is_intact is True and not monitor.repairable_tables
         self._base_timeline = self._status.lineage.base_timeline if inspection.state else None
+        self._latest_status = self._status
+        self._last_leader_name: str | None = None
         self._has_etcd_quorum = False
         self._has_removed_member = False
         self._has_started = False
@@ -216,6 +218,21 @@ class Membership:
             self._repair_event.set()
 
     async def _serve_generation(self, etcd_process: subprocess.Popen[bytes]) -> None:
+        coroutines = (self._supervise_forever(etcd_process), self._resign_when_needed())
+        tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _resign_when_needed(self) -> None:
+        reason = await resignation.wait_for_resignation(
+            self._settings, self._session, lambda: self._latest_status
+        )
+        raise RestartNeededError(reason)
+
+    async def _supervise_forever(self, etcd_process: subprocess.Popen[bytes]) -> None:
         while True:
             for name, process in (("etcd", etcd_process), ("Patroni", self.patroni)):
                 if process is not None and process.poll() is not None:
@@ -234,7 +251,10 @@ class Membership:
         database = await self._monitor.read_state() if self.patroni else None
         database = database and self._relay.resolve_upstreams(database)
         sync_seconds = self._probe.get_sync_seconds()
-        return msgspec.structs.replace(self._status, database=database, sync_seconds=sync_seconds)
+        self._latest_status = msgspec.structs.replace(
+            self._status, database=database, sync_seconds=sync_seconds
+        )
+        return self._latest_status
 
     async def start_switchover(self) -> bool:
         """Give up the leadership, if this node has it and the others can elect a successor."""
@@ -384,13 +404,20 @@ class Membership:
         if leader is not None and leader is not own:
             await self._follow_leader(own, leader)
         await self._detect_stall(own, leader, peers)
-        problem = None if key_holder else "does not reply"
-        if leader is not None and leader is not own:
-            problem = self._assess_leader(own, leader, peers)
-        await self._suspect_leader(leader_name, problem, key_holder is None, peers)
-        name = self._settings.member.name
-        if gate.can_resign(own, peers) and all(peer.suspected_leader == name for peer in peers):
-            raise RestartNeededError("both standbys find this leader unfit")
+        # etcd's leadership is on the leader, so a fault of the leader can make the key unreadable.
+        name = self._last_leader_name = leader_name or self._last_leader_name
+        last_leader, problem = statuses.get(name or ""), None
+        # A leader that has restarted may be too slow to delete its own key.
+        is_silent = last_leader is None or last_leader.generation is None
+        if is_silent:
+            problem = "does not reply"
+        elif last_leader and last_leader.is_caught_up and last_leader is not own:
+            problem = self._assess_leader(own, last_leader, peers)
+        if problem and not leader_name and not await self._can_suspect_without_key(peers):
+            problem = None
+        await self._suspect_leader(name, problem, is_silent, peers)
+        if resignation.is_found_unfit(own, self._settings.member.name, peers):
+            raise RestartNeededError(resignation.UNFIT_REASON)
         self._detect_deadlock(leader is None and len(peers) == len(self._settings.peers), peers)
 
     async def _start_bootstrap(self) -> None:
@@ -531,6 +558,21 @@ class Membership:
             return self._assessment.find_problem(own, leader, other, round_trips, time.monotonic())
         return None
 
+    async def _can_suspect_without_key(self, peers: list[NodeStatus]) -> bool:
+        """Return whether the other standby and the local etcd reply, unlike on a busy machine."""
+        with contextlib.suppress(EtcdUnavailableError):
+            return (
+                any(
+                    is_much_slower(
+                        REQUEST_TIMEOUT_SECONDS, self._peers.round_trip_seconds[peer.index]
+                    )
+                    for peer in peers
+                    if self._settings.members[peer.index].name != self._last_leader_name
+                )
+                and await self._etcd.has_cluster_version()
+            )
+        return False
+
     async def _suspect_leader(
         self, name: str | None, problem: str | None, is_silent: bool, peers: list[NodeStatus]
     ) -> None:
@@ -543,7 +585,11 @@ class Membership:
         if is_suspected and self._status.suspected_leader is None:
             _LOGGER.warning("the leader %s %s", name, problem)
         suspect = self._status.suspected_leader = name if is_suspected else None
-        if suspect and is_silent and any(peer.suspected_leader == suspect for peer in peers):
+        agreeing_peers = [peer for peer in peers if suspect and peer.suspected_leader == suspect]
+        self._status.is_suspicion_shared = any(
+            gate.can_vote(peer, self._status) for peer in agreeing_peers
+        )
+        if suspect and is_silent and agreeing_peers:
             with contextlib.suppress(EtcdUnavailableError):
                 if await self._etcd.release_leader_key(suspect):
                     _LOGGER.warning("deposed %s, which both standbys suspect", suspect)

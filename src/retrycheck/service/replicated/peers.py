@@ -33,8 +33,14 @@ def create_session(authority_path: Path, identity_path: Path) -> aiohttp.ClientS
 class StatusClient:
     """`round_trip_seconds` has the duration of the latest reply of each node, by index."""
 
-    def __init__(self, session: aiohttp.ClientSession, members: Members) -> None:
+    def __init__(
+        self,
+        session: aiohttp.ClientSession,
+        members: Members,
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> None:
         self._session = session
+        self._timeout = aiohttp.ClientTimeout(timeout_seconds)
         self._members_text = format_members(members)
         self.round_trip_seconds: dict[int, float] = {}
         self._problems: dict[Member, str] = {}
@@ -46,8 +52,9 @@ class StatusClient:
 
     async def fetch_status(self, member: Member) -> NodeStatus | None:
         start_time = time.monotonic()
+        url = member.get_url(Port.STATUS) + STATUS_ROUTE
         try:
-            async with self._session.get(member.get_url(Port.STATUS) + STATUS_ROUTE) as response:
+            async with self._session.get(url, timeout=self._timeout) as response:
                 response.raise_for_status()
                 status = msgspec.json.decode(await response.read(), type=NodeStatus)
         except aiohttp.ClientSSLError:

@@ -20,6 +20,7 @@ from typing import TypeVar
 import psycopg
 from psycopg.conninfo import conninfo_to_dict, make_conninfo
 
+from retrycheck.service.storage.postgres_hosts import Address, get_host_order
 from retrycheck.service.storage.transactions import (
     DialectStatement,
     Mode,
@@ -153,7 +154,9 @@ class PostgresSession:
             reason = str(error).partition('"')[0].strip(": \n")
             raise StoreError(f"invalid PostgreSQL URL: {reason}") from None
         _reject_misplaced_password(url, str(parameters.get("port", "")))
-        self._conninfo = make_conninfo("", **parameters | {"target_session_attrs": "read-write"})
+        conninfo = make_conninfo("", **parameters | {"target_session_attrs": "read-write"})
+        self._hosts = get_host_order(conninfo)
+        self._address: Address | None = None
         self._connection: psycopg.Connection[Row] | None = None
         # A duplicate of the connection's descriptor, which libpq cannot close under `interrupt`.
         self._socket: socket.socket | None = None
@@ -163,6 +166,8 @@ class PostgresSession:
     def run_transaction(self, mode: Mode, function: Callable[[Transaction], _Result]) -> _Result:
         self._is_interrupted = False
         can_retry = False
+        if self._address != self._hosts.latest_address:
+            self.close()
         try:
             connection = self._connection or self._connect()
             can_retry = mode is not Mode.SNAPSHOT
@@ -190,6 +195,7 @@ class PostgresSession:
     def interrupt(self) -> None:
         self._is_interrupted = True
         if connection_socket := self._socket:
+            self._hosts.stalled_address = self._address
             with contextlib.suppress(OSError):
                 connection_socket.shutdown(socket.SHUT_RDWR)
 
@@ -218,7 +224,10 @@ class PostgresSession:
             raise
 
     def _connect(self) -> psycopg.Connection[Row]:
-        connection = self._connection = psycopg.connect(self._conninfo, autocommit=True)
+        conninfo = self._hosts.build_conninfo()
+        connection = self._connection = psycopg.connect(conninfo, autocommit=True)
+        self._address = (connection.info.host, str(connection.info.port))
+        self._hosts.latest_address = self._address
         self._socket = socket.socket(fileno=os.dup(connection.fileno()))
         connection.add_notice_handler(
             lambda notice: self._warnings.append(notice.message_primary or "")

@@ -1,0 +1,107 @@
+"""Faults of some links or some processes of the leader, which leave it able to reply."""
+
+import contextlib
+
+import msgspec
+import psutil
+import pytest
+
+from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
+from retrycheck.service.replicated.resignation import has_successor, is_found_unfit
+from tests.support.cluster import wait_until
+from tests.support.replicated_store import (
+    INDEXES,
+    ReplicatedStore,
+    Writer,
+    wait_for_etcd_leadership,
+    wait_for_other_leader,
+)
+from tests.support.store_network import SERVERS, ProxiedStore
+
+
+def count_restarts(store):
+    return [store.read_log(index).count("restarting: ") for index in INDEXES]
+
+
+def test_leader_that_is_cut_from_a_standby_is_replaced_once_the_servers_lose_it():
+    with ProxiedStore() as store, Writer(store.url) as writer:
+        leader = wait_for_etcd_leadership(store)
+        standby = (leader + 1) % len(INDEXES)
+        restart_counts = count_restarts(store)
+        store.cut_link(leader, standby)
+        store.wait_for_statuses(lambda nodes: standby in nodes and nodes[standby].suspected_leader)
+        writer.wait_for_commits(500)
+        assert count_restarts(store) == restart_counts
+
+        store.cut_link(leader, SERVERS)
+        wait_for_other_leader(store, leader)
+        writer.wait_for_commits()
+        assert writer.find_lost_numbers() == set()
+
+
+# A status request times out at the second latency, and a read of etcd at both.
+@pytest.mark.parametrize("delay_seconds", [0.8, 1.1])
+def test_leader_with_a_high_latency_is_replaced_and_no_standby_restarts(delay_seconds):
+    with ProxiedStore() as store, Writer(store.url) as writer:
+        leader = wait_for_etcd_leadership(store)
+        writer.wait_for_commits()
+        restart_counts = count_restarts(store)
+        store.delays[leader] = delay_seconds
+        wait_for_other_leader(store, leader)
+        writer.wait_for_commits()
+        assert all(count_restarts(store)[i] == restart_counts[i] for i in INDEXES if i != leader)
+        store.restore_links()
+        store.wait_until_caught_up()
+        assert writer.find_lost_numbers() == set()
+
+
+@pytest.mark.parametrize("program", ["patroni", "postgres"])
+def test_deposed_primary_with_paused_processes_returns_as_a_standby(program):
+    with ReplicatedStore() as store, Writer(store.url) as writer:
+        leader = store.wait_until_caught_up()
+        writer.wait_for_commits()
+        processes = [store.find_process(leader, "patroni.yaml")]
+        if program == "postgres":
+            processes = store.find_process(leader, "checkpointer").parent().children()
+        for process in processes:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.suspend()
+        wait_for_other_leader(store, leader)
+        wait_until(lambda: count_restarts(store)[leader])
+        assert store.wait_until_caught_up() != leader
+        writer.wait_for_commits()
+        assert writer.find_lost_numbers() == set()
+
+
+def create_status(timeline=1, is_primary=False, **fields):
+    database = DatabaseState("system", Position(timeline, 1), is_primary, True, frozenset())
+    status = NodeStatus(0, "", "", is_caught_up=True, database=database)
+    return msgspec.structs.replace(status, **fields)
+
+
+SUSPICION = {"suspected_leader": "node0"}
+SHARED_SUSPICION = SUSPICION | {"is_suspicion_shared": True}
+
+
+@pytest.mark.parametrize(
+    ("peer_fields", "is_unfit"),
+    [
+        ([SUSPICION, SUSPICION], True),
+        ([SHARED_SUSPICION], True),
+        ([], False),
+        ([SUSPICION], False),
+        ([SHARED_SUSPICION, {}], False),
+        ([SHARED_SUSPICION, SUSPICION | {"database": None}], False),
+        ([SHARED_SUSPICION | {"suspected_leader": "node1"}], False),
+    ],
+)
+def test_leader_resigns_only_if_two_voters_suspect_it(peer_fields, is_unfit):
+    peers = [create_status(**fields) for fields in peer_fields]
+    assert is_found_unfit(create_status(is_primary=True), "node0", peers) == is_unfit
+
+
+def test_only_the_older_primary_has_a_successor_and_only_if_it_can_join_again():
+    older, newer = (create_status(timeline, is_primary=True) for timeline in (1, 2))
+    assert has_successor(older, [newer, create_status(2)])
+    assert not has_successor(newer, [older, create_status(2)])
+    assert not has_successor(older, [newer])
