@@ -22,6 +22,10 @@ _WORKER_DIVISOR = 4
 # that is stalled this many times less often is then the bottleneck.
 _STALLED_FRACTION = 0.8
 _BUSY_FACTOR = 4
+# A link that doubles the time stalls the others in at least this fraction. So can a healthy search,
+# and the link must therefore be late in more windows in a row.
+_LINK_STALLED_FRACTION = 0.5
+_LATE_WINDOW_COUNT = 3
 # A window lasts until each machine has sent this many reports, which are samples.
 _MIN_REPORT_COUNT = 12
 # A slow link is late toward half of the machines or this many, and this multiple of the median.
@@ -51,6 +55,7 @@ class OutlierDetector:
         # For each worker, `Status.relayed_round` of its previous report and of its last one.
         self._relayed_rounds = [(0, 0)] * len(workers)
         self._suspects: dict[Resource, set[str]] = {}
+        self._late_window_counts: dict[str, int] = {}
         self._start_window(now)
 
     def record_status(self, worker_index: int, status: Status) -> None:
@@ -81,6 +86,8 @@ class OutlierDetector:
             Outliers(resource, sorted(machine_ids & previous.get(resource, set())))
             for resource, machine_ids in self._suspects.items()
         ]
+        late_ids = (key for key, n in self._late_window_counts.items() if n >= _LATE_WINDOW_COUNT)
+        candidates.append(Outliers("link", sorted(late_ids)))
         return next((each for each in candidates if self._is_minority(each.machine_ids)), None)
 
     def _find_suspects(self, is_recovering: bool) -> dict[Resource, set[str]]:
@@ -92,16 +99,23 @@ class OutlierDetector:
                 f"{fractions[k] * 100:.0f}/{len(self._late_peers[k])}" for k in sorted(fractions)
             ),
         )
-        if (usual_fraction := median(fractions.values())) >= _STALLED_FRACTION:
-            late_counts = {key: len(self._late_peers[key]) for key in self._worker_counts}
-            threshold = max(
-                min(len(late_counts) / 2, _MANY_LATE_PEERS),
-                _LATE_PEER_FACTOR * median(late_counts.values()),
-            )
-            suspects["link"] = {key for key, count in late_counts.items() if count >= threshold}
+        usual_fraction = median(fractions.values())
+        late_ids = self._find_late_links() if usual_fraction >= _LINK_STALLED_FRACTION else set()
+        counts = self._late_window_counts
+        self._late_window_counts = {key: counts.get(key, 0) + 1 for key in late_ids}
+        if usual_fraction >= _STALLED_FRACTION:
+            suspects["link"] = late_ids
             busy = {key for key, each in fractions.items() if _BUSY_FACTOR * each < usual_fraction}
             suspects["processor"] = set() if is_recovering else busy
         return suspects
+
+    def _find_late_links(self) -> set[str]:
+        late_counts = {key: len(self._late_peers[key]) for key in self._worker_counts}
+        threshold = max(
+            min(len(late_counts) / 2, _MANY_LATE_PEERS),
+            _LATE_PEER_FACTOR * median(late_counts.values()),
+        )
+        return {key for key, count in late_counts.items() if count >= threshold}
 
     def _find_saturated_disks(self) -> set[str]:
         """Return the machines on which most workers' disks were never idle for half a window."""
