@@ -124,6 +124,12 @@ def test_data_is_discarded_only_if_the_third_node_is_ahead(third, is_allowed):
     assert can_discard_data(create_running_node(1), leader, peers) == is_allowed
 
 
+def test_data_is_never_discarded_for_that_of_an_earlier_timeline():
+    leader = create_running_node(0, database=create_state(2, 900, is_primary=True))
+    own, third = (create_running_node(i, database=create_state(3, 100 + i)) for i in (1, 2))
+    assert not can_discard_data(own, leader, [leader, third])
+
+
 def test_one_of_two_equal_nodes_may_discard_its_data():
     leader, *standbys = map(create_running_node, range(3))
     pairs = itertools.permutations(standbys)

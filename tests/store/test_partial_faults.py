@@ -1,6 +1,9 @@
 """Faults of some links or some processes of the leader, which leave it able to reply."""
 
+import asyncio
+import base64
 import contextlib
+import time
 
 import msgspec
 import psutil
@@ -8,11 +11,12 @@ import pytest
 
 from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
 from retrycheck.service.replicated.resignation import has_successor, is_found_unfit
-from tests.support.cluster import wait_until
+from tests.support.cluster import is_running, wait_until
 from tests.support.replicated_store import (
     INDEXES,
     ReplicatedStore,
     Writer,
+    post_to_etcd,
     wait_for_etcd_leadership,
     wait_for_other_leader,
 )
@@ -46,8 +50,12 @@ def test_leader_with_a_high_latency_is_replaced_and_no_standby_restarts(delay_se
         leader = wait_for_etcd_leadership(store)
         writer.wait_for_commits()
         restart_counts = count_restarts(store)
-        store.delays[leader] = delay_seconds
+        # One large step would delay etcd's heartbeats enough for an election.
+        for step in range(1, 5):
+            store.delays[leader] = delay_seconds * step / 4
+            time.sleep(0.3)
         wait_for_other_leader(store, leader)
+        assert not any("there was no leader" in store.read_log(index) for index in INDEXES)
         writer.wait_for_commits()
         assert all(count_restarts(store)[i] == restart_counts[i] for i in INDEXES if i != leader)
         store.restore_links()
@@ -68,6 +76,43 @@ def test_deposed_primary_with_paused_processes_returns_as_a_standby(program):
                 process.suspend()
         wait_for_other_leader(store, leader)
         wait_until(lambda: count_restarts(store)[leader])
+        assert store.wait_until_caught_up() != leader
+        writer.wait_for_commits()
+        assert writer.find_lost_numbers() == set()
+
+
+def call_etcd(store, index, operation, key):
+    encoded_key = base64.b64encode(f"/service/retrycheck/{key}".encode()).decode()
+    return asyncio.run(post_to_etcd(store, index, f"kv/{operation}", key=encoded_key))
+
+
+def test_deposed_primary_cannot_take_the_key_that_its_successor_has_lost():
+    with ReplicatedStore() as store, Writer(store.url) as writer:
+        leader = store.wait_until_caught_up()
+        patronis = {index: store.find_process(index, "patroni.yaml") for index in INDEXES}
+        patroni = patronis.pop(leader)
+        supervisor = patroni.parent()
+        patroni.suspend()
+        supervisor.suspend()
+        wait_for_other_leader(store, leader)
+        writer.wait_for_commits()
+
+        for process in patronis.values():
+            process.suspend()
+        # Without the history, Patroni acts as one that stalled after its test of the timeline.
+        for key in ("leader", "history"):
+            assert call_etcd(store, leader, "deleterange", key)["deleted"] == "1"
+        checkpointer = store.find_process(leader, "checkpointer")
+        patroni.resume()
+
+        def has_leader_key():
+            return "kvs" in call_etcd(store, leader, "range", "leader")
+
+        wait_until(lambda: has_leader_key() or not is_running(checkpointer))
+        assert not has_leader_key()
+
+        for process in (*patronis.values(), supervisor):
+            process.resume()
         assert store.wait_until_caught_up() != leader
         writer.wait_for_commits()
         assert writer.find_lost_numbers() == set()

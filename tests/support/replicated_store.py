@@ -198,14 +198,18 @@ def wait_for_other_leader(store, leader):
     )
 
 
-async def is_etcd_leading(store, index):
+async def post_to_etcd(store, index, route, **body):
     directory = NodeDirectory(store.get_path(index))
-    url = f"{store.members[index].get_url(Port.ETCD_CLIENT)}/v3/maintenance/status"
+    url = f"{store.members[index].get_url(Port.ETCD_CLIENT)}/v3/{route}"
     async with (
         create_session(directory.authority_path, directory.identity_path) as session,
-        session.post(url, json={}, timeout=None) as response,
+        session.post(url, json=body, timeout=None) as response,
     ):
-        status = await response.json()
+        return await response.json()
+
+
+async def is_etcd_leading(store, index):
+    status = await post_to_etcd(store, index, "maintenance/status")
     return status.get("leader") == status["header"]["member_id"]
 
 

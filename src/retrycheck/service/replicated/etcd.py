@@ -1,6 +1,7 @@
 """Starts a node's etcd, and reads and writes Patroni's keys in it."""
 
 import base64
+import json
 import subprocess
 from collections.abc import Mapping
 from typing import Any
@@ -8,12 +9,10 @@ from typing import Any
 import aiohttp
 
 from retrycheck.service.replicated.directory import remove_directory
-from retrycheck.service.replicated.gate import Generation
-from retrycheck.service.replicated.members import Member, Port
+from retrycheck.service.replicated.fences import FENCE_PREFIX, encode_key
+from retrycheck.service.replicated.gate import Generation, Position
+from retrycheck.service.replicated.members import Member, Members, Port
 from retrycheck.service.replicated.settings import NodeSettings
-
-SCOPE = "retrycheck"
-_KEY_PREFIX = f"/service/{SCOPE}/"
 
 
 def start_etcd(
@@ -82,12 +81,32 @@ class EtcdClient:
     async def put_value(self, key: str, value: str) -> None:
         await self._post("kv/put", _build_entry(key, value))
 
-    async def put_value_as_leader(self, leader_name: str, key: str, value: str) -> bool:
-        return await self._run_as_leader(leader_name, {"request_put": _build_entry(key, value)})
+    async def get_leader_revision(self, leader_name: str) -> str | None:
+        """Return the revision that created the leader key, if `leader_name` holds it."""
+        entries = (await self._post("kv/range", _select_key("leader"))).get("kvs", ())
+        value = _build_entry("leader", leader_name)["value"]
+        return next((each["create_revision"] for each in entries if each["value"] == value), None)
+
+    async def close_timeline(self, leader_revision: str, end: Position, peers: Members) -> bool:
+        """Fence `peers`, unless the leader key of `leader_revision` has been deleted."""
+        history = json.dumps([[end.timeline, end.lsn, "promotion"]])
+        entries = [_build_entry("history", history)]
+        entries += [_build_fence(peer, end.timeline) for peer in peers]
+        condition = _select_key("leader") | {"target": "CREATE", "create_revision": leader_revision}
+        return await self._run_transaction(condition, *({"request_put": each} for each in entries))
+
+    async def delete_fence(self, member: Member, timeline: int) -> None:
+        """Delete the fence of `member` if it is for a timeline before `timeline`."""
+        fence = _build_fence(member, timeline)
+        selection = {"key": fence["key"]}
+        if (await self._post("kv/range", {**selection, "serializable": True})).get("kvs"):
+            condition = fence | {"target": "VALUE", "result": "LESS"}
+            await self._run_transaction(condition, {"request_delete_range": selection})
 
     async def release_leader_key(self, leader_name: str) -> bool:
         operation = {"request_delete_range": _select_key("leader")}
-        return await self._run_as_leader(leader_name, operation)
+        condition = _build_entry("leader", leader_name) | {"target": "VALUE"}
+        return await self._run_transaction(condition, operation)
 
     async def replace_member(self, member: Member) -> None:
         """Remove the previous member at the address of `member`, and add a new one there."""
@@ -108,9 +127,8 @@ class EtcdClient:
             if entry["peerURLs"] == [member.get_url(Port.ETCD_PEER)]:
                 await self._post("maintenance/transfer-leadership", {"targetID": entry["ID"]})
 
-    async def _run_as_leader(self, leader_name: str, operation: Mapping[str, object]) -> bool:
-        condition = _build_entry("leader", leader_name) | {"target": "VALUE"}
-        reply = await self._post("kv/txn", {"compare": [condition], "success": [operation]})
+    async def _run_transaction(self, condition: Mapping[str, str], *operations: object) -> bool:
+        reply = await self._post("kv/txn", {"compare": [condition], "success": operations})
         return bool(reply.get("succeeded"))
 
     async def _post(self, route: str, body: Mapping[str, object]) -> dict[str, Any]:
@@ -126,7 +144,12 @@ class EtcdClient:
 
 
 def _select_key(key: str) -> dict[str, str]:
-    return {"key": base64.b64encode(f"{_KEY_PREFIX}{key}".encode()).decode()}
+    return {"key": encode_key(key)}
+
+
+def _build_fence(member: Member, timeline: int) -> dict[str, str]:
+    """etcd compares values as bytes, so the number has a fixed width."""
+    return _build_entry(FENCE_PREFIX + member.name, f"{timeline:010}")
 
 
 def _build_entry(key: str, value: str) -> dict[str, str]:

@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
-import json
 import logging
 import secrets
 import subprocess
 import time
 from collections import deque
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import aiohttp
 import msgspec
@@ -51,6 +52,8 @@ _VERIFICATION_PAUSE_FACTOR = 10
 _MIN_VERIFICATION_PAUSE_SECONDS = 5.0
 _MAX_FAILED_CONNECTION_COUNT = 3
 _LOGGER = logging.getLogger(__name__)
+
+_Result = TypeVar("_Result")
 
 
 class RestartNeededError(Exception):
@@ -264,13 +267,19 @@ class Membership:
 
     async def authorize_promotion(self) -> bool:
         """Return whether this node, which has just taken the leader key, may become the primary."""
-        tasks = [asyncio.create_task(self._wait_for_vote(peer)) for peer in self._settings.peers]
+        tasks: list[asyncio.Task[DatabaseState]] = []
         try:
             async with asyncio.timeout(_VOTE_TIMEOUT_SECONDS):
+                # A vote is void if another node holds the key afterwards, however briefly.
+                name = self._settings.member.name
+                revision = await _retry_request(lambda: self._etcd.get_leader_revision(name))
+                if revision is None:
+                    return False
+                tasks += map(asyncio.create_task, map(self._wait_for_vote, self._settings.peers))
                 own = await next(asyncio.as_completed(tasks))
                 await self._write_lineage(self._base_timeline or own.position.timeline)
                 self._earlier_crash_count = self._log.crash_count
-                return await self._close_timeline(own.position)
+                return await self._close_timeline(own.position, revision)
         except TimeoutError:
             _LOGGER.warning("no caught-up node votes for the promotion of this node")
             return False
@@ -303,18 +312,19 @@ class Membership:
                 return own.database
             await asyncio.sleep(_VOTE_POLL_SECONDS)
 
-    async def _close_timeline(self, position: Position) -> bool:
-        """Make Patroni refuse the leader key to every node on the current timeline.
+    async def _close_timeline(self, position: Position, revision: str) -> bool:
+        """Make etcd refuse the leader key to the other nodes while they have the current timeline.
 
-        Patroni records this only after the promotion. If this node died in between, the old primary
-        could lead again, or another standby could reuse the number of the new timeline.
+        The old primary could otherwise lead again, or another standby could reuse the number of the
+        new timeline. `revision` is that of this node's leader key before the vote.
         """
-        history = json.dumps([[position.timeline, position.lsn, "promotion"]])
-        while True:
+        peers = self._settings.peers
+        return await _retry_request(lambda: self._etcd.close_timeline(revision, position, peers))
+
+    async def _delete_fence(self, own: NodeStatus) -> None:
+        if own.database is not None and self._has_etcd_quorum:
             with contextlib.suppress(EtcdUnavailableError):
-                name = self._settings.member.name
-                return await self._etcd.put_value_as_leader(name, "history", history)
-            await asyncio.sleep(_VOTE_POLL_SECONDS)
+                await self._etcd.delete_fence(self._settings.member, own.database.position.timeline)
 
     async def _enter_generation(self) -> subprocess.Popen[bytes]:
         status, previous_reason = self._status, ""
@@ -396,6 +406,7 @@ class Membership:
         self._detect_failed_bootstrap(own)
         self._collect_repair_requests(own, peers)
         self._record_positions(own, leader, peers)
+        await self._delete_fence(own)
         await self._confirm_timeline(own, peers)
         await self._verify_history(own)
         self._detect_logged_failures(own)
@@ -603,6 +614,13 @@ class Membership:
         timeout_seconds = _BOOTSTRAP_SECONDS if is_bootstrapping else _NO_LEADER_SECONDS
         if self._leaderless_timer.measure_seconds(can_compare_disks) > timeout_seconds:
             raise RestartNeededError(f"there was no leader for {timeout_seconds:.0f} s")
+
+
+async def _retry_request(send_request: Callable[[], Awaitable[_Result]]) -> _Result:
+    while True:
+        with contextlib.suppress(EtcdUnavailableError):
+            return await send_request()
+        await asyncio.sleep(_VOTE_POLL_SECONDS)
 
 
 def _is_ahead(status: NodeStatus, position: Position | None) -> bool:

@@ -16,7 +16,7 @@ from retrycheck.service.replicated.database import (
     build_local_parameters,
     build_tls_parameters,
 )
-from retrycheck.service.replicated.etcd import SCOPE
+from retrycheck.service.replicated.fences import SCOPE
 from retrycheck.service.replicated.identity import SUPERUSER
 from retrycheck.service.replicated.members import Port
 from retrycheck.service.replicated.postgres_log import PostgresLog

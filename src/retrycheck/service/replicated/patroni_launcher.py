@@ -1,4 +1,4 @@
-"""Runs Patroni so that its standby receives WAL through the node's `wal_relay`.
+"""Runs Patroni with `fences`, and so that its standby receives WAL through the node's `wal_relay`.
 
 Patroni has no setting for the host in `primary_conninfo`. Its other connections stay direct.
 """
@@ -7,6 +7,8 @@ import importlib
 import json
 import os
 from typing import Any
+
+from retrycheck.service.replicated.fences import install_fence_check
 
 # A JSON object with the libpq parameters `host` and `port` for the name of each other node.
 UPSTREAMS_VARIABLE = "RETRYCHECK_UPSTREAMS"
@@ -22,6 +24,7 @@ def run_patroni() -> None:
         return parameters and parameters | upstreams[member.name]
 
     handler_class.primary_conninfo_params = build_relay_parameters
+    install_fence_check()
     importlib.import_module("patroni.__main__").main()
 
 

@@ -2,6 +2,7 @@
 
 A confirmed commit must stay on two disks. A node therefore waits until the third node, which is
 neither itself nor the leader, has a later position, and so every confirmed commit that it has.
+It never takes the data of an earlier timeline, whoever holds the leader key.
 """
 
 import sys
@@ -19,6 +20,8 @@ def record_positions(own: NodeStatus, peers: Sequence[NodeStatus]) -> dict[int, 
 def can_discard_data(own: NodeStatus, leader: NodeStatus, peers: Sequence[NodeStatus]) -> bool:
     if (own_position := _get_position(own)) is None:
         return True
+    if leader.database is None or leader.database.position.timeline < own_position.timeline:
+        return False
     (index,) = set(range(NODE_COUNT)) - {own.index, leader.index}
     position = record_positions(leader, peers).get(index)
     # Of two nodes with equal positions, only one may go first.

@@ -1,0 +1,43 @@
+"""Keeps the leader key from every node whose timeline a promotion has ended.
+
+Patroni tests the timeline before it writes the key, and not at all when it renews a key that has
+vanished. After a stall, a deposed primary could therefore lead again. So each promotion creates a
+*fence* in etcd for both other nodes, and a node's Patroni writes the key only in a transaction that
+requires the absence of its fence. The supervisor deletes the fence once it has a later timeline.
+
+Patroni's process loads this module, so it imports only the standard library.
+"""
+
+import base64
+import importlib
+from typing import Any
+
+SCOPE = "retrycheck"
+FENCE_PREFIX = "fences/"
+
+
+def encode_key(key: str) -> str:
+    return base64.b64encode(f"/service/{SCOPE}/{key}".encode()).decode()
+
+
+def install_fence_check() -> None:
+    """Make each write of the leader key by this process's Patroni conditional on its fence."""
+    client_class = importlib.import_module("patroni.dcs.etcd3").Etcd3Client
+    call_rpc = client_class.call_rpc
+
+    def call_fenced_rpc(client: object, method: str, fields: Any, retry: object = None) -> Any:
+        puts = [each.get("request_put") for each in fields.get("success", ())]
+        entry = next((put for put in puts if put and put["key"] == encode_key("leader")), None)
+        if entry is None:
+            return call_rpc(client, method, fields, retry)
+        fence = encode_key(FENCE_PREFIX + base64.b64decode(entry["value"]).decode())
+        transaction = {
+            "compare": [{"key": fence, "target": "CREATE", "create_revision": "0"}],
+            "success": [{"request_txn": fields}],
+        }
+        reply = call_rpc(client, method, transaction, retry)
+        if not reply.get("succeeded"):
+            return reply
+        return reply["responses"][0]["response_txn"] | {"header": reply["header"]}
+
+    client_class.call_rpc = call_fenced_rpc
