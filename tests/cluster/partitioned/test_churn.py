@@ -123,10 +123,7 @@ def test_a_slow_machine_is_excluded_and_reported(resource):
     assert simulation.statistics["slow_machine"] == 1
 
 
-@pytest.mark.parametrize(
-    "bytes_per_second",
-    [150_000, pytest.param(80_000, marks=pytest.mark.xfail(strict=True, reason="not excluded"))],
-)
+@pytest.mark.parametrize("bytes_per_second", [150_000, 80_000])
 def test_a_moderately_slow_link_at_most_doubles_the_time(monkeypatch, bytes_per_second):
     monkeypatch.setattr(simulated_faults, "SLOW_LINK_RATE", bytes_per_second)
     simulation = create_simulation(0)
