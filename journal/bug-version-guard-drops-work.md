@@ -8,3 +8,4 @@
 - **Second test.** An independent test of the fix, by a model, had six more forms proven: a stored `version + 1`, two statuses that report nothing, an amount from another table, a delta that is forwarded with its version, and a row under the version. All six are now tests.
 - **False alarms.** The same test had three correct designs unknown: a row's own version counter, a tombstone with `deleted_by`, and a status that branches choose. The first two are told apart only by the names of their columns.
 - **Third test.** `input.version >= row.last + 1` passed for a test of a gap, and a caller that treats `duplicate` as `ok` for one that notices the skip. Both are fixed.
+- **Under `ordering`.** The exemption is gone: it proved real losses. On the company of seed 4217, 30 more operations have the hazard, of which 25 had been proven. Each adds a field to a total behind its guard, so the generator's label was wrong. A further test for calls that send an amount was built and removed: the search already reported all five forms that were tried, since a fault separates the call from the write.

@@ -18,6 +18,7 @@ from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
 from retrycheck.plan.hazards.reread_amounts import iter_reread_amounts
 from retrycheck.plan.hazards.resends import Resends
 from retrycheck.plan.hazards.shared_keys import iter_shared_keys
+from retrycheck.plan.hazards.skipped_stages import iter_skipped_stages
 from retrycheck.plan.hazards.tombstones import iter_expiring_tombstones
 from retrycheck.plan.hazards.uncommitted_rows import UncommittedRows
 from retrycheck.plan.hazards.values import Hazard
@@ -70,6 +71,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_version_guards(relations, profile, name)
         yield from iter_blind_compensations(relations, profile, name)
         yield from iter_expiring_tombstones(relations.facts, profile, name)
+        yield from iter_skipped_stages(relations, profile, name)
         yield from fault_answers.iter_hazards(profile, name)
         yield from iter_reread_amounts(relations.externals, profile, name)
         yield from iter_repeated_jobs(relations, finder, name)

@@ -42,8 +42,8 @@ _ORDER_OPERATORS = ("<", "<=", ">", ">=")
 _VERSION_NAME = re.compile(
     r"version|seq|revision|offset|position|index|lsn|time|_at$", re.IGNORECASE
 )
-_ROW_VERSION_NAME = re.compile(r"version|revision", re.IGNORECASE)
-_TOMBSTONE_NAME = re.compile(r"deleted|removed", re.IGNORECASE)
+_ROW_VERSION_NAME = re.compile(r"((^|_)(version|revision)|Version|Revision)$")
+_TOMBSTONE_NAME = re.compile(r"^(is_?)?(deleted|removed)_?(at|on|by.*|reason)?$", re.IGNORECASE)
 # The broker assigns such a field, so it increases within the topic whatever `publish_order` is.
 _TOPIC_POSITION = re.compile(r".*(offset|position|index|lsn)", re.IGNORECASE)
 
@@ -189,8 +189,7 @@ def _iter_unreplaced_work(
 ) -> Iterator[Step]:
     """Yield the increments, and the work under a key that a newer input need not have.
 
-    If the guard keeps the newest fields of its entity, only increments by a field count. Under
-    `ordering`, late inputs are meant to do no work, and then only those of `guard.write` count.
+    If the guard keeps the newest fields of its entity, only increments by a field count.
     """
     flow, is_ordered = guard.flow, "ordering" in operation.requirements
     key_fields = flow.collect_fields(guard.write.key) | {guard.field}
@@ -215,11 +214,13 @@ def _iter_unreplaced_work(
         amounts = [
             v
             for c, v in get_assignments(write).items()
-            if is_increment(flow, c, v) and not _ROW_VERSION_NAME.search(c)
+            if is_increment(flow, c, v)
+            if write is not guard.write
+            or flow.collect_fields([v])
+            or not _ROW_VERSION_NAME.search(c)
         ]
         if (
-            (write is guard.write or not is_ordered)
-            and flow.collect_fields(amounts) - {guard.field}
+            flow.collect_fields(amounts) - {guard.field}
             if keeps_fields
             else amounts or not flow.collect_fields(write.key) <= row_fields
         ):
@@ -311,10 +312,19 @@ def _create_hazard(
     reason: str,
 ) -> Hazard:
     """Return a hazard that holds if the facts run the inputs of a row one by one and in order."""
+    operation = profile.service.operations[name]
     return check_delivery_order(
         relations,
-        profile.service.operations[name],
+        operation,
         tuple(map(guard.flow.resolve_value, guard.write.key)),
         Hazard(name, "owns_marks", target, reason),
-        needs_publish_order=not _TOPIC_POSITION.fullmatch(guard.field),
+        needs_publish_order=not _is_assigned_by_broker(relations, operation, guard.field),
     )
+
+
+def _is_assigned_by_broker(relations: Relations, operation: Operation, field: str) -> bool:
+    """A publisher in the model sends `field` itself, whatever its name."""
+    if operation.topic is None or not _TOPIC_POSITION.fullmatch(field):
+        return False
+    sources = relations.topic_sources[operation.topic]
+    return not (sources.outboxes or sources.has_direct_publisher)

@@ -107,7 +107,8 @@ def _has_token(slice_: Slice, key_fields: set[str]) -> bool:
     """Tell whether a polled column, or the identifier of a message, tells the inputs apart."""
     if (poll := slice_.operation.poll) is not None:
         return not key_fields.issubset(slice_.tables[poll.table].key)
-    return any(map(is_message_identifier, key_fields.difference(slice_.operation.input.identity)))
+    names = key_fields.difference(slice_.operation.input.identity)
+    return any(is_message_identifier(slice_.operation, name) for name in names)
 
 
 def _ends_join(flow: DataFlow, step: Step) -> bool:
@@ -169,7 +170,7 @@ def _classify_work(slice_: Slice, flow: DataFlow, keyed: _Keyed, key_fields: set
         for name in omitted
         if not names_entity
         or not (
-            is_message_identifier(name)
+            is_message_identifier(slice_.operation, name)
             or _MESSAGE_NUMBER.search(name)
             or message.fields[name].kind == "sequence"
         )

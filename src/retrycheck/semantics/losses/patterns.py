@@ -193,7 +193,8 @@ def _iter_repeated_queries(slice_: Slice) -> Iterator[str]:
         (step, use)
         for step in list_working_steps(slice_, operation)
         for use in sorted(flow.collect_uses(get_expressions(step)))
-        if use.step_index in requests and "token" not in use.member.lower()
+        if use.step_index in requests
+        if not (isinstance(step, Call) and "token" in use.member.lower())
     ]
     for (first, one), (second, other) in combinations(uses, 2):
         is_equal = (

@@ -46,8 +46,8 @@ from retrycheck.semantics.properties.findings import get_step_target
 
 # Such a field names one message or request, so that of another input is assumed to differ.
 _MESSAGE_IDENTIFIER = re.compile(
-    r"(.*(event|message|msg|request|command|notification|webhook|idempotency|dedup).*)?"
-    r"(id|key|uuid|token)",
+    r"(.*(event|message|msg|command|notification|webhook(_?delivery)?|idempotency|dedup[a-z]*)"
+    r"|(client|http|x)?_?request)?_?(id|key|uuid|token)",
     re.IGNORECASE,
 )
 
@@ -74,8 +74,18 @@ class _Mark(NamedTuple):
     values: dict[str, Expression]
 
 
-def is_message_identifier(field: str) -> bool:
-    return _MESSAGE_IDENTIFIER.fullmatch(field) is not None
+def is_message_identifier(operation: Operation, field: str) -> bool:
+    """Whatever its name, the key of a row that `operation` updates and never inserts is not one."""
+    if _MESSAGE_IDENTIFIER.fullmatch(field) is None:
+        return False
+    steps = compute_footprint(operation).steps
+    inserted_tables = {step.table for step in steps if isinstance(step, Insert)}
+    return not any(
+        simplify_expression(operation, part, {}) == InputField(field)
+        for step in steps
+        if isinstance(step, Update) and not step.bookkeeping and step.table not in inserted_tables
+        for part in step.key
+    )
 
 
 def iter_rivals(slice_: Slice) -> Iterator[Rival]:
@@ -309,7 +319,7 @@ def _is_shared_inbox(operation: Operation, own: _Mark, peer: Operation, other: _
     if any(is_barrier(iter_steps(o.steps), m.step) for o, m in ((operation, own), (peer, other))):
         return False
     fields = operation.input.fields
-    if any(fields[n].kind == "unique" or _MESSAGE_IDENTIFIER.fullmatch(n) for n in names):
+    if any(fields[n].kind == "unique" or is_message_identifier(operation, n) for n in names):
         return False
     has_identity = set(operation.input.identity) <= set(names)
     requirement = operation.requirements.get("idempotency")

@@ -1,6 +1,5 @@
 # A late scan rightly leaves the location as it is, but its distance is missing from the total.
 # expect fleet.track/recoverability: not_proven
-# expected failure: an increment behind a version guard that also stores fields is proven if `ordering` is required
 topics:
   scans: {fields: {truck_id: string, version: sequence, location: string, distance: int}, identity: [truck_id, version]}
 services:
