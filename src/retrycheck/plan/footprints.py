@@ -102,7 +102,7 @@ class Footprint:
         self.externals: set[str] = set()
         for step in steps:
             if isinstance(step, _STATEMENTS):
-                self.accessed_rows.add(pattern := _create_row_pattern(step))
+                self.accessed_rows.add(pattern := create_row_pattern(step))
                 if not isinstance(step, Read | PrefixRead):
                     self.written_rows.add(pattern)
             elif is_send(step):
@@ -249,7 +249,7 @@ def get_key(step: Step) -> tuple[Expression, ...]:
     return step.prefix if isinstance(step, PrefixRead) else getattr(step, "key", ())
 
 
-def _create_row_pattern(statement: TableStatement | PrefixRead) -> RowPattern:
+def create_row_pattern(statement: TableStatement | PrefixRead) -> RowPattern:
     key = tuple(part.value if isinstance(part, Constant) else None for part in get_key(statement))
     return RowPattern(statement.table, key)
 

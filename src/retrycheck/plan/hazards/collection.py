@@ -9,8 +9,10 @@ from retrycheck.plan.hazards.call_cycles import (
     list_transitive_callees,
 )
 from retrycheck.plan.hazards.compensations import iter_blind_compensations
+from retrycheck.plan.hazards.double_routes import iter_double_routes
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.plan.hazards.fault_answers import FaultAnswers
+from retrycheck.plan.hazards.late_copies import iter_late_copies
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
 from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
@@ -45,7 +47,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
     finder = RouteFinder(relations.profiles, relations.sending_services)
     uncommitted_rows = UncommittedRows(finder)
     remote_marks = RemoteMarks(relations, finder)
-    resends = Resends(relations, finder)
+    resends = Resends(relations, profile)
     fault_answers = FaultAnswers(relations)
 
     def has_lagging_read(operation: str) -> bool:
@@ -76,6 +78,8 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_reread_amounts(relations.externals, profile, name)
         yield from iter_repeated_jobs(relations, finder, name)
         yield from resends.iter_hazards(name)
+        yield from iter_late_copies(relations, finder, name)
+        yield from iter_double_routes(relations, profile, name)
         yield from _iter_partial_identities(relations, profile, name)
         yield from iter_shared_lookups(relations, name)
         if len(footprint.externals) > 1:

@@ -1,0 +1,123 @@
+"""One input that reaches the same work twice: see "Double routes" in docs/dependencies.md."""
+
+import functools
+import itertools
+from collections.abc import Hashable, Iterable, Iterator
+
+from retrycheck.model.expressions import Binding, BindingMember, Expression
+from retrycheck.model.steps import Call, Publish, Update, get_step_target, map_iterations
+from retrycheck.plan.data_flows import is_marked_as_work
+from retrycheck.plan.footprints import is_send
+from retrycheck.plan.hazards.attempts import Attempt, Site, has_many_subscribers, iter_reached_sites
+from retrycheck.plan.hazards.repeated_jobs import list_subscribers
+from retrycheck.plan.hazards.repeated_work import (
+    Work,
+    collect_payload,
+    have_different_literals,
+    is_same_work,
+    iter_repeats,
+    list_marks,
+    map_work,
+)
+from retrycheck.plan.hazards.resends import get_outcomes, iter_repeat_hazards
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.index import Relations
+from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.reachability import collect_reached_steps
+
+
+def iter_double_routes(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    footprint = profile.footprints[name]
+    if footprint.sends:
+        yield from _iter_own_routes(relations, profile, name)
+    topic = profile.service.operations[name].topic
+    if (
+        topic
+        and (footprint.sends or footprint.externals)
+        and not has_many_subscribers(relations, topic)
+    ):
+        yield from _iter_shared_failures(relations, name, topic)
+
+
+def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    flow = profile.get_data_flow(name)
+    steps = [s for s in flow.steps if isinstance(s, Publish | Call) and not s.compensates]
+    iterations = map_iterations(flow.top_steps)
+    pairs = [
+        (first, second)
+        for first, second in itertools.combinations(steps, 2)
+        if is_send(first) or is_send(second)
+        if first.index not in iterations or second.index not in iterations
+        if not have_different_literals(first.values, second.values)
+        if flow.can_both_run(first, second)
+    ]
+    if not pairs:
+        return
+    attempt = Attempt(relations, name)
+    get_work = functools.cache(lambda site: _map_relayed_work([site]))
+    after_failure = _list_failure_sites(attempt)
+    for pair in pairs:
+        first, second = (Site(attempt, step) for step in pair)
+        own, other = map(collect_payload, (first, second))
+        is_alternative = second in after_failure and flow.depends_on(second.step, first.step)
+        if is_alternative or not (own <= other or other <= own):
+            continue
+        originals = {} if first.is_broadcast() or second.is_broadcast() else get_work(first)
+        cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
+        for repeat in iter_repeats(originals, originals and get_work(second), is_same_work):
+            if all(_is_acyclic(each.site) for each in (repeat.first, repeat.second)):
+                yield from iter_repeat_hazards(name, cause, repeat)
+
+
+def _is_acyclic(site: Site) -> bool:
+    first, *others = (each.attempt.name for each in site.list_path())
+    return first not in others
+
+
+def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterator[Hazard]:
+    """Two subscribers of one message can both fail, and then both start its compensation."""
+
+    def map_failure_work(subscriber: str) -> dict[Hashable, list[Work]]:
+        sites = _list_failure_sites(Attempt(relations, subscriber))
+        return _map_relayed_work(site for site in sites if not site.is_broadcast())
+
+    repeats = map_failure_work(name)
+    for sibling in list_subscribers(relations, topic) if repeats else ():
+        originals = {} if sibling == name else map_failure_work(sibling)
+        cause = f"It and {sibling} can both fail for one message"
+        for repeat in iter_repeats(originals, repeats, is_same_work):
+            yield from iter_repeat_hazards(name, cause, repeat)
+
+
+def _map_relayed_work(starts: Iterable[Site]) -> dict[Hashable, list[Work]]:
+    return map_work(iter_reached_sites(starts, _is_relay))
+
+
+def _is_relay(site: Site) -> bool:
+    """A receiver that has done work of its own reports that, and does not pass its input on."""
+    attempt, step = site
+    if attempt.source is None or not is_send(step):
+        return True
+    poll, marks = attempt.operation.poll, list_marks(attempt.flow, step)
+    return site in _list_failure_sites(attempt) or all(
+        is_send(each) or each in marks or (poll and poll.table == get_step_target(each))
+        for _, each in attempt.list_sites()
+        if is_marked_as_work(each)
+    )
+
+
+def _list_failure_sites(attempt: Attempt) -> list[Site]:
+    """Return the steps that cannot run if each call succeeds and each update matches."""
+    known: dict[Expression, str | bool] = {}
+    for step in attempt.flow.steps:
+        if isinstance(step, Call) and step.binding:
+            outcomes = get_outcomes(attempt.relations, step)
+            known[BindingMember(step.binding, "outcome")] = (
+                "ok" if "ok" in outcomes else outcomes[0]
+            )
+        elif isinstance(step, Update) and step.binding:
+            known[Binding(step.binding)] = True
+    reached = collect_reached_steps(attempt.flow, known)
+    return [site for site in attempt.list_sites() if site.step.index not in reached]

@@ -1,0 +1,74 @@
+# The job is keyed by the payout.
+# expect payouts.pay/idempotency: proven
+topics:
+  commands:
+    fields: {command_id: string, payout_id: string}
+    identity: [command_id]
+externals:
+  bank: {idempotency: by_key}
+services:
+  payouts:
+    tables:
+      payouts:
+        key: [payout_id]
+        columns:
+          status: [sent, resent]
+        initial: absent
+    operations:
+      pay:
+        request:
+          fields: {payout_id: string}
+          identity: [payout_id]
+        steps:
+        - transaction:
+          - insert: payouts
+            key: input.payout_id
+            values: {status: sent}
+            on_conflict: ignore
+            as: is_new
+          - if: is_new
+            then:
+              publish: commands
+              outbox: events
+              values: {command_id: fresh(), payout_id: input.payout_id}
+      resend:
+        poll: {table: payouts, where: row.status == sent and expired()}
+        steps:
+        - transaction:
+          - update: payouts
+            key: input.payout_id
+            where: row.status == sent
+            set: {status: resent}
+            as: is_mine
+          - if: is_mine
+            then:
+              publish: commands
+              outbox: events
+              values: {command_id: fresh(), payout_id: input.payout_id}
+  gateway:
+    tables:
+      jobs:
+        key: id
+        columns: {payout_id: string, is_done: bool}
+        initial: absent
+    operations:
+      enqueue:
+        subscribe: commands
+        steps:
+        - insert: jobs
+          key: input.payout_id
+          values: {payout_id: input.payout_id, is_done: false}
+          on_conflict: ignore
+      send:
+        poll: {table: jobs, where: not row.is_done}
+        steps:
+        - {call: bank, key: input.id}
+        - update: jobs
+          key: input.id
+          set: {is_done: true}
+runtime:
+  operations:
+    payouts.pay: {routing: round_robin}
+    payouts.resend: {routing: round_robin}
+    gateway.enqueue: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
+    gateway.send: {routing: round_robin}
