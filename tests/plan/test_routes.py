@@ -238,8 +238,9 @@ BOOK = "{call: gateway.book, values: {id: input.id}}"
         (True, f"{BOOK}, {FINISH}", "{call: carrier, key: input.ref}"),
         (True, f"{{call: carrier, key: [first, input.id]}}, {FINISH}", BOOK),
         (False, f"{BOOK}, {FINISH}", "{call: carrier, key: input.ref, values: {action: cancel}}"),
-        # The row stays for the poller, whose call is a second piece of work.
-        (False, BOOK, "{call: carrier, key: input.ref}"),
+        # The row stays for the poller, whose call is other work only if a literal says so.
+        (True, BOOK, "{call: carrier, key: input.ref}"),
+        (False, BOOK, "{call: carrier, key: input.ref, values: {action: cancel}}"),
     ],
 )
 def test_sweeper_must_repeat_the_key_of_the_request(is_faulty, steps, sweep):
