@@ -30,7 +30,9 @@
   both standbys just as the leader reuses a page, commits wait for up to 30 s.
 - **Limits.** A standby passes a record while the table is locked exclusively, or while it accepts no connection.
   The copies still cover one zeroed file then. Until the leader's next pass or write, it answers that a row which
-  both its copies lack does not exist.
+  both its copies lack does not exist. Its index entry is no evidence against that: an aborted insert leaves one too, and the first
+  read marks it as dead. The lock and the read are expected failures. If one standby refuses while the other is down, the store waits.
+- **False refusals.** None in 150 s with 8,752 upserts of up to 100 kB, continuous vacuums and DDL, and ten restarts of a standby or its WAL receiver.
 - **Test.** `test_zeros_in_a_row_and_in_its_copy_do_not_reach_the_standbys`, `test_zeros_in_a_catalog_do_not_reach_the_standbys` and
   `test_emptied_pages_on_the_newest_disk_do_not_survive_a_cold_start` in `tests/store/test_replicated_damage.py`.
   `tests/store/test_wal_relay.py` compares the decoder with `pg_waldump`, and reuses pages without a refusal.

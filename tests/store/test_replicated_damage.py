@@ -31,6 +31,8 @@ TABLES = (
 )
 ORIGINALS = "relkind = 'r' AND relnamespace = 'public'::regnamespace"
 COPIES = "relkind = 'r' AND relnamespace = to_regnamespace('row_copies')"
+INSERT_TOKEN = "INSERT INTO tokens (secret_digest, submitter, created_at) VALUES ('', 'new', 1)"
+COUNT_OLD_TOKENS = "SELECT count(*) FROM row_copies.tokens WHERE submitter = 'old'"
 TOAST_TABLES = f"oid IN (SELECT reltoastrelid FROM pg_class WHERE {ORIGINALS})"
 
 
@@ -272,39 +274,38 @@ def test_rows_of_a_released_schema_get_copies_that_follow_a_migration(
     wait_for_rows(nodes, expected_rows)
 
 
+def write_old_token(nodes, store):
+    """Return the leader and its rows."""
+    store.write(migrate_schema)
+    store.write(tokens.insert_token, tokens.generate_token(), "old")
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    return leader, read_rows(nodes, leader)
+
+
 def wait_for_successor(nodes, leader):
     nodes.wait_for_statuses(lambda found: any(found[i].is_primary for i in found.keys() - {leader}))
 
 
 @pytest.mark.parametrize("damage", [zero_file, empty_file])
 def test_zeros_in_a_row_and_in_its_copy_do_not_reach_the_standbys(nodes, store, damage):
-    store.write(migrate_schema)
-    store.write(tokens.insert_token, tokens.generate_token(), "old")
-    wait_for_copies(store)
-    leader = nodes.wait_until_caught_up()
-    expected_rows = read_rows(nodes, leader)
+    leader, expected_rows = write_old_token(nodes, store)
     with delay_verification(nodes, leader):
         damage_files(nodes, leader, "relname = 'tokens'", damage)
         with contextlib.suppress(StoreError):
             store.write(tokens.insert_token, tokens.generate_token(), "new")
-        count = "SELECT count(*) FROM row_copies.tokens WHERE submitter = 'old'"
-        assert query_node(nodes, wait_for_standby(nodes, leader), count)
+        assert query_node(nodes, wait_for_standby(nodes, leader), COUNT_OLD_TOKENS)
         wait_for_successor(nodes, leader)
     wait_for_rows(nodes, expected_rows)
 
 
 def test_emptied_pages_on_the_newest_disk_do_not_survive_a_cold_start(nodes, store):
-    store.write(migrate_schema)
-    store.write(tokens.insert_token, tokens.generate_token(), "old")
-    wait_for_copies(store)
-    leader = nodes.wait_until_caught_up()
-    expected_rows = read_rows(nodes, leader)
+    leader, expected_rows = write_old_token(nodes, store)
     with delay_verification(nodes, leader):
         nodes.kill(*set(INDEXES) - {leader})
         damage_files(nodes, leader, "relname = 'tokens'", zero_file)
-        insert = "INSERT INTO tokens (secret_digest, submitter, created_at) VALUES ('', 'new', 1)"
         with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
-            query_node(nodes, leader, f"SET synchronous_commit = local; {insert}")
+            query_node(nodes, leader, f"SET synchronous_commit = local; {INSERT_TOKEN}")
         query_node(nodes, leader, "CHECKPOINT")
         nodes.kill(leader)
     nodes.start(*INDEXES)
@@ -326,3 +327,45 @@ def test_zeros_in_a_catalog_do_not_reach_the_standbys(nodes, store, statement):
         query_node(nodes, standby := wait_for_standby(nodes, leader), check)
         assert query_node(nodes, standby, "SELECT count(ctid) FROM pg_trigger")
     wait_for_rows(nodes, expected_rows)
+
+
+def test_standby_that_refuses_wal_keeps_its_rows_while_the_other_is_down(nodes, store):
+    leader, expected_rows = write_old_token(nodes, store)
+    standby, other = sorted(set(INDEXES) - {leader})
+    with delay_verification(nodes, leader):
+        nodes.kill(other)
+        damage_files(nodes, leader, "relname = 'tokens'", zero_file)
+        with contextlib.suppress(StoreError):
+            store.write(tokens.insert_token, tokens.generate_token(), "new")
+        with pytest.raises(StoreUnavailableError):
+            store.query("SELECT")
+    nodes.wait_for_statuses(lambda found: standby in found and found[standby].refused_nonce)
+    nodes.start(other)
+    wait_for_rows(nodes, expected_rows)
+
+
+class MissingRowError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=MissingRowError, reason="a read takes zeros for no rows")
+def test_row_with_zeros_in_both_copies_is_not_reported_as_absent(nodes, store):
+    store.write(migrate_schema)
+    publish_project(store, "old")
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    with delay_verification(nodes, leader), contextlib.suppress(StoreUnavailableError):
+        damage_files(nodes, leader, "relname = 'projects'", zero_file)
+        if store.read(projects.get_project, "old") is None:
+            raise MissingRowError
+
+
+@pytest.mark.xfail(strict=True, raises=MissingRowError, reason="a standby reads no locked table")
+def test_zeros_in_both_copies_of_a_locked_table_do_not_reach_the_standbys(nodes, store):
+    leader, _ = write_old_token(nodes, store)
+    with delay_verification(nodes, leader):
+        damage_files(nodes, leader, "relname = 'tokens'", zero_file)
+        with contextlib.suppress(psycopg.Error):
+            query_node(nodes, leader, f"LOCK tokens, row_copies.tokens; {INSERT_TOKEN}")
+        if not query_node(nodes, wait_for_standby(nodes, leader), COUNT_OLD_TOKENS):
+            raise MissingRowError
