@@ -14,6 +14,7 @@ from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_sha
 from retrycheck.plan.hazards.fault_answers import FaultAnswers
 from retrycheck.plan.hazards.late_copies import iter_late_copies
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
+from retrycheck.plan.hazards.overtaken_messages import iter_blind_statuses
 from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
 from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
@@ -74,6 +75,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_blind_compensations(relations, profile, name)
         yield from iter_expiring_tombstones(relations.facts, profile, name)
         yield from iter_skipped_stages(relations, profile, name)
+        yield from iter_blind_statuses(relations, profile, name)
         yield from fault_answers.iter_hazards(profile, name)
         yield from iter_reread_amounts(relations.externals, profile, name)
         yield from iter_repeated_jobs(relations, finder, name)

@@ -2,22 +2,22 @@
 
 from collections.abc import Iterator
 
-from retrycheck.model.expressions import Binding, BindingMember, Constant, Expression, RowColumn
+from retrycheck.model.expressions import Binding, BindingMember, Expression, RowColumn
 from retrycheck.model.steps import Call, Fail, Publish, Read, Return, Step, Update, get_step_target
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.hazards.overtaken_messages import check_early_inputs, iter_transitions
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps, decide_condition
 from retrycheck.plan.skipped_work import can_do_work
-from retrycheck.schema.facts import Fact
 from retrycheck.schema.values import Scalar
 
 
 def iter_skipped_stages(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
-    for update, column, status in _iter_transitions(profile, name):
+    for update, column, status in iter_transitions(profile, name):
         flow = profile.get_data_flow(name)
         for peer, source, final in _iter_later_stages(profile, name, update, column, status):
             owed, reached = (_list_effects(flow, update.table, column, e) for e in (source, final))
@@ -26,27 +26,15 @@ def iter_skipped_stages(
             for step in (s for s in owed if isinstance(s, Call | Publish) and s not in reached):
                 if not can_do_work(step, relations.externals):
                     continue
-                path, target = ("operations", peer, "early_inputs"), get_step_target(step)
-                if (value := relations.facts.get(path)) == "excluded":
-                    yield Hazard(name, "owns_marks", target, "", (), (Fact(path, value),))
-                    continue
+                target = get_step_target(step)
                 reason = (
                     f"An early input of {peer} moves {update.table}.{column} from {source} past "
                     f"{status} to {final}, and this operation then skips its work on {target}. Do "
                     "that work in either state, or return with `abandoned` if it is then needless."
                 )
-                yield Hazard(name, "owns_marks", target, reason, (path,) * (value is None))
-
-
-def _iter_transitions(profile: ServiceProfile, name: str) -> Iterator[tuple[Update, str, Scalar]]:
-    """Yield each literal that the subscriber `name` assigns to a column with a list type."""
-    footprint = profile.footprints[name]
-    for step in footprint.steps if footprint.input_channel.is_topic else ():
-        if isinstance(step, Update) and not step.bookkeeping:
-            columns = profile.service.tables[step.table].columns
-            for column, value in step.assignments.items():
-                if isinstance(value, Constant) and columns[column].kind == "list":
-                    yield step, column, value.value
+                yield check_early_inputs(
+                    relations, peer, Hazard(name, "owns_marks", target, reason)
+                )
 
 
 def _iter_later_stages(
@@ -57,7 +45,7 @@ def _iter_later_stages(
     for peer in sorted({writer for writer, _ in profile.table_writers[table]}):
         if operations[peer].topic == operations[name].topic:
             continue
-        for other, other_column, final in _iter_transitions(profile, peer):
+        for other, other_column, final in iter_transitions(profile, peer):
             if (other.table, other_column) != (table, column) or final == status:
                 continue
             flow = profile.get_data_flow(peer)
