@@ -19,7 +19,7 @@ from retrycheck.semantics.traces.replay import replay_trace
 from tests.support.alias_slices import generate_alias_slice
 from tests.support.dense_slices import generate_dense_slice
 from tests.support.kernel_searches import lower_samples, search_all, search_first_leaf, search_list
-from tests.support.models import REPOSITORY_ROOT, load_corpus_model, load_path
+from tests.support.models import REPOSITORY_ROOT, load_corpus_model, load_path, load_text
 from tests.support.random_slices import list_seed_batches
 
 PARTITION_COUNT = 3
@@ -36,6 +36,18 @@ REDUCTIONS = tuple(each for each in Reduction if each != Reduction.INDEPENDENCE)
 EDGE_BOUNDS = (Bounds(retries=0, redeliveries=0), Bounds(inputs=1))
 MAX_INTERPRETED_STATE_COUNT = 3000
 MAX_PARTITIONED_LEAF_COUNT = 40
+OVERFLOWING_MODEL = """
+externals: {psp: {idempotency: none}}
+services:
+  shop:
+    operations:
+      pay:
+        request: {fields: {id: string, is_large: bool}, identity: id}
+        steps:
+          - if: CONDITION
+            then: [{let: {n0: 1000000, DOUBLINGS}}, {call: psp, values: {total: n45}}]
+            else: {call: psp}
+"""
 
 
 class LevelSearch:
@@ -162,6 +174,18 @@ def test_context_has_the_histories_that_show_orphaned_work(variant, use_reductio
     assert is_exhaustive(result) == (variant == "fix")
     if variant == "bug":
         replay_trace(slice_, "may", result.find_violation())
+
+
+@pytest.mark.parametrize("condition", ["input.is_large", "not input.is_large"])
+def test_leaf_that_reaches_a_limit_hides_no_violation_of_another(condition):
+    doublings = ", ".join(f"n{index + 1}: n{index} + n{index}" for index in range(45))
+    text = OVERFLOWING_MODEL.replace("CONDITION", condition).replace("DOUBLINGS", doublings)
+    model = load_text(text).model
+    slice_ = build_requirement_slice(model, "shop.pay/idempotency")
+    search = lower_search(ScenarioSearch(slice_, "may", True))
+    violation = search_all(PartitionedEngine(search)).find_violation()
+    assert violation is not None
+    replay_trace(slice_, "may", violation)
 
 
 @pytest.mark.parametrize("name", MODEL_NAMES)

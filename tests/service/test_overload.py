@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import json
 import logging
+import signal
 import time
 from collections import Counter
 
@@ -15,7 +16,7 @@ from retrycheck.service import logs, peers
 from retrycheck.service.errors import RequestError, UnavailableError
 from retrycheck.service.http import throttle
 from retrycheck.service.storage.servers import ServerActivity, ServerIdentity, ServerRecord
-from tests.support.cluster import get_metric
+from tests.support.cluster import get_metric, wait_until
 from tests.support.nodes import create_unique_files
 
 QUEUE_CAPACITY = 40
@@ -34,6 +35,21 @@ FORGET_REFUSALS = """
 from retrycheck.service import submissions
 
 submissions._MAX_REFUSAL_SECONDS = 0
+"""
+# The caches are then full after few runs. A signal makes the server count its allocations.
+SMALL_CACHES = """
+import gc, pathlib, signal, sys
+from retrycheck.service import coordinator, report_cache, waiting
+from retrycheck.service.storage import manifests
+
+coordinator._FORWARDED_BYTES = report_cache._CACHE_BYTES = 50_000
+waiting._CACHED_RUN_COUNT = manifests._REMEMBERED_FILE_COUNT = 10
+
+def write_block_count(*_):
+    gc.collect()
+    pathlib.Path({path!r}).write_text(str(sys.getallocatedblocks()))
+
+signal.signal(signal.SIGUSR2, write_block_count)
 """
 
 
@@ -117,6 +133,22 @@ def test_submissions_that_the_store_refuses_leave_no_bodies_in_memory(sqlite_dep
     asyncio.run(submit_runs(100))
     # They sent 50 MB.
     assert process.memory_info().rss - initial_memory < 25 * 2**20
+
+
+def test_server_keeps_nothing_of_an_ended_run_outside_its_bounded_caches(
+    sqlite_deployment, tmp_path
+):
+    path = tmp_path / "block_count"
+    server = sqlite_deployment.start_server(prelude=SMALL_CACHES.format(path=str(path)))
+    sqlite_deployment.start_workers(server)
+    client, block_counts, run_count = sqlite_deployment.create_client(server), [], 400
+    for _ in range(2):
+        for _ in range(run_count):
+            client.wait_for_report(client.submit_run(create_unique_files()).id)
+        path.write_text("")
+        server.process.send_signal(signal.SIGUSR2)
+        block_counts.append(int(wait_until(path.read_text)))
+    assert block_counts[1] - block_counts[0] < 4 * run_count
 
 
 def test_throttle_limits_each_submitter_separately(monkeypatch):

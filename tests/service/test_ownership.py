@@ -272,3 +272,23 @@ def test_damaged_head_excuses_no_foreign_edit():
     )
     with pytest.raises(InvalidModelError, match="this token may not"):
         asyncio.run(PlannerSession(mock.Mock(), PlannerMemory(files=Files()))._check_ownership(run))
+
+
+@pytest.mark.parametrize("column", ["revoked_at", "expires_at"])
+def test_invalid_token_of_the_publisher_excuses_no_foreign_edit(sqlite_deployment, column):
+    sqlite_deployment.create_token("mail", "--scope=publish:shop/*")
+    with contextlib.closing(Store(sqlite_deployment.store_url)) as store:
+        store.query(f"UPDATE tokens SET {column} = 1 WHERE submitter = 'mail'")
+    server = sqlite_deployment.start_server()
+    sqlite_deployment.start_workers(server)
+    dispatch, mail = (
+        Project(
+            Api(server.url, sqlite_deployment.create_token(name, f"--scope=publish:shop/{name}")),
+            "shop",
+        )
+        for name in ("dispatch", "mail")
+    )
+    dispatch.publish("dispatch", TOPIC + SUBSCRIBER)
+    mail.publish("mail", MAIL)
+    run = mail.submit("mail", OPT_OUT.replace("billing", "dispatch").replace("charge", "book"))
+    assert "publish:PROJECT/*" in (mail.wait_for_error(run["id"]) or "")

@@ -138,14 +138,17 @@ def test_large_runs_wait_for_one_cold_load_and_small_runs_pass(deployment, serve
     assert server.count_cold_loads() == 1
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a planner loads one model at a time")
-def test_small_run_passes_the_cold_load_of_the_only_planner(sqlite_deployment, tmp_path):
+@pytest.mark.parametrize("large_run_count", [1, 4])
+def test_small_run_passes_the_cold_load_of_the_only_planner(
+    sqlite_deployment, tmp_path, large_run_count
+):
     log_path, gate_path = tmp_path / "loads", tmp_path / "gate"
     gate_path.touch()
     prelude = LOG_LOADS.format(log_path=str(log_path), gate_path=str(gate_path))
     node = sqlite_deployment.start_server("--planners=1", prelude=prelude)
     client = sqlite_deployment.create_client(node)
-    client.submit_run(create_large_files())
+    for _ in range(large_run_count):
+        client.submit_run(create_large_files())
     wait_until(log_path.exists)
     wait_for_run_end(client, client.submit_run(create_unique_files(), deadline_seconds=0.01).id, 10)
 

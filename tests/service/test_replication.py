@@ -11,7 +11,9 @@ import pytest
 from retrycheck.service.storage import leases, postgres, runs
 from retrycheck.service.storage.migrations import migrate_schema
 from retrycheck.service.storage.transactions import Mode, StoreError, StoreUnavailableError
+from tests.support.api import Api
 from tests.support.cluster import wait_until
+from tests.support.nodes import Deployment
 from tests.support.postgres import PostgresServer
 from tests.support.stores import Store, create_run
 
@@ -83,6 +85,15 @@ def test_one_timeout_moves_all_pools_from_a_deposed_primary_to_its_successor(pai
         store.database.interrupt_calls(minimum_seconds=0)
         assert isinstance(future.exception(), StoreUnavailableError)
         assert store.query("SHOW port") == other_store.query("SHOW port") == [(str(standby.port),)]
+
+
+def test_leader_without_a_standby_authenticates_no_request(pair, tmp_path):
+    _, standby, store = pair
+    with Deployment(store.url, tmp_path) as deployment:
+        api = Api(deployment.start_server().url, "a token that a successor may have created")
+        assert api.call("GET", "/v1/runs")[0] == 401
+        standby.kill()
+        assert api.call("GET", "/v1/runs")[0] == 503
 
 
 def test_sessions_wait_for_the_standby_whatever_the_default(pair):

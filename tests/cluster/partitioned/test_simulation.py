@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from tests.support.partitioned.grid_space import Grid
+from tests.support.partitioned.grid_space import Grid, GridSpace
 from tests.support.partitioned.oracle import verify_records
 from tests.support.partitioned.simulated_faults import TRIGGERS, FaultInjector
 from tests.support.partitioned.simulated_nodes import SimulatedDisk
@@ -22,6 +22,14 @@ def test_seeds_pass_and_cover_every_fault_and_phase(first_seed):
 
     fault_names = [name for name in dir(FaultInjector) if name.startswith("inject_")]
     assert [name for name in (*fault_names, *TRIGGERS) if not statistics[name]] == []
+
+
+def test_a_leaf_that_reaches_a_limit_leaves_the_other_cubes_as_subtasks(monkeypatch):
+    monkeypatch.setattr(GridSpace, "subtask_cubes", (b"first", b"second"))
+    grid = Grid((4, 4, 4), budget=1, limited_point=(2, 2, 2))
+    (record,) = Simulation(0, grid, [16 * SMALL_MEMORY_BYTES] * 2, has_faults=False).run()
+
+    assert (record.summary.limit, record.subtask_count) == ("a counter overflowed", 2)
 
 
 def test_a_seed_determines_the_execution():

@@ -467,7 +467,10 @@ class Coordinator:
 
     def _stop_search(self, summary: ExplorationSummary) -> None:
         task, state_count = self._opening.task.search_task, self.get_progress()[0]
-        self._commit_result(create_partial_result(task, state_count, summary, self._commits.epoch))
+        context, epoch = self._commits.checkpoint.context, self._commits.epoch
+        # A limit ends only this leaf. Another leaf of the task may have a violation.
+        cubes = context.subtask_cubes if context and summary.limit else ()
+        self._commit_result(create_partial_result(task, state_count, summary, epoch, cubes))
 
     def _commit_result(self, result: TaskResult) -> None:
         self.phase, self._running = Phase.FINISHING, None

@@ -74,8 +74,12 @@ def create_result(
 
 
 def create_partial_result(
-    task: SearchTask, state_count: int, summary: ExplorationSummary, epoch: int
+    task: SearchTask,
+    state_count: int,
+    summary: ExplorationSummary,
+    epoch: int,
+    subtask_cubes: tuple[bytes, ...] = (),
 ) -> TaskResult:
     """Return the result of a search that a violation, a limit or a fault ended."""
-    (record,) = create_task_result(task, summary, state_count=state_count).records
-    return TaskResult((replace(record, epoch=epoch),))
+    result = create_task_result(task, summary, subtask_cubes, state_count)
+    return replace(result, records=(replace(result.records[0], epoch=epoch),))

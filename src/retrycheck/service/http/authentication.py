@@ -49,7 +49,8 @@ class Authenticator:
             max(self._load_time + _MIN_RELOAD_INTERVAL_SECONDS - time.monotonic(), 0)
         )
         start_time = time.monotonic()
-        self._tokens = await self._database.run(Mode.UNCONFIRMED, list_tokens)
+        # A deposed leader lacks the tokens and the revocations that its successor has committed.
+        self._tokens = await self._database.run(Mode.READ, list_tokens)
         self._load_time = start_time
 
 

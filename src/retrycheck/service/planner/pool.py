@@ -51,12 +51,17 @@ class _Slot:
     warm_memory_bytes: int = 0
     call_count: int = 0
     is_planning: bool = False
+    planning_size: int = 0
     last_turn: int = 0
 
     @property
     def has_large_run(self) -> bool:
         """Each evaluation of such a run holds the planner for longer than a small run takes."""
         return self.planner.count_running_checks() >= _LARGE_RUN_CHECK_COUNT
+
+    @property
+    def is_loading_cold(self) -> bool:
+        return self.is_planning and _is_cold(self.warm_size, self.planning_size)
 
     @property
     def is_bloated(self) -> bool:
@@ -72,6 +77,7 @@ class Assignment:
         self.planner = slot.planner
         self._pool, self._slot, self._size = pool, slot, size
         self._is_planning = slot.is_planning = True
+        slot.planning_size = size
         slot.call_count += 1
         slot.assigned_size = max(slot.assigned_size, size)
 
@@ -98,7 +104,7 @@ class PlannerPool:
         self._backend = backend
         self._slots: list[_Slot] = []
         # The model size of each call that waits for a planner, in the order of arrival.
-        self._waiters: dict[asyncio.Future[Assignment], int] = {}
+        self._waiters: dict[asyncio.Future[Assignment | None], int] = {}
         self._turns = itertools.count(1)
         self._isolation_slots = asyncio.Semaphore(planner_count + 1)
         # Long runs leave one of the isolation slots to the others.
@@ -122,26 +128,34 @@ class PlannerPool:
         return sum(slot.warm_size > 0 for slot in self._slots)
 
     def count_cold_planners(self) -> int:
-        """Count the planners that get no run of the largest model, because another has it."""
+        """Count the planners that get no run of the largest model, because another has it.
+
+        While all load a large model, the temporary planners of small models count as one.
+        """
         sizes = [slot.assigned_size for slot in self._slots]
-        return sum(_is_cold(size, max(sizes)) for size in sizes)
+        return sum(_is_cold(size, max(sizes)) for size in sizes) or int(self._are_all_loading())
+
+    def _are_all_loading(self) -> bool:
+        return bool(self._slots) and all(slot.is_loading_cold for slot in self._slots)
 
     @contextlib.asynccontextmanager
     async def use_planner(
         self, manifest: bytes, is_isolated: bool, is_long: bool = False
     ) -> AsyncIterator[Assignment]:
-        """Yield the next free planner that suits `manifest`, or a new one if `is_isolated`."""
+        """Yield the next free planner that suits `manifest`, or a new one if `is_isolated`.
+
+        A small model also gets a new planner while all others load a large one from a cold start.
+        """
         size = _get_size(manifest)
         async with contextlib.AsyncExitStack() as resources:
-            if is_isolated:
+            assignment = None if is_isolated else await self._wait_for_assignment(size)
+            if assignment is None:
                 if is_long:
                     await resources.enter_async_context(self._long_isolation_slots)
                 await resources.enter_async_context(self._isolation_slots)
                 planner = await start_planner(self._backend)
                 resources.push_async_callback(planner.stop)
                 assignment = Assignment(self, _Slot(planner), size)
-            else:
-                assignment = await self._wait_for_assignment(size)
             resources.callback(assignment.close)
             yield assignment
 
@@ -183,15 +197,16 @@ class PlannerPool:
                 _LOGGER.info("replacing a planner of %d bytes", slot.planner.get_memory_bytes())
                 await self._replace_with_new_planner(slot, model)
 
-    async def _wait_for_assignment(self, size: int) -> Assignment:
-        future: asyncio.Future[Assignment] = asyncio.get_running_loop().create_future()
+    async def _wait_for_assignment(self, size: int) -> Assignment | None:
+        """Return `None` if the call should start a planner of its own."""
+        future: asyncio.Future[Assignment | None] = asyncio.get_running_loop().create_future()
         self._waiters[future] = size
         self._assign_planners()
         try:
             return await future
         except asyncio.CancelledError:
-            if not future.cancelled():
-                future.result().close()
+            if not future.cancelled() and (assignment := future.result()):
+                assignment.close()
             raise
         finally:
             self._waiters.pop(future, None)
@@ -213,6 +228,11 @@ class PlannerPool:
 
     async def _resume_stalled_planners(self) -> None:
         self._assign_planners()
+        # One call at a time, so that none waits for a semaphore after the load has ended.
+        has_slot = not (self._isolation_slots.locked() or self._long_isolation_slots.locked())
+        futures = (future for future, size in self._waiters.items() if not (size or future.done()))
+        if has_slot and self._are_all_loading() and (future := next(futures, None)):
+            future.set_result(None)
 
     async def _preload_model(self, slot: _Slot, model: StoredModel) -> None:
         options = replace(model.options, select=(), use_cache=True)

@@ -85,7 +85,7 @@ def get_project_scopes(
     """Return whether each component was published with the scope of its whole project.
 
     A pending publication without that scope does not take it from the files in the head.
-    Earlier releases did not record that, so any such token of the publisher counts too.
+    Earlier releases did not record that, so a valid token of the publisher counts too.
     """
     rows = transaction.query_keys(
         "SELECT project, name, publisher, project_scope_at = published_at "
@@ -93,7 +93,9 @@ def get_project_scopes(
         "FROM components WHERE project IN {keys}",
         projects,
     )
-    tokens = list_tokens(transaction).values()
+    tokens = [
+        t for t in list_tokens(transaction).values() if t.revoked_at is None and not t.is_expired
+    ]
     publishers = {p: {t.submitter for t in tokens if t.can_publish(p, "*")} for p in projects}
     scopes: dict[str, dict[str, bool]] = {project: {} for project in projects}
     for project, name, publisher, has_project_scope in rows:
