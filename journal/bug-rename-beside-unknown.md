@@ -10,7 +10,7 @@
 - **Options.** A digest without the list of names would pass a call that moves to another existing external with an equal declaration.
 - **Measured.** One name at a time was replaced in the text of test models that are not proven. Of 2,619 such edits, 174 failed the gate: 158 of fields or columns, and 16 of
   other names. The replacement also hits a literal or a binding with that spelling, so not each is a pure rename.
-- **Open,** with expected failures. All fail closed.
+- **Left open then,** and fixed in bug-field-rename-fails-gate.md. All failed closed.
   - A field or a column in such a check. Its name would have to be numbered within its declaration, in every expression, key and fact. One numbering for all
     fields fails when a field is renamed and a column of that name is not.
   - A member of a callee's result, which no declaration lists.

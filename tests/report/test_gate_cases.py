@@ -91,8 +91,9 @@ def test_output_never_replaces_the_base(tmp_path):
         (lambda text: json.dumps(json.loads(text), indent=2, sort_keys=True)[:-99].encode(), 2),
         (lambda text: text[:15].encode(), 2),
         (lambda _: b"", 2),
+        (lambda text: f"submitted run-1\n{text}".encode(), 2),
     ],
-    ids=["byte order mark", "UTF-16", "sorted and truncated", "start", "empty"],
+    ids=["byte order mark", "UTF-16", "sorted and truncated", "start", "empty", "leading line"],
 )
 def test_converted_or_damaged_base_report_hides_no_weakening(
     tmp_path, convert_report, expected_code

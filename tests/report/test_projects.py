@@ -178,6 +178,19 @@ def test_check_of_a_pulled_head_reads_a_file_with_any_name(project):
     assert project.run("check", "head", "--jobs=1").returncode == 1
 
 
+def test_pull_renames_the_files_that_no_file_system_can_hold(project, cluster):
+    files = {
+        "a.yaml": b"{}",
+        "a.yaml/b.yaml": b"{}",
+        f"{'a' * 300}.yaml": COMPONENTS["mail"].encode(),
+    }
+    with cluster.create_client() as client:
+        client.publish_component(project.name, "mail", files)
+    assert project.run("pull", "head", "--project", project.name).returncode == 0
+    assert sum(path.is_file() for path in (project.directory / "head").rglob("*")) == len(files)
+    assert project.run("check", "head", "--jobs=1").returncode == 1
+
+
 def test_runs_lists_the_newest_first_and_filters_by_every_label(project):
     project.send("publish", "orders", None, "--no-wait")
     run_ids = [

@@ -120,3 +120,18 @@ def test_edited_operation_does_not_pass_against_a_base_without_steps():
     base_json = path.with_suffix(".json").read_bytes()
     change = compare_reports(base_json, render_model_text(text))["the model", "weakened"]
     assert "check the model of the base again" in change.causes[0]
+
+
+def test_edit_that_an_earlier_release_checked_does_not_pass():
+    path = DIRECTORY / "with_findings" / "two_calls_and_opt_out.yaml"
+    text = path.read_text().replace("steps: {call: psp}", "steps: [{call: psp}, {call: psp}]")
+    report_json = path.with_suffix(".json").read_bytes()
+    change = compare_reports(render_model_text(text), report_json)["the model", "weakened"]
+    assert "submit it to an upgraded server" in change.causes[0]
+
+
+def test_new_opt_out_does_not_pass_against_a_base_whose_hash_ignores_it():
+    path = DIRECTORY / "without_obligations" / "no_requirement.yaml"
+    text = path.read_text().replace("steps:", "requires: {idempotency: false}\n        steps:")
+    base_json = path.with_suffix(".json").read_bytes()
+    assert ("the model", "weakened") in compare_reports(base_json, render_model_text(text))

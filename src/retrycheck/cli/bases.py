@@ -77,5 +77,7 @@ def _is_report(path: Path, content: bytes) -> bool:
     if not content.strip():
         # A failed `retrycheck report > base.json` leaves such a file.
         return path.suffix.lower() == ".json"
-    is_truncated = _START_OF_REPORT.startswith(b"".join(content.split()))
-    return is_truncated or bool(_MEMBER_OF_REPORT.match(content))
+    compact = b"".join(content.split())
+    # With `2>&1`, lines of standard error precede the report.
+    has_start = _START_OF_REPORT.startswith(compact) or _START_OF_REPORT in compact
+    return has_start or bool(_MEMBER_OF_REPORT.match(content))

@@ -1,17 +1,21 @@
 """`retrycheck pull`: write the files of a project's head, or of a run."""
 
 import argparse
+import hashlib
 import os
 import shutil
 import sys
 from collections.abc import Mapping
-from pathlib import Path
+from pathlib import Path, PurePosixPath
 
 from retrycheck.cli.connection import add_connection_arguments, open_client
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.projects import create_name_parser
 from retrycheck.files import MODEL_FILE_SUFFIXES
 from retrycheck.report.header import format_count
+
+# File systems allow 255 bytes, and a rename can add suffixes.
+_MAX_PATH_PART_BYTES = 240
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -51,20 +55,30 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _rename_unscanned_files(files: Mapping[str, bytes]) -> dict[str, bytes]:
     """Give each of `files` a name that `read_model_files` finds in a directory."""
-    renamed = {}
+    renamed: dict[str, bytes] = {}
+    names = {name: "/".join(map(_convert_path_part, name.split("/"))) for name in files}
+    directories = {str(parent) for each in names.values() for parent in PurePosixPath(each).parents}
     for name, content in files.items():
         if {"", ".", ".."} & set(name.split("/")) or "\0" in name:
             message = f"the service sent the invalid file name {name!r}"
             raise CommandError(message, ExitCode.SERVICE_FAILED)
-        new_name = f"/{name}".replace("/.", "/_.")[1:]
-        while not new_name.lower().endswith(MODEL_FILE_SUFFIXES) or (
-            new_name != name and (new_name in files or new_name in renamed)
+        new_name = names[name]
+        while (
+            not new_name.lower().endswith(MODEL_FILE_SUFFIXES)
+            or new_name in directories
+            or (new_name != name and (new_name in files or new_name in renamed))
         ):
             new_name += ".yaml"
         if new_name != name:
             print(f"{name!r} is written as {new_name!r}, which `check` reads", file=sys.stderr)
         renamed[new_name] = content
     return renamed
+
+
+def _convert_path_part(part: str) -> str:
+    if len(encoded := part.encode()) > _MAX_PATH_PART_BYTES:
+        return hashlib.sha256(encoded).hexdigest()
+    return f"_{part}" if part.startswith(".") else part
 
 
 def _write_files(directory: Path, files: Mapping[str, bytes]) -> None:

@@ -1,7 +1,7 @@
 """A digest of a slice that keeps apart the names of operations, tables, topics and externals.
 
-A comparison applies its renames to these. The names of fields stay in the digest, because a check
-relates the fields that have one name.
+A comparison applies its renames to these. The names of fields stay in the digest, unless
+`numbers_fields` is set, which is slower.
 """
 
 from collections.abc import Mapping
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import BLOCK_MEMBERS, Step
+from retrycheck.plan.field_numbering import digest_without_field_names
 from retrycheck.plan.slices import Slice, TopicSources
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.requirements import get_service_name
@@ -20,9 +21,10 @@ from retrycheck.schema.values import compute_digest
 _DIGEST_BYTE_COUNT = 8
 
 
-def compute_named_digest(slice_: Slice) -> NamedDigest:
+def compute_named_digest(slice_: Slice, numbers_fields: bool = True) -> NamedDigest:
     numbering = _Numbering(get_service_name(slice_.operation.name))
-    digest = compute_digest(numbering.convert_slice(slice_))[:_DIGEST_BYTE_COUNT]
+    digest_slice = digest_without_field_names if numbers_fields else compute_digest
+    digest = digest_slice(numbering.convert_slice(slice_))[:_DIGEST_BYTE_COUNT]
     return NamedDigest(digest.hex(), tuple((key, "") for key in numbering.numbers))
 
 

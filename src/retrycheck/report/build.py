@@ -19,8 +19,9 @@ from retrycheck.plan.results import create_unknown
 from retrycheck.plan.verdicts import ServiceVerdicts
 from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.chunks import ITEM_SEPARATOR
-from retrycheck.report.exposed_steps import map_exposed_steps
+from retrycheck.report.exposed_steps import iter_exempt_sends, map_exposed_steps
 from retrycheck.report.findings import build_blocking_checks
+from retrycheck.report.hazard_steps import HazardRole, group_hazard_roles, iter_hazard_roles
 from retrycheck.report.header import END_OF_REPORT
 from retrycheck.report.obligations import build_local_report, build_obligation_report
 from retrycheck.report.reading import iter_cited_operations
@@ -65,13 +66,14 @@ class _Section:
     """The encoded obligations or summary of one service, and its part of the report's totals.
 
     `sources` holds the services whose positions or entries of `accept` it depends on. `blockers`
-    holds those whose findings a summary has.
+    holds those whose findings a summary has, and `roles` those whose steps it lists.
     """
 
     chunk: ReportChunk
     sources: dict[str, CompiledService]
     totals: Totals = field(default_factory=Totals)
     blockers: frozenset[Blocker] = frozenset()
+    roles: frozenset[HazardRole] = frozenset()
 
     def is_valid_for(self, loaded: LoadedModel) -> bool:
         for name, source in self.sources.items():
@@ -109,13 +111,20 @@ class ReportBuilder:
         self._update_totals(self._counted_obligations, sections)
         for blocker in self._totals.iter_unreported_blockers():
             blockers[get_service_name(blocker.goal_id)].add(blocker)
+        roles = group_hazard_roles(self._totals.hazard_roles, plan.index)
         summaries = [
-            self._get_summary_section(service, loaded, frozenset(blockers.get(name, ())))
+            self._get_summary_section(
+                service, loaded, frozenset(blockers.get(name, ())), frozenset(roles.get(name, ()))
+            )
             for name, service in plan.services.items()
         ]
         self._update_totals(self._counted_summaries, summaries)
         middle_chunk = self._get_middle_chunk(loaded, plan.index)
-        exposed_steps = map_exposed_steps(self._totals.duplicates, plan.index, loaded.locations)
+        totals, locations = self._totals, loaded.locations
+        exposed_steps = {
+            "exposed_steps": map_exposed_steps(totals.duplicates, (), plan.index, locations),
+            "exempt_steps": map_exposed_steps((), totals.exempt_sends, plan.index, locations),
+        }
         return _assemble_report(
             loaded, options, self._totals, sections, middle_chunk, summaries, exposed_steps
         )
@@ -132,7 +141,7 @@ class ReportBuilder:
     def prepare_summary(self, plan: ServicePlan, loaded: LoadedModel) -> None:
         """Encode the summary of a service before its verdicts exist. Most have no blocker."""
         if plan not in self._summary_sections:
-            self._get_summary_section(plan, loaded, frozenset())
+            self._get_summary_section(plan, loaded, frozenset(), frozenset())
 
     def _update_totals(self, counted: set[_Section], sections: list[_Section]) -> None:
         """Replace the sections of the previous run, which are `counted`, with those of this one."""
@@ -162,18 +171,29 @@ class ReportBuilder:
             names = {get_service_name(name) for r in reports for name in iter_cited_operations(r)}
             sources = {name: loaded.compiled_services[name] for name in names}
             premises = {premise for status in statuses for premise in status.premises.values()}
-            blockers = {b for premise in premises for b in premise.blockers if b.encoded_findings}
-            totals = count_totals(reports, matcher.matched, blockers)
+            blockers = {b for premise in premises for b in premise.blockers}
+            totals = count_totals(
+                reports, matcher.matched, (b for b in blockers if b.encoded_findings)
+            )
+            totals.hazard_roles.update(iter_hazard_roles(reports, blockers))
             section = _Section(_encode_obligations(reports), sources, totals)
             self._obligation_sections[verdicts] = section
         return section
 
     def _get_summary_section(
-        self, plan: ServicePlan, loaded: LoadedModel, blockers: frozenset[Blocker]
+        self,
+        plan: ServicePlan,
+        loaded: LoadedModel,
+        blockers: frozenset[Blocker],
+        roles: frozenset[HazardRole],
     ) -> _Section:
         section = self._summary_sections.get(plan)
-        if section is None or section.blockers != blockers or not section.is_valid_for(loaded):
-            name, summary = plan.profile.service.name, build_service_summary(plan, loaded)
+        if (
+            section is None
+            or (section.blockers, section.roles) != (blockers, roles)
+            or not section.is_valid_for(loaded)
+        ):
+            name, summary = plan.profile.service.name, build_service_summary(plan, loaded, roles)
             summary = replace(
                 summary, blocking_checks=build_blocking_checks(blockers, plan, loaded)
             )
@@ -184,8 +204,11 @@ class ReportBuilder:
             section = _Section(
                 chunk,
                 {name: loaded.compiled_services[name]},
-                Totals(entries=Counter(entries)),
+                Totals(
+                    entries=Counter(entries), exempt_sends=Counter(iter_exempt_sends(plan.profile))
+                ),
                 blockers,
+                roles,
             )
             self._summary_sections[plan] = section
         return section
@@ -228,7 +251,7 @@ def _assemble_report(
     obligations: list[_Section],
     middle_chunk: ReportChunk,
     services: list[_Section],
-    exposed_steps: ExposedSteps,
+    exposed_steps: Mapping[str, ExposedSteps],
 ) -> RenderedReport:
     """What most edits change is in the first chunk, so that runs share the middle one."""
     header = {
@@ -243,8 +266,7 @@ def _assemble_report(
     }
     if loaded.model.earlier_hash is not None:
         header["earlier_model_hash"] = loaded.model.earlier_hash
-    if exposed_steps:
-        header["exposed_steps"] = exposed_steps
+    header |= {member: steps for member, steps in exposed_steps.items() if steps}
     chunks = (
         _create_chunk(b"{" + _encode_members(header) + b',\n"obligations":[\n'),
         *_iter_chunks(obligations),

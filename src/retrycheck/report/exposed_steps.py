@@ -3,9 +3,10 @@
 A `duplicate-work` on a topic, a callee or a polled table gives the receiver two inputs that
 differ in their identities or values. No check of the receiver relates them, and the sender has its
 finding with or without a receiver. A comparison must so tell from the model what it repeats.
+The same holds for a send that a mark or an opt-out exempts from that finding.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import astuple
@@ -13,23 +14,46 @@ from msgspec.structs import astuple
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.locations import OperationLocations
-from retrycheck.model.steps import Call, Insert, Publish, Step, Write, get_expressions
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Publish,
+    Step,
+    Write,
+    get_expressions,
+    get_step_target,
+    iter_steps,
+)
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import get_output_channel, is_send
 from retrycheck.plan.index import ModelIndex
+from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.report.digests import compute_short_digest
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import get_declaration_key
 from retrycheck.report.step_definitions import DefinitionFinder
-from retrycheck.report.step_signatures import iter_written_steps
+from retrycheck.report.step_signatures import iter_written_steps, list_signatures
 from retrycheck.schema.findings import ExposedSteps, FindingStep
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import NamedDigest
 
 
+def iter_exempt_sends(profile: ServiceProfile) -> Iterator[StepReference]:
+    """Yield the steps that create an input, and whose repeats no requirement checks."""
+    operations = profile.service.operations
+    polled_tables = {operation.poll.table for operation in operations.values() if operation.poll}
+    for name, operation in operations.items():
+        for step in profile.footprints[name].steps:
+            if (is_send(step) or (isinstance(step, Insert) and step.table in polled_tables)) and (
+                "idempotency" in operation.opt_outs or not is_marked_as_work(step)
+            ):
+                yield StepReference(name, step.index)
+
+
 def map_exposed_steps(
     duplicates: Iterable[StepReference],
+    exempt_sends: Iterable[StepReference],
     index: ModelIndex,
     locations: Mapping[str, OperationLocations],
 ) -> ExposedSteps:
@@ -39,9 +63,12 @@ def map_exposed_steps(
     exposed: ExposedSteps = {}
     sends: list[tuple[Operation, Step, set[str] | None]] = []
     for reference in sorted(duplicates):
-        profile = index.profiles[get_service_name(reference.operation)]
-        step = profile.footprints[reference.operation].steps[reference.index]
-        sends.append((profile.service.operations[reference.operation], step, None))
+        sender, step = _resolve_step(reference, index)
+        sends.append((sender, step, None))
+        # The finding hides the duplicates of the other steps on its target.
+        others = (s for s in iter_steps(sender.steps) if s.index != step.index)
+        sends += ((sender, s, set()) for s in others if get_step_target(s) == get_step_target(step))
+    sends += ((*_resolve_step(reference, index), set()) for reference in sorted(exempt_sends))
     while sends:
         sender, step, sender_fields = sends.pop()
         if not _creates_input(step):
@@ -59,13 +86,19 @@ def map_exposed_steps(
             continue
         varying_fields[key] |= fields
         exposed[key] = {}
-        for receiver in _list_receivers(sender, step, index):
+        for receiver in list_receivers(sender, step, index):
             steps = list(_iter_repeated_steps(receiver, varying_fields[key], index))
             sends += ((receiver, each, varying_fields[key]) for each in steps)
             exposed[key][receiver.name] = _describe_steps(
                 receiver, steps, varying_fields[key], index, locations[receiver.name]
             )
     return exposed
+
+
+def _resolve_step(reference: StepReference, index: ModelIndex) -> tuple[Operation, Step]:
+    name = reference.operation
+    profile = index.profiles[get_service_name(name)]
+    return profile.service.operations[name], profile.footprints[name].steps[reference.index]
 
 
 def _merges_inputs(sender: Operation) -> bool:
@@ -88,7 +121,7 @@ def _get_message(
     return index.relations.get_message(get_output_channel(step)).identity, step.values
 
 
-def _list_receivers(sender: Operation, step: Step, index: ModelIndex) -> list[Operation]:
+def list_receivers(sender: Operation, step: Step, index: ModelIndex) -> list[Operation]:
     if isinstance(step, Insert):
         operations = index.profiles[get_service_name(sender.name)].service.operations.values()
         return [each for each in operations if each.poll and each.poll.table == step.table]
@@ -131,21 +164,29 @@ def _describe_steps(
     index: ModelIndex,
     locations: OperationLocations,
 ) -> tuple[FindingStep, ...]:
-    """A protection that reads one of `varying_fields` does not hold across the inputs."""
+    """A protection that reads one of `varying_fields` does not hold across the inputs.
+
+    `protections` identifies the values of a step, and `index` is set if its target has other steps.
+    """
     if not steps:
         return ()
     finder, flow, described = ProtectionFinder(receiver), DataFlow(receiver), []
     varying_references = {("", field) for field in varying_fields}
     tables = index.profiles[get_service_name(receiver.name)].service.tables
     definition_finder = DefinitionFinder(receiver, tables, index.model.externals)
+    signatures = {s.index: s for s in list_signatures(receiver, flow.steps, is_marked_as_work)}
+    subject_counts = Counter(signature.subject for signature in signatures.values())
     for step in steps:
+        signature = signatures[step.index]
+        has_siblings = subject_counts[signature.subject] > 1
         named = {
             protection.named
             for protection in finder.collect_protections(step)
             if protection.named and varying_references.isdisjoint(protection.named.references)
         }
-        # A send that nothing protects repeats already, whatever an edit does to it.
-        can_absorb = bool(named) or isinstance(step, Write)
+        # A send that nothing protects repeats already, whatever an edit does to it. Beside others
+        # on its target, it could be taken for one that the edit breaks.
+        can_absorb = bool(named) or isinstance(step, Write) or has_siblings
         definitions = definition_finder.list_all_digests(step) if can_absorb else ()
         target = get_declaration_key(get_service_name(receiver.name), step), ""
         named.add(NamedDigest(compute_short_digest(type(step).__name__), (target,)))
@@ -155,5 +196,14 @@ def _describe_steps(
                 named.add(NamedDigest(compute_short_digest("stable identity")))
         protections = tuple(sorted(named, key=astuple))
         location = locations.steps[step.index]
-        described.append(FindingStep(location, (), False, protections, definitions=definitions))
+        described.append(
+            FindingStep(
+                location,
+                (signature.values.digest,),
+                False,
+                protections,
+                step.index if has_siblings else None,
+                definitions,
+            )
+        )
     return tuple(described)

@@ -27,19 +27,15 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
-from retrycheck.plan.blockers import Blocker
-from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.facts import is_replay_path
-from retrycheck.plan.footprints import get_key
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
-from retrycheck.report.reading import get_operation_name
 from retrycheck.report.references import get_input_key
 from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.report.step_relations import RelationFinder
-from retrycheck.report.step_signatures import iter_written_steps, list_signatures
+from retrycheck.report.step_signatures import list_signatures
 from retrycheck.schema.facts import KeyFields
 from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.locations import Location
@@ -262,20 +258,6 @@ class FindingStepLister:
             isinstance(part, Constant) or (isinstance(part, InputField) and part.name in fields)
             for part in step.key
         )
-
-
-def count_hazard_steps(operation: Operation, blocker: Blocker) -> int:
-    """Count the steps on the target of a hazard of `operation`, or whose key has that field."""
-    if blocker.encoded_findings or get_operation_name(blocker.goal_id) != operation.name:
-        return 0
-    # The target can be a channel and a field.
-    targets = {key.target.partition(" ")[0] for key in blocker.finding_keys}
-    flow = DataFlow(operation)
-    return sum(
-        get_step_target(step) in targets or bool(targets & flow.collect_fields(get_key(step)))
-        for step in iter_written_steps(flow.steps)
-        if isinstance(step, Write | Publish | Call)
-    )
 
 
 def _list_guard_members(table: Table) -> list[str]:

@@ -17,7 +17,7 @@ from retrycheck.plan.slicing import build_slice
 from retrycheck.plan.verdicts import ObligationStatus, is_counterexample
 from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.digests import abbreviate_digest, compute_short_digest
-from retrycheck.report.finding_steps import FindingStepLister, count_hazard_steps
+from retrycheck.report.finding_steps import FindingStepLister
 from retrycheck.report.reading import get_operation_name
 from retrycheck.schema.findings import (
     CHAIN_KIND,
@@ -49,14 +49,7 @@ def build_findings(
     for premise, premise_status in status.premises.items():
         for blocker in premise_status.blockers:
             blockers[blocker] = blockers.get(blocker, True) and premise in accepted_premises
-    operation = status.outcome.check.task.slice.operation
-    reports = {
-        replace(
-            _build_blocker(item, matcher, is_accepted),
-            step_count=count_hazard_steps(operation, item),
-        )
-        for item, is_accepted in blockers.items()
-    }
+    reports = {_build_blocker(item, matcher, is_accepted) for item, is_accepted in blockers.items()}
     reports.update(_iter_unfinished_segments(status.chains))
     return tuple(sorted(findings, key=lambda f: f.key)), tuple(sorted(reports, key=repr))
 

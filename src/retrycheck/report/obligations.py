@@ -54,7 +54,7 @@ def build_obligation_report(
         blockers=blockers,
         check_cause=get_check_cause(local_result),
         check_digest=compute_short_digest(slice_),
-        named_digest=compute_named_digest(slice_),
+        named_digest=compute_named_digest(slice_, get_check_cause(local_result) is not None),
         assuming_steps=_list_assuming_steps(status),
     )
 
@@ -62,7 +62,10 @@ def build_obligation_report(
 def _list_assuming_steps(status: ObligationStatus) -> tuple[NamedDigest, ...] | None:
     slice_, fields, targets = status.outcome.check.task.slice, set[str](), set[str]()
     for premise in (premise for premise, each in status.premises.items() if each.blocker):
-        if premise.concerns_senders:
+        if premise.kind == "retries_within":
+            targets.update(name for name, table in slice_.tables.items() if table.retention)
+            targets.update(name for name, each in slice_.externals.items() if each.retention)
+        elif premise.concerns_senders:
             fields.add(premise.subject if premise.kind == "keeps_unique" else premise.field)
         elif premise.kind in ("returns_value", "result_replay"):
             targets.add(premise.channel.name)

@@ -33,6 +33,7 @@ class _Outline(ReportHeader, frozen=True, kw_only=True):
     assumptions: tuple[AssumptionSummary, ...] = ()
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
     exposed_steps: ExposedSteps = {}
+    exempt_steps: ExposedSteps = {}
 
 
 class ObligationVerdict(msgspec.Struct):
@@ -55,6 +56,7 @@ class LazyReport:
         self.assumptions = outline.assumptions
         self.unmatched_acceptances = outline.unmatched_acceptances
         self.exposed_steps = outline.exposed_steps
+        self.exempt_steps = outline.exempt_steps
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
         self._services: dict[str, ServiceSummary] = {}

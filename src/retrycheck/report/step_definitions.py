@@ -148,10 +148,13 @@ class DefinitionFinder:
             members = (step, *self._flow.list_dependencies(step))
             read_fields = self._flow.collect_fields(e for s in members for e in get_expressions(s))
             if fields & read_fields or not targets.isdisjoint(map(get_step_target, members)):
-                digests = self.list_all_digests(step)
-                # This one changes also if a digest is gone.
-                yield NamedDigest(compute_short_digest([each.digest for each in digests]))
-                yield from digests
+                yield from self.iter_exact_digests(step)
+
+    def iter_exact_digests(self, step: Step) -> Iterator[NamedDigest]:
+        """Yield the result of `list_all_digests`, and a digest that changes if one is gone."""
+        digests = self.list_all_digests(step)
+        yield NamedDigest(compute_short_digest([each.digest for each in digests]))
+        yield from digests
 
     def collect_read_tables(self, step: Step) -> set[str]:
         """Return the tables whose rows decide whether `step` does work, or give it a binding."""

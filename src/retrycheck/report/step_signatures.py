@@ -65,6 +65,21 @@ def _digest_uses(uses: list[str]) -> str:
     return f"{len(uses)} {compute_short_digest(sorted(uses))}"
 
 
+def digest_result_members(
+    operation: Operation, steps: tuple[Step, ...]
+) -> tuple[tuple[str, NamedDigest], ...]:
+    """Return `OperationSummary.result_members`. `steps` is in preorder."""
+    if not any(isinstance(step, Return) and step.values for step in steps):
+        return ()
+    resolver, parts = ReferenceResolver(operation), defaultdict[str, list[NamedDigest]](list)
+    for step in steps:
+        for name, value in step.values.items() if isinstance(step, Return) else ():
+            digest = compute_short_digest((step.index, erase_identifiers(value)))
+            parts[name].append(NamedDigest(digest, resolver.list_references(step, [value])))
+        resolver.define_bindings(step)
+    return tuple((name, join_digests(parts[name])) for name in sorted(parts))
+
+
 def list_flagged_signatures(
     operation: Operation, steps: tuple[Step, ...]
 ) -> tuple[StepSignature, ...]:
@@ -125,7 +140,7 @@ def _describe_reconciliation(
 ) -> list[NamedDigest]:
     """Identify the endings after a fault of `call`, which its `reconciles` declares to be valid.
 
-    Each step with work in a handler has its own digest, so that a further one is no change. One
+    Each step with work in a handler has its own digests, so that a further one is no change. One
     digest covers the exits, and the other steps whose conditions read the result of `call`.
     """
     service, paths = get_service_name(operation.name), map_step_paths(operation)
@@ -133,8 +148,11 @@ def _describe_reconciliation(
     tests = (s for s in steps if isinstance(s, If) and _mentions_timeout(s.condition))
     blocks = (*get_blocks(call), *(test.then_steps for test in tests))
     handler_indexes = {step.index for block in blocks for step in iter_steps(block)}
-    signatures = {each.index: each for each in list_signatures(operation, steps, lambda _: True)}
-    digests, others = [], [NamedDigest(str(getattr(call, "on_timeout", None) is None))]
+    resolver = ReferenceResolver(operation)
+    digests, others = (
+        list[NamedDigest](),
+        [NamedDigest(str(getattr(call, "on_timeout", None) is None))],
+    )
     for step in iter_written_steps(steps):
         conditions = [c for c in paths[step.index].conditions if c not in call_conditions]
         reads_result = any(key == call_key for c in conditions for key, _ in c.references)
@@ -144,11 +162,24 @@ def _describe_reconciliation(
             target = ((get_declaration_key(service, step), ""),) if has_work else ()
             parts = [NamedDigest(kind, target), *conditions]
             if has_work and step.index in handler_indexes:
-                signature = signatures[step.index]
-                digests.append(join_digests([*parts, signature.values]))
+                values = list(_iter_value_digests(service, step, resolver))
+                values.append(NamedDigest(str(len(values))))
+                digests += (join_digests([*parts, each]) for each in values)
             else:
                 others += parts
+        resolver.define_bindings(step)
     return [join_digests(others), *digests]
+
+
+def _iter_value_digests(
+    service: str, step: Step, resolver: ReferenceResolver
+) -> Iterator[NamedDigest]:
+    """Identify each value of `step` separately, because a rename changes their order."""
+    key = get_declaration_key(service, step).replace("operation ", "request ", 1)
+    for role, name, expression in (each for each in iter_roles(step) if each[1]):
+        target = key, "" if key.startswith("external ") else name
+        digest = compute_short_digest((role, erase_identifiers(expression)))
+        yield NamedDigest(digest, (target, *resolver.list_references(step, [expression])))
 
 
 def _mentions_timeout(condition: Expression) -> bool:

@@ -25,6 +25,7 @@ from retrycheck.report.marks import describe_subject, list_step_marks
 from retrycheck.report.references import get_declaration_key, get_input_key
 from retrycheck.report.step_signatures import (
     digest_field_uses,
+    digest_result_members,
     iter_written_steps,
     list_flagged_signatures,
 )
@@ -91,6 +92,7 @@ def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> Operation
         step_signatures=list_flagged_signatures(operation, steps),
         repeated_externals=tuple(sorted((calls - Counter(set(calls))).elements())),
         statement_counts=tuple((reads[key], writes[key]) for key in keys),
+        result_members=digest_result_members(operation, steps),
     )
 
 

@@ -1,7 +1,7 @@
 """Summarizes the declarations of a model, from which a comparison finds renames and weakenings."""
 
 import functools
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -14,6 +14,7 @@ from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.planner import ServicePlan
 from retrycheck.report.acceptances import list_accept_entries
 from retrycheck.report.digests import compute_short_digest
+from retrycheck.report.hazard_steps import HazardRole, list_hazard_digests
 from retrycheck.report.marks import iter_marks
 from retrycheck.report.step_summaries import StepSummary, get_step_summary
 from retrycheck.schema.facts import Fact
@@ -43,7 +44,9 @@ def describe_model_declarations(loaded: LoadedModel) -> dict[str, Declaration]:
     }
 
 
-def build_service_summary(plan: ServicePlan, loaded: LoadedModel) -> ServiceSummary:
+def build_service_summary(
+    plan: ServicePlan, loaded: LoadedModel, roles: Collection[HazardRole] = ()
+) -> ServiceSummary:
     profile, service = plan.profile, plan.profile.service
     tables = {f"{service.name}.{name}": table for name, table in service.tables.items()}
     digested = {
@@ -62,7 +65,10 @@ def build_service_summary(plan: ServicePlan, loaded: LoadedModel) -> ServiceSumm
         facts=sort_facts(Fact(path, value) for path, value in plan.context.facts.items()),
         digests={f"operation {n}": s.digest for n, s in steps.items()} | _compute_digests(digested),
         operations={
-            n: _summarize_operation(plan, o, steps[n], loaded)
+            n: replace(
+                _summarize_operation(plan, o, steps[n], loaded),
+                hazard_steps=list_hazard_digests(plan, o, roles),
+            )
             for n, o in service.operations.items()
         },
         declarations=declarations,

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, fields
 from typing import get_args
 
 from retrycheck.plan.blockers import Blocker
+from retrycheck.report.hazard_steps import HazardRole
 from retrycheck.schema.findings import CHAIN_KIND, AcceptEntry, EffectiveVerdict
 from retrycheck.schema.goals import FindingKey, StepReference
 from retrycheck.schema.options import is_selected
@@ -20,7 +21,7 @@ class Totals:
     `entries` holds those of `accept`, and `matched_entries` those that covered a finding. An entry
     for one of `open_ids` may cover a finding that the check did not reach. `findings` holds the
     identifier of each obligation that has some, with their keys. `duplicates` holds the step of
-    each `duplicate-work` that is not accepted.
+    each `duplicate-work` that is not accepted, and `exempt_sends` the steps that cannot have one.
     """
 
     verdicts: Counter[tuple[Verdict, EffectiveVerdict]] = field(default_factory=Counter)
@@ -32,6 +33,8 @@ class Totals:
     findings: Counter[tuple[str, tuple[FindingKey, ...]]] = field(default_factory=Counter)
     blockers: Counter[Blocker] = field(default_factory=Counter)
     duplicates: Counter[StepReference] = field(default_factory=Counter)
+    exempt_sends: Counter[StepReference] = field(default_factory=Counter)
+    hazard_roles: Counter[HazardRole] = field(default_factory=Counter)
 
     def add_part(self, part: "Totals", sign: int) -> None:
         for member in fields(self):

@@ -103,8 +103,7 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
     """A check of another goal that is not proven, and on which an obligation depends.
 
     `findings` holds those that no `accept` covers, and `accepted_findings` the others. `cause` is
-    set if something other than a finding keeps the check from being proven. For a hazard of the
-    obligation's own operation, which has no execution, `step_count` counts the steps on its target.
+    set if something other than a finding keeps the check from being proven.
     `named_digest` is as in `ObligationReport`.
     """
 
@@ -114,7 +113,6 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
     findings: tuple[FindingKey, ...] = ()
     accepted_findings: tuple[FindingKey, ...] = ()
     cause: str | None = None
-    step_count: int = 0
     named_digest: NamedDigest | None = None
 
     @property

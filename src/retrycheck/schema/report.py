@@ -125,3 +125,4 @@ class Report(Record, frozen=True):
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
     earlier_model_hash: str | None = None
     exposed_steps: ExposedSteps = {}
+    exempt_steps: ExposedSteps = {}

@@ -10,7 +10,7 @@ from retrycheck.schema.facts import Fact
 from retrycheck.schema.findings import AcceptEntry, BlockingCheck
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import Bounds
-from retrycheck.schema.steps import StepSignature
+from retrycheck.schema.steps import NamedDigest, StepSignature
 from retrycheck.schema.values import Record
 
 
@@ -60,7 +60,9 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     `merging_key` is the key of `idempotency`, if inputs of different identities can share it, and
     so a `required` step or a keyed call. `repeated_externals` has the declaration key of an
     external once for each call to it but the first. `statement_counts` has the numbers of reads and
-    of writes or sends for each of `targets`.
+    of writes or sends for each of `targets`. `hazard_steps` counts the digests of the steps in
+    a known fault between operations. `result_members` pairs each member of a result with a digest
+    of the `return` steps that set it.
     """
 
     uses: tuple[str, ...]
@@ -87,6 +89,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     merging_key: tuple[str, ...] | None = None
     repeated_externals: tuple[str, ...] = ()
     statement_counts: tuple[tuple[int, int], ...] = ()
+    hazard_steps: tuple[tuple[NamedDigest, int], ...] = ()
+    result_members: tuple[tuple[str, NamedDigest], ...] = ()
 
 
 class ServiceSummary(Record, frozen=True):

@@ -13,7 +13,11 @@ from msgspec.structs import replace
 
 from retrycheck.report.comparison.causes import CauseFinder
 from retrycheck.report.comparison.facts import list_fact_changes
-from retrycheck.report.comparison.hidden_steps import collect_moved_findings, iter_exposed_work
+from retrycheck.report.comparison.hidden_steps import (
+    collect_moved_findings,
+    has_new_hazard_step,
+    iter_exposed_work,
+)
 from retrycheck.report.comparison.issues import (
     Issue,
     IssueChanges,
@@ -54,6 +58,14 @@ _NO_LOCATION = Location("", 1, 1)
 _OLD_BASE_CAUSE = (
     "the base is the report of an earlier release, which cannot show every new finding and "
     "weakening; check the model of the base again"
+)
+_OLD_REPORT_CAUSE = (
+    "a server of an earlier release checked the edit, and cannot show every new finding and "
+    "weakening; submit it to an upgraded server"
+)
+_HAZARD_CAUSE = (
+    "a new or edited step takes part in a fault between operations, whose finding would hide a "
+    "second one"
 )
 
 
@@ -123,12 +135,16 @@ class _Comparer:
                 for c in changes
             ]
         if not (base.header.has_findings and report.header.has_findings):
-            if not is_same_model:
+            # The hash of that release ignores this opt-out, so it may be the edit.
+            opts_out = any("idempotency" in o.opt_outs for o in self._renames.new.values())
+            if opts_out or not is_same_model:
                 yield _create_weakening(MODEL_ID, [_OLD_BASE_CAUSE], _NO_LOCATION)
             else:
                 # What a later release finds in the same model is no effect of an edit.
                 changes = [c for c in changes if c.kind != "weakened"]
                 changes = [replace(c, is_regression=False, is_disproof=False) for c in changes]
+        elif not is_same_model and not all(o.statement_counts for o in self._renames.new.values()):
+            yield _create_weakening(MODEL_ID, [_OLD_REPORT_CAUSE], _NO_LOCATION)
         elif not is_same_model and self._has_undescribed_edit():
             yield _create_weakening(MODEL_ID, [_OLD_BASE_CAUSE], _NO_LOCATION)
         yield from changes
@@ -211,6 +227,9 @@ class _Comparer:
             exposed[name].append((text, location))
         for name, text in self._iter_pending_dependencies():
             exposed[name].append((text, None))
+        for name in self._renames.new:
+            if has_new_hazard_step(name, self._renames) and self._is_step_edited(name):
+                exposed[name].append((_HAZARD_CAUSE, None))
         for name in dict.fromkeys((*self._renames.new, *exposed)):
             old_name, operation = (
                 self._renames.operations.get(name, name),
@@ -225,6 +244,10 @@ class _Comparer:
             if weakenings and self._is_read_by_selection(f"operation {name}"):
                 texts = [text for text, _ in weakenings]
                 yield _create_weakening(name, texts, weakenings[0][1] or location)
+
+    def _is_step_edited(self, name: str) -> bool:
+        is_same_model = self._report.header.has_model_of(self._base.header)
+        return not is_same_model and self._causes.is_edited(name)
 
     def _iter_pending_dependencies(self) -> Iterator[tuple[str, str]]:
         names = self._renames.new if self._pending_components else ()

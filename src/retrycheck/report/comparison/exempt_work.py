@@ -33,6 +33,28 @@ def iter_exempt_work(report: LazyReport, renames: Renames, name: str) -> Iterato
                     yield f"it may have further work on {key}, and opts out of {requirement}"
 
 
+def iter_lowered_work(
+    base: LazyReport, report: LazyReport, renames: Renames, name: str
+) -> Iterator[str]:
+    """Yield a phrase for work that may have moved to `name`, below its default recoverability."""
+    new = renames.new[name]
+    if (old := renames.old.get(renames.operations.get(name, ""))) and old.shape == new.shape:
+        return
+    level = _get_level(report, name)
+    if level in (None, "guaranteed") or (level == "resumable" and f"request {name}" in new.targets):
+        return
+    old_counts, counts = _count_work(renames, name)
+    for other, old_name in renames.operations.items():
+        moved_keys = (counts - old_counts) & operator.sub(*_count_work(renames, other))
+        if moved_keys and _get_level(base, old_name) not in (None, level):
+            yield f"work on {min(moved_keys)} moved from {other}, and its level is now {level}"
+
+
+def _get_level(report: LazyReport, name: str) -> str | None:
+    obligation = report.find_obligations(name).get(f"{name}/recoverability")
+    return obligation.requirement.level if obligation else None
+
+
 def _collect_lost_targets(renames: Renames, requirement: str) -> set[str]:
     """Return the targets on which an operation with `requirement` has fewer steps now."""
     return {
@@ -51,4 +73,5 @@ def _count_work(renames: Renames, name: str) -> tuple[Counter[str], Counter[str]
         pairs = zip(operation.targets, operation.statement_counts, strict=False)
         return Counter({renames.new_keys.get(key, key): count for key, (_, count) in pairs})
 
-    return count_steps(renames.old[renames.operations[name]]), count_steps(renames.new[name])
+    old = renames.old.get(renames.operations.get(name, ""))
+    return count_steps(old) if old else Counter(), count_steps(renames.new[name])

@@ -8,11 +8,13 @@ from msgspec.structs import replace
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.step_pairs import iter_possible_pairs
 from retrycheck.report.reading import LazyReport, get_operation_name
-from retrycheck.schema.findings import FindingReport, FindingStep
+from retrycheck.schema.findings import ExposedSteps, FindingReport, FindingStep
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.steps import NamedDigest, StepSignature
+
+_EXEMPT_SEND_CAUSE = "a repeat under a new identity, which `bookkeeping` or an opt-out excuses,"
 
 
 def iter_hidden_steps(
@@ -49,29 +51,6 @@ def iter_hidden_steps(
             )
 
 
-def iter_widened_hazards(
-    base: ObligationReport, current: ObligationReport, renames: Renames
-) -> Iterator[str]:
-    """Yield a phrase for each known hazard of the operation whose target has further steps."""
-    old_counts = {
-        renames.rename_finding(blocker.goal, key): blocker.step_count
-        for blocker in base.blockers
-        if blocker.step_count
-        for key in (*blocker.findings, *blocker.accepted_findings)
-    }
-    for blocker in current.blockers if old_counts else ():
-        for key in (*blocker.findings, *blocker.accepted_findings):
-            if (
-                0
-                < old_counts.get(renames.qualify_finding(blocker.goal, key), 0)
-                < blocker.step_count
-            ):
-                yield (
-                    f"a further step uses {key.target}, and the known {key.kind} on it would hide "
-                    "a second one"
-                )
-
-
 def iter_new_assumptions(
     base: ObligationReport, current: ObligationReport, renames: Renames
 ) -> Iterator[str]:
@@ -94,22 +73,49 @@ def iter_exposed_work(
     The steps that it already repeated in `base` are left out.
     """
     is_same_release = base.header.checker_version == report.header.checker_version
-    old_inputs = {renames.new_keys.get(key, key): each for key, each in base.exposed_steps.items()}
-    for key, receivers in report.exposed_steps.items():
-        # The duplicate is then a new finding. The report of an earlier release cannot tell.
-        if key not in old_inputs and (is_same_release or report.header.has_model_of(base.header)):
-            continue
+    is_same_model = report.header.has_model_of(base.header)
+    # The duplicate of a new input is a new finding. The report of an earlier release cannot tell.
+    old_keys = {renames.new_keys.get(key, key) for key in base.exposed_steps}
+    exposed_steps = {
+        key: receivers
+        for key, receivers in report.exposed_steps.items()
+        if key in old_keys or not (is_same_release or is_same_model)
+    }
+    for old_inputs, inputs, cause in (
+        (base.exposed_steps, exposed_steps, "a sender's known duplicate-work"),
+        (base.exempt_steps, {} if is_same_model else report.exempt_steps, _EXEMPT_SEND_CAUSE),
+    ):
+        for key, name, location in _iter_reached_steps(old_inputs, inputs, renames):
+            text = (
+                f"the step at {location.file}:{location.line} is new or less protected, and "
+                f"{cause} reaches it through {key}"
+            )
+            yield name, text, location
+
+
+def _iter_reached_steps(
+    old_inputs: ExposedSteps, inputs: ExposedSteps, renames: Renames
+) -> Iterator[tuple[str, str, Location]]:
+    old_inputs = {renames.new_keys.get(key, key): each for key, each in old_inputs.items()}
+    for key, receivers in inputs.items():
         for name, steps in receivers.items():
             old_name = renames.operations.get(name, name)
             old_steps = old_inputs.get(key, {}).get(old_name, ())
             if name in renames.new:
                 old_steps = tuple(_rename_step(old_name, step, renames) for step in old_steps)
-            for location in (step.location for step in _list_uncovered_steps(old_steps, steps)):
-                text = (
-                    f"the step at {location.file}:{location.line} is new or less protected, and a "
-                    f"sender's known duplicate-work reaches it through {key}"
-                )
-                yield name, text, location
+            # The only step on a target may change its values.
+            values = tuple(digest for old in old_steps for digest in old.protections)
+            relaxed = [replace(s, protections=values) if s.index is None else s for s in steps]
+            for step in _list_uncovered_steps(old_steps, relaxed):
+                yield key, name, step.location
+
+
+def has_new_hazard_step(name: str, renames: Renames) -> bool:
+    """Return whether a new or edited step of `name` takes part in a fault between operations."""
+    old_name = renames.operations.get(name, "")
+    old_digests = Counter(dict(renames.old[old_name].hazard_steps)).elements() if old_name else ()
+    known = Counter(renames.rename_references(old_name, each) for each in old_digests)
+    return bool(Counter(dict(renames.new[name].hazard_steps)) - known)
 
 
 def collect_moved_findings(

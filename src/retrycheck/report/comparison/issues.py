@@ -76,9 +76,13 @@ def list_base_issues(
     """
     digests = {named: digest for _, digest, named in _iter_named_digests(current)}
     new_digests = {
-        digest: digests.get(renames.rename_references(get_operation_name(goal), named), digest)
+        digest: digests.get(
+            renames.rename_references(get_operation_name(goal), named)
+            if renames.new_keys
+            else named,
+            digest,
+        )
         for goal, digest, named in _iter_named_digests(obligation)
-        if named not in digests and renames.new_keys
     }
     issues = []
     for issue in iter_issues(obligation):
@@ -164,8 +168,11 @@ def _includes(known: Issue, issue: Issue) -> bool:
         # Whatever the same check finds now, it would have found then.
         is_same_check = bool(known.check_digest) and known.check_digest == issue.check_digest
         return is_same_check and not _is_chain(issue)
-    if known.key == issue.key and known.key and known.check_digest == issue.check_digest != "":
-        # An earlier release has one finding for all steps of the same check.
+    is_same_kind = known.key and issue.key and known.key.kind == issue.key.kind
+    is_same_finding = known.key == issue.key or not (known.is_accepted or _is_chain(issue))
+    if is_same_kind and is_same_finding and known.check_digest == issue.check_digest != "":
+        # An earlier release has one finding for all steps of the same check. A finding that needs
+        # two targets names the first in alphabetical order, which a rename can change.
         return known.is_disproof or not issue.is_disproof
     if known.cause not in (None, "dependency") and known.check_digest != issue.check_digest:
         # An unknown without a finding does not show what the edit did to its check.

@@ -68,15 +68,30 @@ class Renames:
         """Return the names in the declaration `key` of the fields of `old_key` in the base."""
         if (old_key, key) not in self._field_names:
             old, new = self._base.get_declaration(old_key), self._report.get_declaration(key)
-            names = {}
+            # Operations that return each other's results must not recurse without end.
+            names = self._field_names[old_key, key] = {}
             if old and new and old.members != new.members:
                 old_uses = _collect_field_uses(self._base, self.old, old_key)
                 uses = _collect_field_uses(self._report, self.new, key)
                 with reject_malformed_declaration(key):
                     members = self._drop_unused_fields(old_key, old.members, new.members)
                     names = map_fields(members, new.members, old_uses, uses)
+            elif key.startswith("operation "):
+                names = self._map_result_members(old_key.partition(" ")[2], key.partition(" ")[2])
             self._field_names[old_key, key] = names
         return self._field_names[old_key, key]
+
+    def _map_result_members(self, old_name: str, name: str) -> dict[str, str]:
+        """Pair each removed member of a result with the only new one that has its values."""
+        if old_name not in self.old or name not in self.new:
+            return {}
+        old, new = dict(self.old[old_name].result_members), dict(self.new[name].result_members)
+        names = {}
+        for old_member in old.keys() - new.keys():
+            digest = self.rename_references(old_name, old[old_member])
+            if len(members := [m for m in new.keys() - old.keys() if new[m] == digest]) == 1:
+                names[old_member] = members[0]
+        return names
 
     def _drop_unused_fields(self, old_key: str, old: Members, new: Members) -> Members:
         # The report of another release may list no uses.
@@ -109,6 +124,12 @@ class Renames:
         table_key = f"table {get_service_name(old_operation)}.{target}"
         if namespace in ("", "table") and (key := self.new_keys.get(table_key)):
             return key.partition(".")[2]
+        own_keys = table_key, f"topic {target}", f"external {target}"
+        if not (namespace or any(map(self._base.declares, own_keys))):
+            # The target of a hazard can be a table of another service.
+            for old_key, key in self.new_keys.items():
+                if old_key.startswith("table ") and old_key.partition(".")[2] == target:
+                    return key.partition(".")[2]
         kinds = (kind for kind in ("external", "topic") if namespace in ("", kind))
         keys = (self.new_keys.get(f"{kind} {target}") for kind in kinds)
         return next((k.partition(" ")[2] for k in keys if k), self.rename_operation(target))
@@ -264,6 +285,10 @@ class Renames:
             # Its target is a field of the input.
             named = self.rename_references(operation, NamedDigest("", (("", key.target),)))
             return FindingKey(key.kind, named.references[0][1])
+        if key.kind == "returns-value":
+            name, member = self.rename_operation(operation), key.target.rpartition(" ")[2]
+            names = self.map_fields(f"operation {operation}", f"operation {name}")
+            return FindingKey(key.kind, f"{name} {names.get(member, member)}")
         namespace = key.namespace or find_namespace(self._base, operation, key.target)
         return FindingKey(key.kind, self.rename_target(operation, key.target, namespace), namespace)
 

@@ -9,13 +9,12 @@ from functools import partial
 
 from msgspec.structs import asdict, replace
 
-from retrycheck.report.comparison.exempt_work import iter_exempt_work
+from retrycheck.report.comparison.exempt_work import iter_exempt_work, iter_lowered_work
 from retrycheck.report.comparison.field_renames import get_field_types, list_replaced_fields
 from retrycheck.report.comparison.fields import Members, list_predecessors
 from retrycheck.report.comparison.hidden_steps import (
     iter_hidden_steps,
     iter_new_assumptions,
-    iter_widened_hazards,
 )
 from retrycheck.report.comparison.renames import (
     STEP_NAMESPACES,
@@ -57,7 +56,6 @@ class WeakeningFinder:
         rename_subject = partial(self._renames.rename_subject, old_name)
         if base.check_digest != current.check_digest:
             yield from self._iter_hidden_steps(base.id, base.findings, current.findings)
-            yield from dict.fromkeys(iter_widened_hazards(base, current, self._renames))
             yield from iter_new_assumptions(base, current, self._renames)
         if name not in self._renames.new and base.requirement == current.requirement:
             return
@@ -133,6 +131,7 @@ class WeakeningFinder:
         if old_name:
             texts += dict.fromkeys(self._iter_hidden_blocking_steps(old_name, name))
             texts += iter_exempt_work(self._report, self._renames, name)
+        texts += iter_lowered_work(self._base, self._report, self._renames, name)
         if old_name and new.merging_key is not None:
             obligation = self._base.find_obligations(old_name).get(f"{old_name}/idempotency")
             old_key = obligation.requirement.key if obligation else old.merging_key or old.identity

@@ -1,5 +1,4 @@
 # expect exit: 0
-# expected failure: A surplus on two targets is blamed on the first by name.
 topics:
   orders: {fields: {id: string}, identity: id}
 externals:

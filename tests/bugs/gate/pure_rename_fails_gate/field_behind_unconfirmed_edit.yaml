@@ -1,5 +1,4 @@
 # expect exit: 0
-# expected failure: The digest of a check contains the names of fields.
 externals:
   crm: {idempotency: read_only}
   mailer: {idempotency: none}

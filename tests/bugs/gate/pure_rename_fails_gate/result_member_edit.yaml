@@ -1,5 +1,4 @@
 # expect exit: 0
-# expected failure: No declaration has the members of a result, so their renames are not recognized.
 externals:
   psp: {idempotency: by_key}
 services:

@@ -1,0 +1,112 @@
+"""Lists the steps in which a known fault between operations can hide a second one.
+
+Such a fault is reported once for an operation and a target, whichever steps cause it. Those can be
+steps of the operation, of another caller of its external, or of a receiver of what it sends.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Literal, NamedTuple
+
+from msgspec.structs import astuple
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.steps import Call, Publish, Return, Step, Write, get_step_target
+from retrycheck.plan.blockers import Blocker
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.footprints import get_key
+from retrycheck.plan.index import ModelIndex
+from retrycheck.plan.planner import ServicePlan
+from retrycheck.report.exposed_steps import list_receivers
+from retrycheck.report.reading import get_operation_name
+from retrycheck.report.step_definitions import DefinitionFinder
+from retrycheck.report.step_signatures import iter_written_steps
+from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.steps import NamedDigest
+
+
+class HazardRole(NamedTuple):
+    """The part of `operation` in a known fault on `target`, which can be a channel and a field.
+
+    The fault blocks the obligations of a `subject`. A `member` blocks those of other operations.
+    """
+
+    operation: str
+    role: Literal["subject", "member", "receiver"]
+    target: str
+    is_static: bool = True
+    is_accepted: bool = False
+
+
+def iter_hazard_roles(
+    obligations: Sequence[ObligationReport], blockers: Iterable[Blocker]
+) -> Iterator[HazardRole]:
+    """`blockers` holds those of `obligations`. A static one has no execution."""
+    static_goals = {blocker.goal_id for blocker in blockers if not blocker.encoded_findings}
+    for obligation in obligations:
+        for blocker in obligation.blockers:
+            name = get_operation_name(blocker.goal)
+            for key in (*blocker.findings, *blocker.accepted_findings):
+                yield HazardRole(
+                    name,
+                    "subject" if name == get_operation_name(obligation.id) else "member",
+                    key.target,
+                    blocker.goal in static_goals,
+                    key in blocker.accepted_findings,
+                )
+
+
+def group_hazard_roles(
+    roles: Iterable[HazardRole], index: ModelIndex
+) -> defaultdict[str, set[HazardRole]]:
+    """Return the roles whose steps the summary of each service lists."""
+    groups = defaultdict[str, set[HazardRole]](set)
+    for role in roles:
+        for related in _iter_related_roles(role, index):
+            groups[get_service_name(related.operation)].add(related)
+    return groups
+
+
+def _iter_related_roles(role: HazardRole, index: ModelIndex) -> Iterator[HazardRole]:
+    profile = index.profiles[get_service_name(role.operation)]
+    # A finding with an execution lists its own steps.
+    if role.is_static:
+        yield role._replace(is_accepted=False)
+        for name, footprint in profile.footprints.items():
+            if name != role.operation and role.target in footprint.externals:
+                yield HazardRole(name, "member", role.target)
+    if role.role == "subject" and not role.is_accepted:
+        sender = profile.service.operations[role.operation]
+        for channel, steps in profile.footprints[role.operation].sends.items():
+            if channel.name == role.target:
+                for receiver in list_receivers(sender, steps[0], index):
+                    yield HazardRole(receiver.name, "receiver", "")
+
+
+def list_hazard_digests(
+    plan: ServicePlan, operation: Operation, roles: Iterable[HazardRole]
+) -> tuple[tuple[NamedDigest, int], ...]:
+    """Return `OperationSummary.hazard_steps`."""
+    if not (roles := [role for role in roles if role.operation == operation.name]):
+        return ()
+    flow, steps = DataFlow(operation), dict[int, Step]()
+    for role in roles:
+        selected = [s for s in iter_written_steps(flow.steps) if _has_role(s, role, flow)]
+        # The only step of a subject causes the fault already, whatever an edit does to it.
+        if len(selected) > 1 or role.role != "subject":
+            steps |= {step.index: step for step in selected}
+    finder = DefinitionFinder(operation, plan.profile.service.tables, plan.context.externals)
+    digests = (each for step in steps.values() for each in finder.iter_exact_digests(step))
+    return tuple(sorted(Counter(digests).items(), key=lambda item: astuple(item[0])))
+
+
+def _has_role(step: Step, role: HazardRole, flow: DataFlow) -> bool:
+    if role.role == "receiver":
+        return is_marked_as_work(step)
+    targets = {role.target, role.target.rpartition(" ")[0]}
+    if isinstance(step, Return):
+        return role.operation in targets
+    return isinstance(step, Write | Publish | Call) and not targets.isdisjoint(
+        (get_step_target(step), *flow.collect_fields(get_key(step)))
+    )

@@ -1,0 +1,20 @@
+topics:
+  orders: {fields: {id: string}, identity: id}
+  pay: {fields: {event_id: string, id: string}, identity: event_id}
+externals:
+  psp: {idempotency: by_key}
+services:
+  shop:
+    operations:
+      notify:
+        subscribe: orders
+        requires: {idempotency: false}
+        steps: {publish: pay, values: {event_id: input.id, id: input.id}}
+  billing:
+    operations:
+      charge: {subscribe: pay, steps: {call: psp, key: input.event_id}}
+---
+runtime:
+  operations:
+    shop.notify: {delivery: at_least_once}
+    billing.charge: {delivery: at_least_once}

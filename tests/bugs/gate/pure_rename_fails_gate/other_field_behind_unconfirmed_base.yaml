@@ -1,0 +1,12 @@
+externals:
+  crm: {idempotency: read_only}
+  mailer: {idempotency: none}
+services:
+  accounts:
+    operations:
+      register:
+        request: {fields: {email: string, name: string}, identity: email}
+        steps:
+          - {call: crm, values: {email: input.email}, as: found}
+          - if: found.customer_id == null
+            then: {call: mailer, values: {email: input.email}}
