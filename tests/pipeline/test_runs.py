@@ -414,5 +414,7 @@ def test_interruption_removes_only_the_blocking_checks_of_a_summary_and_only_fro
 
     expected = list(run_model(loaded).services.values())
     assert any(summary.blocking_checks for summary in expected)
-    assert list_summaries(cancelled_control) == [replace(s, blocking_checks=()) for s in expected]
+    assert list_summaries(cancelled_control) == [
+        replace(s, blocking_checks=(), hazard_steps={}) for s in expected
+    ]
     assert list_summaries(RunControl()) == expected

@@ -78,7 +78,8 @@ def _describe_findings(obligation):
 def _digest_summaries(report):
     """Hash the members on which the comparison with a base rests, apart from the verdicts."""
     services = {
-        n: msgspec.structs.replace(s, blocking_checks=()) for n, s in report.services.items()
+        n: msgspec.structs.replace(s, blocking_checks=(), hazard_steps={})
+        for n, s in report.services.items()
     }
     content = msgspec.json.encode((report.digests, services), order="sorted")
     return hashlib.sha256(content).digest()
@@ -86,6 +87,10 @@ def _digest_summaries(report):
 
 def _list_blocking_checks(report):
     return [check for service in report.services.values() for check in service.blocking_checks]
+
+
+def _list_hazard_steps(report):
+    return [service.hazard_steps for service in report.services.values()]
 
 
 def _collect_finding_keys(report):
@@ -200,6 +205,7 @@ class _ReportChecker:
             has_difference = not _collect_finding_keys(report) <= _collect_finding_keys(reference)
         else:
             has_difference = _list_blocking_checks(report) != _list_blocking_checks(reference)
+            has_difference |= _list_hazard_steps(report) != _list_hazard_steps(reference)
         if has_difference:
             yield Promise.REPORT_MATCHES_ITS_MODEL, "its `blocking_checks` differ"
 

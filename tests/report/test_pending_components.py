@@ -67,7 +67,8 @@ def test_gate_reports_each_edited_user_of_a_declaration_of_a_pending_component()
         ("- {call: orders.run}", ["orders", "dispatch", "mail"]),
         ("name: &topic placed\nsubscribe: *topic", ["api", "orders", "dispatch", "mail"]),
         ("runtime: {topics: {placed: {ordering: none}}}", ["orders", "dispatch", "mail"]),
-        ("runtime:\n  pools: {}\ntopics:\n  placed: {identity: id}", []),
+        ("runtime: {}\ntopics: {placed: {}}\nservices: {subscribe: placed}", ["api", "orders"]),
+        ("topics: {placed: {identity: other}}", ["orders", "dispatch", "mail"]),
         ("subscribe: placed.v2", []),
         (None, ["api", "orders", "dispatch", "mail"]),
     ],
@@ -80,8 +81,13 @@ def test_gate_follows_the_names_in_pending_files(pending_text, expected_componen
     assert [name for name in views if views[name].comparison.regressions] == expected_components
 
 
+def test_scan_lists_each_copy_of_an_external_and_decodes_escapes():
+    assert "psp" in scan_names(["externals: {psp: {idempotency: none}}"]).subjects
+    assert scan_names([r'{"subscribe":"\u006frders\/v\x31"}']).inputs == {"orders/v1"}
+
+
 def test_scan_lists_the_facts_that_pending_files_remove():
-    assert "placed" in scan_names([], ["runtime:\n  topics:\n    placed: {}"]).fact_subjects
+    assert "placed" in scan_names([], ["runtime:\n  topics:\n    placed: {}"]).subjects
 
 
 @pytest.mark.parametrize("name", ["orders:placed/v-1.0", "orders placed", "größe", "a,b"])

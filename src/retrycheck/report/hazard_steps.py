@@ -87,7 +87,7 @@ def _iter_related_roles(role: HazardRole, index: ModelIndex) -> Iterator[HazardR
 def list_hazard_digests(
     plan: ServicePlan, operation: Operation, roles: Iterable[HazardRole]
 ) -> tuple[tuple[NamedDigest, int], ...]:
-    """Return `OperationSummary.hazard_steps`."""
+    """Return an item of `ServiceSummary.hazard_steps`."""
     if not (roles := [role for role in roles if role.operation == operation.name]):
         return ()
     flow, steps = DataFlow(operation), dict[int, Step]()

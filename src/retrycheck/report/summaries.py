@@ -65,13 +65,15 @@ def build_service_summary(
         facts=sort_facts(Fact(path, value) for path, value in plan.context.facts.items()),
         digests={f"operation {n}": s.digest for n, s in steps.items()} | _compute_digests(digested),
         operations={
-            n: replace(
-                _summarize_operation(plan, o, steps[n], loaded),
-                hazard_steps=list_hazard_digests(plan, o, roles),
-            )
+            n: _summarize_operation(plan, o, steps[n], loaded)
             for n, o in service.operations.items()
         },
         declarations=declarations,
+        hazard_steps={
+            n: digests
+            for n, o in service.operations.items()
+            if (digests := list_hazard_digests(plan, o, roles))
+        },
     )
 
 

@@ -5,7 +5,8 @@ role is unknown counts as both an input and a target.
 """
 
 import re
-from collections.abc import Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Iterable
 
 import msgspec
 
@@ -15,36 +16,47 @@ _NAME = re.compile(_TOKEN, re.ASCII)
 _OCCURRENCE = re.compile(
     rf"""(?:(subscribe|publish|call){_SEPARATOR}[ \t]*+["']?)?({_TOKEN})({_SEPARATOR})?""", re.ASCII
 )
-# In block style, a top-level section ends at the next top-level key. Any other ends with its file.
-_RUNTIME_SECTION = re.compile(
-    rf"^runtime{_SEPARATOR}.*?(?=^\w|\Z)|runtime{_SEPARATOR}.*", re.MULTILINE | re.DOTALL
-)
+# The escapes of JSON and YAML that can stand for a character of a token.
+_ESCAPE = re.compile(r"\\(?:/|(?:x|u00|U000000)([0-9a-fA-F]{2}))")
 
 
 class PendingNames(msgspec.Struct, frozen=True):
     """Supersets of what the pending files subscribe to, and of what they send to.
 
-    `fact_subjects` has the tokens under `runtime`, also in the component's files in the head.
+    `subjects` has what they or the component's files in the head may declare, or have facts of. It
+    omits a subscriber's copy of its topic, which does not decide what others receive.
     """
 
     inputs: frozenset[str] = frozenset()
     targets: frozenset[str] = frozenset()
-    fact_subjects: frozenset[str] = frozenset()
+    subjects: frozenset[str] = frozenset()
 
 
-def scan_names(texts: Sequence[str], head_texts: Iterable[str] = ()) -> PendingNames:
-    inputs, targets = set[str](), set[str]()
+def scan_names(texts: Iterable[str], head_texts: Iterable[str] = ()) -> PendingNames:
+    texts = list(map(_decode_escapes, texts))
+    tokens = defaultdict[str | None, set[str]](set)
     for match in (match for text in texts for match in _OCCURRENCE.finditer(text)):
         keyword, token, separator = match.groups()
-        if separator and not keyword:
-            continue
-        if keyword in (None, "subscribe"):
-            inputs.add(token)
-        if keyword != "subscribe":
-            targets.add(token)
-    sections = (each for text in (*texts, *head_texts) for each in _RUNTIME_SECTION.findall(text))
-    subjects = frozenset(match[0] for section in sections for match in _NAME.finditer(section))
-    return PendingNames(frozenset(inputs), frozenset(targets), subjects)
+        if keyword or not separator:
+            tokens[keyword].add(token)
+    texts += map(_decode_escapes, head_texts)
+    topics = _scan_sections(texts, "topics") - tokens["subscribe"]
+    return PendingNames(
+        frozenset(tokens[None] | tokens["subscribe"]),
+        frozenset(tokens[None] | tokens["publish"] | tokens["call"]),
+        topics | _scan_sections(texts, "externals") | _scan_sections(texts, "runtime"),
+    )
+
+
+def _decode_escapes(text: str) -> str:
+    return _ESCAPE.sub(lambda match: chr(int(match[1], 16)) if match[1] else "/", text)
+
+
+def _scan_sections(texts: Iterable[str], key: str) -> frozenset[str]:
+    """A top-level section in block style ends at the next such key, and any other with its file."""
+    pattern = rf"(?ms)^{key}{_SEPARATOR}.*?(?=^\w|\Z)|{key}{_SEPARATOR}.*"
+    sections = (section for text in texts for section in re.findall(pattern, text))
+    return frozenset(match[0] for section in sections for match in _NAME.finditer(section))
 
 
 def may_contain_name(tokens: frozenset[str], name: str) -> bool:

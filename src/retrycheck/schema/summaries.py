@@ -60,8 +60,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     `merging_key` is the key of `idempotency`, if inputs of different identities can share it, and
     so a `required` step or a keyed call. `repeated_externals` has the declaration key of an
     external once for each call to it but the first. `statement_counts` has the numbers of reads and
-    of writes or sends for each of `targets`. `hazard_steps` counts the digests of the steps in
-    a known fault between operations. `result_members` pairs each member of a result with a digest
+    of writes or sends for each of `targets`.
+    `result_members` pairs each member of a result with a digest
     of the `return` steps that set it.
     """
 
@@ -89,14 +89,14 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     merging_key: tuple[str, ...] | None = None
     repeated_externals: tuple[str, ...] = ()
     statement_counts: tuple[tuple[int, int], ...] = ()
-    hazard_steps: tuple[tuple[NamedDigest, int], ...] = ()
     result_members: tuple[tuple[str, NamedDigest], ...] = ()
 
 
 class ServiceSummary(Record, frozen=True):
     """`digests` covers its operations, requests and tables, and `declarations` the last two.
 
-    `facts` holds the declared facts that the checks of the service can read.
+    `facts` holds the declared facts that the checks of the service can read. `hazard_steps`
+    counts, by operation, the digests of the steps in a known fault between operations.
     """
 
     facts: tuple[Fact, ...]
@@ -104,3 +104,4 @@ class ServiceSummary(Record, frozen=True):
     operations: dict[str, OperationSummary]
     declarations: dict[str, Declaration] = {}
     blocking_checks: tuple[BlockingCheck, ...] = ()
+    hazard_steps: dict[str, tuple[tuple[NamedDigest, int], ...]] = {}

@@ -61,4 +61,4 @@ class PendingNameCache:
 
 
 def _count_names(names: PendingNames) -> int:
-    return max(1, len(names.inputs) + len(names.targets) + len(names.fact_subjects))
+    return max(1, len(names.inputs) + len(names.targets) + len(names.subjects))

@@ -228,7 +228,8 @@ class _Comparer:
         for name, text in self._iter_pending_dependencies():
             exposed[name].append((text, None))
         for name in self._renames.new:
-            if has_new_hazard_step(name, self._renames) and self._is_step_edited(name):
+            has_new_step = has_new_hazard_step(self._base, self._report, self._renames, name)
+            if has_new_step and self._is_step_edited(name):
                 exposed[name].append((_HAZARD_CAUSE, None))
         for name in dict.fromkeys((*self._renames.new, *exposed)):
             old_name, operation = (

@@ -12,6 +12,7 @@ from retrycheck.schema.findings import ExposedSteps, FindingReport, FindingStep
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import NamedDigest, StepSignature
 
 _EXEMPT_SEND_CAUSE = "a repeat under a new identity, which `bookkeeping` or an opt-out excuses,"
@@ -110,12 +111,17 @@ def _iter_reached_steps(
                 yield key, name, step.location
 
 
-def has_new_hazard_step(name: str, renames: Renames) -> bool:
+def has_new_hazard_step(base: LazyReport, report: LazyReport, renames: Renames, name: str) -> bool:
     """Return whether a new or edited step of `name` takes part in a fault between operations."""
     old_name = renames.operations.get(name, "")
-    old_digests = Counter(dict(renames.old[old_name].hazard_steps)).elements() if old_name else ()
+    old_digests = _count_hazard_digests(base, old_name).elements() if old_name else ()
     known = Counter(renames.rename_references(old_name, each) for each in old_digests)
-    return bool(Counter(dict(renames.new[name].hazard_steps)) - known)
+    return bool(_count_hazard_digests(report, name) - known)
+
+
+def _count_hazard_digests(report: LazyReport, name: str) -> Counter[NamedDigest]:
+    (service,) = report.list_services([get_service_name(name)])
+    return Counter(dict(service.hazard_steps.get(name, ())))
 
 
 def collect_moved_findings(

@@ -64,7 +64,7 @@ def _uses_declaration(report: LazyReport, name: str, component: str, names: Pend
     subjects += (k.partition(" ")[2] for k in targets if k.startswith(("topic ", "external ")))
     subjects += (str(f.value) for f in service.facts if f.path == ("operations", name, "pool"))
     return any(_is_in_component(each.location, component) for each in declarations) or any(
-        may_contain_name(names.fact_subjects, subject) for subject in subjects
+        may_contain_name(names.subjects, subject) for subject in subjects
     )
 
 

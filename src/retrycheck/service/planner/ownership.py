@@ -99,7 +99,7 @@ def _get_subject(part: Part) -> tuple[str, str]:
 class _Usage:
     """What some components declare and use.
 
-    `facts` has their presets expanded, and `fact_subjects` also covers a preset that implies
+    `facts` has their presets expanded, and `subjects` also covers a preset that implies
     nothing. `topic_sources` is as `ServiceInterface.sources`.
     """
 
@@ -109,7 +109,7 @@ class _Usage:
         self.facts: dict[FactPath, FactValue] = {}
         self.topic_sources: dict[str, set[str]] = {}
         self.bounds: dict[str, tuple[int, Node]] = {}
-        self.exports, self.fact_subjects = set[tuple[str, str]](), set[tuple[str, str]]()
+        self.exports, self.subjects = set[tuple[str, str]](), set[tuple[str, str]]()
         self.references, self.pools = set[str](), set[str]()
         for part in parts:
             self._add_part(part)
@@ -156,7 +156,7 @@ class _Usage:
             self.pools.update(compiled.used_pools)
             for group in compiled.groups.values():
                 self.facts |= group.facts
-                self.fact_subjects.update(path[:2] for path in (*group.declared, *group.presets))
+                self.subjects.update(path[:2] for path in (*group.declared, *group.presets))
         elif part.fragment.section in ("topics", "externals"):
             self.exports.add(_get_subject(part))
         elif part.fragment.section == "bounds":
@@ -219,11 +219,11 @@ def _iter_foreign_facts(
         ):
             continue
         # The first component that declared the facts of a shared subject keeps them.
-        is_holder = (section, name) in head.fact_subjects and _keeps_stake(section, name, own, head)
+        is_holder = (section, name) in head.subjects and _keeps_stake(section, name, own, head)
         if section == "topics" and name in own.topic_sources and name not in others.topic_sources:
             is_holder |= not _is_owner(section, name, others, own)
         is_allowed = is_holder and (section, name) not in strengthened
-        if (section, name) in own.fact_subjects and not is_allowed:
+        if (section, name) in own.subjects and not is_allowed:
             message = (
                 f"the checks of another component {'read' if is_read else 'may come to read'} "
                 f"`runtime.{section}.{name}`, and this token may not "
