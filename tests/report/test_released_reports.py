@@ -24,7 +24,15 @@ from tests.support.runs import run_command
 DIRECTORY = Path(__file__).with_name("released_reports")
 REPORT_PATHS = sorted(DIRECTORY.glob("*.json"))
 # The keys of these objects are names, and not members.
-MAPPINGS = ("step_locations", "digests", "services", "operations", "declarations", "summary")
+MAPPINGS = (
+    "hazard_steps",
+    "step_locations",
+    "digests",
+    "services",
+    "operations",
+    "declarations",
+    "summary",
+)
 MAPPINGS += ("effective_summary", "members", "fields", "initial_rows", "bounds")
 
 
