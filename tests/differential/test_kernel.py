@@ -212,3 +212,7 @@ def test_upsert_that_ignores_its_values_is_caught(monkeypatch):
 
 def test_counter_in_an_expiring_table_has_equal_states():
     assert compare_random_model(6_001_774)["states"]
+
+
+def test_prefix_read_after_denied_work_has_equal_states():
+    assert compare_random_model(13_000_639)["states"]

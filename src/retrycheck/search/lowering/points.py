@@ -22,7 +22,7 @@ _STATEMENT_KINDS = {
     syntax.Update: PointKind.UPDATE,
     syntax.Delete: PointKind.DELETE,
 }
-_DECISIONS = (points.Statement, points.Send, points.Acquire, points.Branch)
+_DECISIONS = (points.Statement, points.Aggregate, points.Send, points.Acquire, points.Branch)
 
 
 class PointLowering:

@@ -1,0 +1,16 @@
+# The first attempt books the invoice, and its reply is lost. The retry counts that entry, and is rejected.
+# expect billing.book/recoverability: disproven
+services:
+  billing:
+    tables:
+      entries: {key: [invoice_id, kind], initial: absent}
+    operations:
+      book:
+        request: {fields: {invoice_id: string}, identity: invoice_id}
+        steps:
+          - {read: entries, prefix: input.invoice_id, as: earlier}
+          - {if: earlier.count >= 1, then: {return: already_booked, rejected: true}}
+          - {insert: entries, key: [input.invoice_id, debit], on_conflict: ignore}
+runtime:
+  operations:
+    billing.book: {routing: round_robin}
