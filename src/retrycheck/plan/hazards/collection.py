@@ -9,7 +9,9 @@ from retrycheck.plan.hazards.call_cycles import (
     list_transitive_callees,
 )
 from retrycheck.plan.hazards.compensations import iter_blind_compensations
+from retrycheck.plan.hazards.crossed_decisions import iter_crossed_decisions
 from retrycheck.plan.hazards.double_routes import iter_double_routes
+from retrycheck.plan.hazards.early_calls import iter_early_calls
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.plan.hazards.fault_answers import FaultAnswers
 from retrycheck.plan.hazards.late_copies import iter_late_copies
@@ -80,6 +82,8 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_reread_amounts(relations.externals, profile, name)
         yield from iter_repeated_jobs(relations, finder, name)
         yield from resends.iter_hazards(name)
+        yield from iter_crossed_decisions(relations, profile, name)
+        yield from iter_early_calls(relations, profile, name)
         yield from iter_late_copies(relations, finder, name)
         yield from iter_double_routes(relations, profile, name)
         yield from _iter_partial_identities(relations, profile, name)

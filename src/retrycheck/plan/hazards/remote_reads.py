@@ -68,6 +68,7 @@ from retrycheck.plan.hazards.provider_replies import iter_provider_replies
 from retrycheck.plan.hazards.published_copies import iter_reordered_copies, iter_unraised_versions
 from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
 from retrycheck.plan.hazards.shared_arguments import iter_shared_arguments
+from retrycheck.plan.hazards.shared_flags import iter_shared_flags
 from retrycheck.plan.hazards.skews import iter_missed_inserts, iter_read_skews
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.unclaimed_calls import iter_unclaimed_calls
@@ -87,6 +88,7 @@ _ANALYSES = (
     iter_unraised_versions,
     iter_crossed_copies,
     iter_unclaimed_calls,
+    iter_shared_flags,
 )
 
 

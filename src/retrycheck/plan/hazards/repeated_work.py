@@ -5,7 +5,14 @@ from collections import defaultdict
 from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
-from retrycheck.model.expressions import Binary, Constant, Fresh, RowColumn
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    Constant,
+    Fresh,
+    InputField,
+    RowColumn,
+)
 from retrycheck.model.steps import Call, Insert, Lookup, Read, Step, Write, get_step_target
 from retrycheck.plan.collisions import is_key_stored
 from retrycheck.plan.data_flows import DataFlow
@@ -26,6 +33,10 @@ from retrycheck.plan.reachability import KnownValues, collect_reached_steps, dec
 
 # A value or a literal with such a word in its name tells attempts apart, and not work.
 _RETRY_NAME = re.compile(r"(^|_)(attempts?|retry|retries|resend|resent|fallback|backup)(_|\d|$)")
+# A literal in the key of the second call that names other work than a repeat of the first.
+_OTHER_WORK_NAME = re.compile("void|cancel|refund|revers|release|undo|expir|remind|alert|capture")
+# Names of the arguments of an increment, which no key column can have.
+_AMOUNT, _OPERATOR = "the amount", "the operator"
 
 
 class Work(NamedTuple):
@@ -59,6 +70,11 @@ def is_retry_name(name: object) -> bool:
 
 def is_generated(value: TracedValue) -> bool:
     return isinstance(value, OpaqueValue) and isinstance(value.expression, Fresh)
+
+
+def _is_volatile(value: TracedValue) -> bool:
+    """Tell whether each attempt generates `value`, or asks for it."""
+    return isinstance(value, OpaqueValue) and isinstance(value.expression, Fresh | BindingMember)
 
 
 def map_work(sites: Iterable[Site]) -> dict[Hashable, list[Work]]:
@@ -109,7 +125,7 @@ def _iter_additions(site: Site, write: Write) -> Iterator[Work]:
         if isinstance(total, Binary) and is_increment(flow, column, total):
             amount = total.left if is_column(total.right, column) else total.right
             values = site.resolve_values((*write.key, amount, Constant(total.operator)))
-            arguments = dict(zip((*table.key, " amount", " operator"), values, strict=True))
+            arguments = dict(zip((*table.key, _AMOUNT, _OPERATOR), values, strict=True))
             yield from [] if is_retry_name(column) else [Work(site, arguments, column)]
     if isinstance(write, Insert) and (
         Fresh in map(type, flow.iter_nodes(write.key)) or not table.unique
@@ -202,12 +218,13 @@ def collect_payload(site: Site) -> set[TracedValue]:
     values = {
         name: value
         for name, value in site.map_values().items()
-        if not (is_retry_name(name) or isinstance(value, Constant) or is_generated(value))
+        if not (is_retry_name(name) or isinstance(value, Constant) or _is_volatile(value))
     }
     if is_send(step):
         identity = attempt.relations.get_message(get_output_channel(step)).identity
         for name in identity:
-            if is_scoped_field(name, identity) or name.endswith("command_id"):
+            is_new = len(identity) == 1 and isinstance(values.get(name), OpaqueValue)
+            if is_new or is_scoped_field(name, identity) or name.endswith("command_id"):
                 values.pop(name, None)
     return set(values.values())
 
@@ -227,21 +244,32 @@ def can_be_same_work(original: Work, repeat: Work) -> bool:
     """Tell whether nothing in the steps of two works with one label tells them apart."""
     own, other = original.arguments, repeat.arguments
     if isinstance(original.site.step, Write):
-        return own.keys() == other.keys() and all(
-            own[name] == other[name] or OpaqueValue in (type(own[name]), type(other[name]))
-            for name in own
-            if original.column
+        return (
+            own.keys() == other.keys()
+            and all(_can_be_equal(name, own[name], other[name]) for name in own if original.column)
+            and not have_different_literals(*map(_map_used_fields, (original, repeat)))
         )
     literals = [_collect_key_literals(each.site.step) for each in (original, repeat)]
     return (own.keys() <= other.keys() or other.keys() <= own.keys()) and not (
-        literals[0] - literals[1] and literals[1] - literals[0]
+        (literals[0] - literals[1] and literals[1] - literals[0])
+        or any(map(_OTHER_WORK_NAME.search, literals[1] - literals[0]))
     )
+
+
+def _can_be_equal(name: str, first: TracedValue, second: TracedValue) -> bool:
+    types = {type(first), type(second)}
+    return first == second or OpaqueValue in types or (name == _AMOUNT and types != {InputField})
+
+
+def _map_used_fields(work: Work) -> dict[str, TracedValue]:
+    attempt = work.site.attempt
+    return {n: attempt.get_field(n) for n in attempt.profile.footprints[attempt.name].read_fields}
 
 
 def is_same_work(original: Work, repeat: Work) -> bool:
     """Tell whether two works with one label have equal arguments, and only their keys differ."""
     own, other = (
-        {name: value for name, value in each.arguments.items() if not is_generated(value)}
+        {name: value for name, value in each.arguments.items() if not _is_volatile(value)}
         for each in (original, repeat)
     )
     steps, paths = zip(
@@ -270,7 +298,7 @@ def _collect_key_literals(step: Step) -> set[str]:
 def _is_counter(work: Work) -> bool:
     """Tell whether `work` counts steps or versions: it adds 1 to a column that an `==` tests."""
     flow = work.site.attempt.flow
-    return work.arguments.get(" amount") == Constant(1) and (
+    return work.arguments.get(_AMOUNT) == Constant(1) and (
         "version" in work.column
         or any(
             isinstance(test, Binary)

@@ -46,7 +46,6 @@ from retrycheck.plan.hazards.successors import (
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.hazards.version_guards import is_column, list_guards
 from retrycheck.plan.index import Relations
-from retrycheck.plan.key_patterns import is_scoped_field
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import KnownValues, collect_reached_steps, collect_statuses
 from retrycheck.schema.facts import Fact, FactPath
@@ -79,10 +78,10 @@ class Resends:
         indexes = after_timeout - after_timeout.intersection(*after_replies)
         indexes.update(step.index for step in iter_steps(call.on_timeout or ()))
         cause = f"If its call of {call.target} times out, the first send can have taken effect"
-        for send in list_sends(attempt):
-            if send.step.index in indexes and not calls_external(send) and self._map_work(send):
+        for send in _list_sends(attempt):
+            if send.step.index in indexes and not _calls_external(send) and self._map_work(send):
                 originals = self._map_work(Site(attempt, call))
-                for repeat in iter_repeats(originals, self._map_work(send), can_be_same_work):
+                for repeat in iter_repeats(originals, self._map_work(send), _can_replace_work):
                     yield from iter_repeat_hazards(attempt.name, cause, repeat)
 
     def _iter_row_resends(self, name: str, step: Write) -> Iterator[Hazard]:
@@ -161,7 +160,7 @@ class Resends:
                 attempts += (each for each in source.list_receivers(send) if each.name == name)
         for write in (Site(attempt, step) for attempt in attempts):
             start = write.list_path()[0]
-            sends = list_sends(start.attempt, step.table)
+            sends = _list_sends(start.attempt, step.table)
             yield write, [s for s in sends if s.attempt.flow.can_both_run(start.step, s.step)]
 
     def _can_resend(self, successor: Successor) -> bool:
@@ -187,7 +186,7 @@ class Resends:
         self, write: Site, firsts: list[Site], successor: Successor, timed: set[str]
     ) -> Iterator[Hazard]:
         row, attempts, sender = write.get_row(), successor.attempts, successor.attempts[-1]
-        for second in (each for each in list_sends(sender, row.table) if _needs_row(each, row)):
+        for second in (each for each in _list_sends(sender, row.table) if _needs_row(each, row)):
             target = get_step_target(second.step)
             cause = f"If {sender.name} sends to {target}, the first send can have taken effect"
             for first in firsts:
@@ -220,17 +219,23 @@ class Resends:
         )
 
 
+def _can_replace_work(original: Work, repeat: Work) -> bool:
+    """After a timeout, literals in the keys of two calls do not tell them apart."""
+    has_same_names = original.arguments.keys() == repeat.arguments.keys()
+    return (has_same_names and _calls_external(repeat.site)) or can_be_same_work(original, repeat)
+
+
 def get_outcomes(relations: Relations, call: Call) -> tuple[str, ...]:
     if call.calls_operation:
         return relations.profiles[get_service_name(call.target)].callees[call.target].outcomes
     return relations.externals[call.target].outcomes
 
 
-def calls_external(site: Site) -> bool:
+def _calls_external(site: Site) -> bool:
     return isinstance(site.step, Call) and not site.step.calls_operation
 
 
-def list_sends(attempt: Attempt, own_table: str = "") -> list[Site]:
+def _list_sends(attempt: Attempt, own_table: str = "") -> list[Site]:
     """Return the publishes, the calls, and the inserts of a job other than into `own_table`."""
     return [
         site
@@ -255,10 +260,7 @@ def _list_row_sends(profile: ServiceProfile, name: str, table: str) -> list[Publ
         for send in flow.steps
         if isinstance(send, Publish | Call) and any(flow.depends_on(send, s) for s in statements)
         if key >= {*identity}
-        or all(
-            is_scoped_field(field, identity)
-            for field in flow.collect_fields([*send.values.values(), *stored]) - key
-        )
+        or flow.collect_fields([*send.values.values(), *stored]) <= key.union(identity)
     ]
 
 
@@ -336,7 +338,7 @@ def iter_repeat_hazards(
         reason = (
             f"{start} under another key. Let both reach it with one provider key, or one row of "
             "an inbox. If the two are different work, give them different literals in `values`, "
-            "and pass those on to any external."
+            "which the receiver passes on in the `values` of its call or the key of its inbox."
         )
         if successors and successors[0].operation.topic:
             reason += (

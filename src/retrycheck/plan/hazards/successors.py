@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Poll
 from retrycheck.model.expressions import Expired, InputField
-from retrycheck.model.steps import Publish, Read, Write, get_expressions
+from retrycheck.model.steps import Insert, Publish, Read, Write, get_expressions
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.hazards.attempts import (
     Attempt,
@@ -18,7 +18,6 @@ from retrycheck.plan.hazards.attempts import (
 )
 from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.index import Relations
-from retrycheck.plan.key_patterns import is_scoped_field
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
 
@@ -56,13 +55,12 @@ def iter_successors(
 
     An attempt that stores a field of its own input begins new work, and has no successors.
     """
-    row = write.get_row()
     pending, visited = [(write, Successor((), False))], set()
     for previous, (earlier, was_timed) in pending:
         for name in names:
             is_timed = was_timed or name in timed_names
             is_repeated = any(each.name == name for each in earlier)
-            if is_repeated or not (attempt := _create_attempt(write, previous, name)):
+            if is_repeated or not (attempt := create_successor(write, previous, name)):
                 continue
             yield (successor := Successor((*earlier, attempt), is_timed))
             for site in iter_called_sites(attempt) if timed_names or not earlier else ():
@@ -70,19 +68,29 @@ def iter_successors(
                 if (
                     isinstance(site.step, Write)
                     and key not in visited
-                    and site.get_row() == row
+                    and (
+                        site.get_row() == previous.get_row()
+                        or (name in timed_names and _replaces_row(site, write))
+                    )
                     and (name in timed_names or not _stores_input(site, site.step))
                 ):
                     visited.add(key)
                     pending.append((site, successor))
 
 
+def _replaces_row(site: Site, write: Site) -> bool:
+    """A sweeper can insert the row of the next attempt into the same table."""
+    poll = site.attempt.operation.poll
+    is_polled = isinstance(site.step, Insert) and poll is not None and poll.table == site.step.table
+    return is_polled and site.get_row()[:2] == write.get_row()[:2]
+
+
 def is_new_input(value: TracedValue) -> bool:
-    """Tell whether `value` is a field of a successor, other than the identifier of its message."""
+    """Tell whether `value` is a field of a successor, and no part of its identity."""
     return (
         isinstance(value, OpaqueValue)
         and isinstance(value.expression, InputField)
-        and not is_scoped_field(value.expression.name, value.attempt.operation.input.identity)
+        and value.expression.name not in value.attempt.operation.input.identity
     )
 
 
@@ -90,9 +98,9 @@ def _stores_input(site: Site, write: Write) -> bool:
     return any(map(is_new_input, site.resolve_values(get_assignments(write).values())))
 
 
-def _create_attempt(write: Site, previous: Site, name: str) -> Attempt | None:
-    """Return an attempt of `name` on the row of `write`, in the state that `previous` leaves."""
-    first, row = write.attempt, write.get_row()
+def create_successor(write: Site, previous: Site, name: str) -> Attempt | None:
+    """Return an attempt of `name` on the row that `previous` leaves. `write` begins the trace."""
+    first, row = write.attempt, previous.get_row()
     relations = first.relations
     unbound = Attempt(relations, name, {})
     operation = unbound.operation

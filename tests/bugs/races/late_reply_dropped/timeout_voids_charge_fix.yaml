@@ -1,5 +1,6 @@
 # The timeout tells the provider to void the charge.
 # expect orders.place/race_freedom: proven
+# expect orders.place/idempotency: proven
 topics:
   charge_commands:
     fields: {order_id: string}

@@ -1,0 +1,66 @@
+# The request asks for the amount again.
+# expect payouts.pay/idempotency: not_proven
+topics:
+  commands:
+    fields: {command_id: string, payout_id: string, amount: string}
+    identity: [command_id]
+externals:
+  bank: {idempotency: by_key}
+  rates: {idempotency: read_only}
+services:
+  payouts:
+    tables:
+      payouts:
+        key: [payout_id]
+        columns:
+          status: [sent, resent]
+          amount: string
+        initial: absent
+    operations:
+      pay:
+        request:
+          fields: {payout_id: string}
+          identity: [payout_id]
+        steps:
+        - {call: rates, as: quote}
+        - transaction:
+          - insert: payouts
+            key: input.payout_id
+            values: {status: sent, amount: quote.amount}
+            on_conflict: ignore
+            as: is_new
+          - if: is_new
+            then:
+              publish: commands
+              outbox: events
+              values: {command_id: fresh(), payout_id: input.payout_id, amount: quote.amount}
+      resend:
+        request:
+          fields: {payout_id: string}
+          identity: payout_id
+        steps:
+        - {call: rates, as: quote}
+        - transaction:
+          - update: payouts
+            key: input.payout_id
+            where: row.status == sent
+            set: {status: resent}
+            as: is_mine
+          - if: is_mine
+            then:
+              publish: commands
+              outbox: events
+              values: {command_id: fresh(), payout_id: input.payout_id, amount: quote.amount}
+  gateway:
+    operations:
+      send:
+        subscribe: commands
+        steps:
+        - call: bank
+          key: input.command_id
+          values: {payout_id: input.payout_id, amount: input.amount}
+runtime:
+  operations:
+    payouts.pay: {routing: round_robin}
+    payouts.resend: {routing: round_robin}
+    gateway.send: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}

@@ -1,0 +1,63 @@
+# The timer tests a table that the first operation does not write.
+# expect payouts.pay/idempotency: not_proven
+topics:
+  commands:
+    fields: {command_id: string, payout_id: string}
+    identity: [command_id]
+  timers:
+    fields: {payout_id: string}
+    identity: payout_id
+externals:
+  bank: {idempotency: by_key}
+services:
+  payouts:
+    tables:
+      payouts:
+        key: [payout_id]
+        columns:
+          status: [sent, resent]
+        initial: absent
+      confirmations: {key: payout_id, initial: absent}
+    operations:
+      pay:
+        request:
+          fields: {payout_id: string}
+          identity: [payout_id]
+        steps:
+        - transaction:
+          - insert: payouts
+            key: input.payout_id
+            values: {status: sent}
+            on_conflict: ignore
+            as: is_new
+          - if: is_new
+            then:
+            - publish: commands
+              outbox: events
+              values: {command_id: fresh(), payout_id: input.payout_id}
+            - publish: timers
+              outbox: events
+              values: {payout_id: input.payout_id}
+      resend:
+        subscribe: timers
+        steps:
+        - transaction:
+          - {insert: confirmations, key: input.payout_id, on_conflict: ignore, as: is_mine}
+          - if: is_mine
+            then:
+              publish: commands
+              outbox: events
+              values: {command_id: fresh(), payout_id: input.payout_id}
+  gateway:
+    operations:
+      send:
+        subscribe: commands
+        steps:
+        - call: bank
+          key: input.command_id
+          values: {payout_id: input.payout_id}
+runtime:
+  operations:
+    payouts.pay: {routing: round_robin}
+    payouts.resend: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
+    gateway.send: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}

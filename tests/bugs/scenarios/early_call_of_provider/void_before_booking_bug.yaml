@@ -1,0 +1,33 @@
+# The cancellation overtakes the booking, the carrier finds nothing to void, and that is acknowledged.
+# expect dispatch.void/recoverability: not_proven
+topics:
+  tendered:
+    fields: {load_id: string}
+    identity: [load_id]
+  withdrawn:
+    fields: {load_id: string}
+    identity: [load_id]
+externals:
+  carrier:
+    idempotency: by_key
+    outcomes: [ok, not_found]
+    failed_outcomes: [not_found]
+services:
+  dispatch:
+    operations:
+      book:
+        subscribe: tendered
+        steps:
+        - call: carrier
+          key: [book, input.load_id]
+          values: {action: book}
+      void:
+        subscribe: withdrawn
+        steps:
+        - call: carrier
+          key: [void, input.load_id]
+          values: {action: void}
+runtime:
+  operations:
+    dispatch.book: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
+    dispatch.void: {routing: round_robin, delivery: at_least_once, early_inputs: possible}

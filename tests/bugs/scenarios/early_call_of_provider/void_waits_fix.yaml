@@ -1,0 +1,35 @@
+# The cancellation fails until the carrier knows the booking.
+# expect dispatch.void/recoverability: proven
+topics:
+  tendered:
+    fields: {load_id: string}
+    identity: [load_id]
+  withdrawn:
+    fields: {load_id: string}
+    identity: [load_id]
+externals:
+  carrier:
+    idempotency: by_key
+    transient_outcomes: [not_found]
+services:
+  dispatch:
+    operations:
+      book:
+        subscribe: tendered
+        steps:
+        - call: carrier
+          key: [book, input.load_id]
+          values: {action: book}
+      void:
+        subscribe: withdrawn
+        steps:
+        - call: carrier
+          key: [void, input.load_id]
+          values: {action: void}
+          as: answer
+        - if: answer.outcome == not_found
+          then: {fail: not_booked}
+runtime:
+  operations:
+    dispatch.book: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
+    dispatch.void: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
