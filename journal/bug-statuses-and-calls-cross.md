@@ -9,6 +9,6 @@
 | A void overtakes its booking at the carrier | Early inputs were judged only on tables. | `early_calls.py` | `scenarios/early_call_of_provider` |
 
 - **Wrong guess.** The first advice for the last was only to `fail`, which is disproven, since a provider stores a failed outcome under its key. The outcome must be transient.
-- **Limit.** An external has no state in the model. So the last hazard rests on the name of the outcome and on a second caller in the same service, and cannot tell which of two calls creates the subject.
+- **Limit.** An external has no state in the model. So the last hazard rests on the name of the outcome and on a second caller in the same service, and cannot tell which of two calls creates the subject. With an outcome such as `refused`, the steps equal those of two independent notices, and `tests/bugs/lost_work/early_call_at_provider` stays an expected failure.
 - **Cost.** No operation of the generated company of seed 4217 gets one of these hazards.
 - **Out of scope.** A refund that reads today's price, and not the charged one (`price_asked_by_two_services`). It goes wrong in a serial run without faults, and a sale at today's price has the same steps.

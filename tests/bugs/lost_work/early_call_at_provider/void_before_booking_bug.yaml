@@ -11,8 +11,8 @@ topics:
 externals:
   carrier:
     idempotency: by_key
-    outcomes: [ok, not_found]
-    failed_outcomes: [not_found]
+    outcomes: [ok, refused]
+    failed_outcomes: [refused]
 services:
   dispatch:
     operations:
