@@ -23,3 +23,25 @@ Each edit was applied to the two models that still reach the limit, with `check 
 
 The general help for a limit also advised more memory or workers, which no cached limit depends on. It now advises a simpler
 operation, or lower bounds only where they exceed the defaults.
+
+## The whole company
+
+On 9bff5e5, the company of seed 6553 with the four models of this case has 8,938 obligations. The cluster had one planner and four workers, on a busy machine.
+
+| Submission | Deadline | Seconds | Unknown by `deadline` | By `limit` |
+|---|---|---|---|---|
+| First | 3,600 | 531 | 0 | 5, all in the added models |
+| Second, with one changed step and no base | 100 | 2.3 | 0 | 5 |
+
+None of the 82 seeded bugs was proven. Four workers cannot fill the cache within the default deadline, so a first submission with that deadline was not tried.
+Four of the five checks ran again alone, without the cache, in 21, 29, 36 and 80 s. The last is near that deadline. The repetition also found
+[a verdict that depended on timing](bug-limit-races-with-violation.md).
+
+## Still at a limit
+
+Both remaining models exceed the limit with two inputs of the checked operation. A rule could prove an operation
+and its continuations separately, but the baseline runs a continuation only after its parent. So that needs a further premise, that neither's
+work depends on the other's writes. It was reasoned and not built, since an error in it would be a wrong proof.
+
+`atomic_job_with_retention.yaml` has all its findings after 21,263,565 states of one list, in 23 s, and the limit after a counterexample is 20,000,000.
+It has no finding beyond the two that are reported. A higher limit would pass that one model, and lengthen every search that still reaches it.

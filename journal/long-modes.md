@@ -114,3 +114,35 @@ In seed 6003923 a read follows the attempt's own insert into a table that is not
 5019393 a rival inserts a row and another attempt of the checked input deletes it, which the monitor does not follow. Both executions look
 harmless in a real database. But the contract defines the verdict, so `current-reads` now steps aside for both. A company at scale 0.2
 lost no proof.
+
+## 2,000 seeds after the fixes of wrong proofs
+
+[long-modes.py](long-modes.py) is the driver. It had 4 to 8 processes at the lowest priority, on a machine of 32 cores with a load average of 30 to 180,
+and a timeout of 60 s. Every mode at 2,000 seeds would take about 47 core-hours, by the first seeds' times, so the slow ones had fewer.
+
+```sh
+python journal/long-modes.py results.jsonl --seed 13000000 --modes main --minutes 45
+```
+
+A first run of all modes on 9bff5e5, from seed 12,000,000, had 16 to 2,000 seeds of each, among them 1,163 of the solver's rare cases and 821 of the
+layers' agreement. One failed: [12000163](bug-publisher-doubt-needs-fact.md). The second was of 5990add, from 13,000,000:
+
+| Tests | Seeds | Empty or skipped | Timeouts | At the test's limit | Failures |
+|---|---|---|---|---|---|
+| kernel | 2,000 | 1 | 4 | | [1](bug-rejection-by-prefix-read.md) |
+| solver, random models | 2,000 | 0 | 0 | | 0 |
+| rules; rules on staged handlers | 2,000 each | 561; 419 | 0 | | 0 |
+| partitioned leaves; the kernel's transitions | 2,000 each | 428; 657 | 2; 0 | | 0 |
+| the simulator of the partitioned search | 2,000 | | | | 0 |
+| the solver's backend against Z3 | 2,000 | 21 | 0 | | 0 |
+| PostgreSQL; MySQL | 2,000 each | | | | 0 |
+| unfiltered models: fixpoint and replay | 2,000 | 0 | 1 | 12 | [1](bug-doubted-trace-does-not-replay.md) |
+| the same: with and without rules | 2,000 | 2 | 0 | 12 | 0 |
+| the same: fewer facts | 2,000 | 2 | 0 | 9 | [1](bug-publisher-doubt-needs-fact.md), seed 13000966 |
+| all six properties, with a continuing subscriber; with a read by prefix | 100; 86 | 1; 0 | 0; 3 | 11; 4 | 0 |
+
+The test's limit was then 100,000 states at the smallest bounds, and is now 20,000,000. Of those 48 cases, 16 ran again: 11 passed, and 5 exceeded 150 s.
+The others did not, for lack of time. No timeout was examined.
+
+- A difference of 11 in a count of 1,907 states was a wrong proof of a handler of three steps. No smaller sample had met it.
+- The three other failures were in `plan/doubts.py`, which changes a verdict after the engines have agreed.
