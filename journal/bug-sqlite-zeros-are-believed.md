@@ -9,6 +9,7 @@
   its rows in both (`sqlite_comparison.py`). A difference causes a check and a rebuild, and the transaction runs again.
   Zeros within a value leave the structure valid, so a value whose bits are a subset of its twin's, by two bits or more, is replaced.
   For any other difference between valid tables, the row's checksum decides as before, and that query is not compared for 10 minutes.
+  That was wrong for values without a checksum: see `bug-sqlite-believes-flipped-value.md`.
   An empty file beside `STORE-lock` is refused. Each error that the copies cannot repair names `admin restore`.
 - **Rejected options.** A periodic `integrity_check` leaves a window that grows with the file. SQLite's checksum VFS is not in
   Python's module, and earlier releases would not maintain its checksums.

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import io
+import re
 import shutil
 import sqlite3
+import struct
 from pathlib import Path
 
 import pytest
@@ -154,6 +156,27 @@ def test_zeros_in_any_sector_of_a_table_or_an_index_change_no_reply(tmp_path):
             path.write_bytes(content[:offset] + bytes(512) + content[offset + 512 :])
             with open_store(path) as store:
                 assert collect_replies(store, new_runs) == expected_replies, (name, offset)
+
+
+@pytest.mark.parametrize("value", [struct.pack(">d", 1234.5), b"publish:a/b", b'"project":"p"'])
+def test_flipped_bit_in_any_instance_of_a_value_changes_no_reply(tmp_path, value):
+    def read_values(store):
+        return store.read(tokens.list_tokens), store.read(runs.list_runs, runs.RunFilter(), 10)
+
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        store.write(tokens.insert_token, "token", "alice", ["publish:a/b"], 1234.5)
+        publish_project(store, "p")
+        expected_values = read_values(store)
+    content = path.read_bytes()
+    assert value in content
+    for match in re.finditer(re.escape(value), content):
+        path.write_bytes(content)
+        flip_bits(path, match.start() + 2)
+        with open_store(path) as store:
+            assert read_values(store) == expected_values
+            assert count_backup_rows(store)
+            assert read_values(store) == expected_values
 
 
 def test_cleared_bit_in_a_cell_count_repeats_no_migration(path):

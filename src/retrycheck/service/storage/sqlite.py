@@ -219,7 +219,7 @@ class SqliteSession:
             connection.execute("BEGIN IMMEDIATE")
             for statement in list_value_repairs(connection):
                 connection.execute(statement)
-        _LOGGER.error("%s had zeros in a value, which is restored from its copy", self._path)
+        _LOGGER.error("%s had a damaged value, which is restored from its copy", self._path)
 
     def _rebuild_indexes(self, connection: sqlite3.Connection) -> None:
         # One row that differs from its index entry would fail every transaction that changes it.

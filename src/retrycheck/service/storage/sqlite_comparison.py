@@ -12,6 +12,7 @@ from collections.abc import Sequence
 
 from retrycheck.service.storage.sqlite_copies import (
     find_copy,
+    has_value_index,
     list_columns,
     list_missing_indexes,
     list_tables,
@@ -90,7 +91,7 @@ class StatementComparator:
 
 
 def list_value_repairs(connection: sqlite3.Connection) -> list[str]:
-    """Return an UPDATE for each value that differs from its twin only by zeros."""
+    """Return an UPDATE for each value that its twin shows to be damaged. The file is intact."""
     statements = []
     for table in list_tables(connection):
         if not (copy := find_copy(connection, table)):
@@ -105,19 +106,29 @@ def list_value_repairs(connection: sqlite3.Connection) -> list[str]:
         for (row_id, copy_row_id), name in itertools.product(row_ids, columns):
             rows = ((table, row_id), (copy, copy_row_id))
             for target, source in itertools.permutations(rows):
-                if _is_zeroed(*(_read_bits(connection, name, *row) for row in (target, source))):
-                    value = "SELECT {} FROM {} WHERE rowid = {}".format(name, *source)
+                value, twin = (_read_value(connection, name, *row) for row in (target, source))
+                if has_value_index(connection, table):
+                    is_damaged = source[0] == copy and value != twin
+                else:
+                    is_damaged = _is_zeroed(_convert_to_bits(value[1]), _convert_to_bits(twin[1]))
+                if is_damaged:
+                    query = "SELECT {} FROM {} WHERE rowid = {}".format(name, *source)
                     statements.append(
-                        f"UPDATE {target[0]} SET {name} = ({value}) WHERE rowid = {target[1]}"
+                        f"UPDATE {target[0]} SET {name} = ({query}) WHERE rowid = {target[1]}"
                     )
     return statements
 
 
-def _read_bits(connection: sqlite3.Connection, column: str, table: str, row_id: int) -> int:
-    ((value,),) = connection.execute(
-        f"SELECT iif(typeof({column}) = 'text', CAST({column} AS BLOB), {column}) "
-        f"FROM {table} WHERE rowid = {row_id}"
+def _read_value(connection: sqlite3.Connection, column: str, table: str, row_id: int) -> Row:
+    """Return the type and the value, with text as bytes."""
+    (row,) = connection.execute(
+        f"SELECT typeof({column}), iif(typeof({column}) = 'text', CAST({column} AS BLOB), {column})"
+        f" FROM {table} WHERE rowid = {row_id}"
     )
+    return tuple(row)
+
+
+def _convert_to_bits(value: bytes | float | None) -> int:
     content = struct.pack(">d", value) if isinstance(value, float) else value
     return int.from_bytes(content) if isinstance(content, bytes) else int(content or 0)
 

@@ -28,6 +28,12 @@ _CREATE_COPY = """
     CREATE TRIGGER delete_{copy} AFTER DELETE ON {table}
         BEGIN DELETE FROM {copy} WHERE ({key}) = ({old_key}); END;
 """
+# Their large values have a digest or a checksum, by which a reader selects the intact one.
+_CHECKSUMMED_TABLES = ("blobs", "blob_copies", "report_pages", "searches")
+# A third instance of each value, which breaks the tie. The condition hides it from queries.
+_CREATE_VALUE_INDEX = (
+    "CREATE INDEX values_of_{copy} ON {copy} ({columns}) WHERE typeof({column}) <> ''"
+)
 _MISSING_INDEXES_QUERY = f"""
     SELECT name, coalesce(substr(sql, instr(sql, '(')),
         (SELECT '(' || group_concat(name) || ')' FROM pragma_index_info(list.name)))
@@ -66,8 +72,21 @@ def create_copies(connection: sqlite3.Connection) -> None:
     for table in list_tables(connection):
         if find_copy(connection, table):
             statements = list_missing_indexes(connection, table)
+            if table not in _CHECKSUMMED_TABLES and not has_value_index(connection, table):
+                columns = list_columns(connection, table)
+                statements.append(
+                    _CREATE_VALUE_INDEX.format(
+                        copy=_COPY_PREFIX + table, columns=", ".join(columns), column=columns[0]
+                    )
+                )
             if statements and is_intact(connection, _COPY_PREFIX + table):
                 connection.executescript(";".join(statements))
+
+
+def has_value_index(connection: sqlite3.Connection, table: str) -> bool:
+    """Return whether `integrity_check` finds any changed value in the copy of `table`."""
+    query = "SELECT 1 FROM sqlite_master WHERE name = ?"
+    return bool(connection.execute(query, [f"values_of_{_COPY_PREFIX}{table}"]).fetchall())
 
 
 def list_missing_indexes(connection: sqlite3.Connection, table: str) -> list[str]:
