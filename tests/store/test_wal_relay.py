@@ -1,15 +1,26 @@
 """The relay passes all WAL of an intact leader. `test_replicated_damage` has its refusals."""
 
+import asyncio
+import contextlib
+import math
 import os
 import re
 import subprocess
+from unittest.mock import Mock
 
 import psycopg
 import pytest
 from psycopg.conninfo import conninfo_to_dict
 
+from retrycheck.service.replicated import removals
 from retrycheck.service.replicated.directory import NodeDirectory
-from retrycheck.service.replicated.wal_records import PAGE_BYTES, RemovalFinder
+from retrycheck.service.replicated.settings import NodeSettings
+from retrycheck.service.replicated.wal_records import (
+    PAGE_BYTES,
+    RelationFile,
+    Removal,
+    RemovalFinder,
+)
 from tests.support.cluster import wait_until
 from tests.support.replicated_store import INDEXES, ReplicatedStore, connect_to_node, query_node
 
@@ -82,6 +93,37 @@ def test_records_and_initialized_pages_equal_those_of_pg_waldump(store):
     assert lsns == [int(lsn, 16) for lsn in re.findall(rb"lsn: 0/(\w+)", dump)]
     expected_pages = re.findall(rb"\+INIT.*?blkref #0: rel \d+/\d+/(\d+) blk (\d+)", dump)
     assert pages == [(int(number), int(block)) for number, block in expected_pages] != []
+
+
+def test_one_query_covers_many_reused_pages(store, monkeypatch):
+    leader = store.wait_until_caught_up()
+    standby = store.members[(leader + 1) % len(INDEXES)]
+    query_node(
+        store,
+        leader,
+        "CREATE TABLE sparse AS SELECT repeat('x', 1900) FROM generate_series(1, 1024)",
+    )
+    query_node(store, leader, "DELETE FROM sparse WHERE ctid <> '(200,1)'; CREATE TABLE last ()")
+    wait_until(lambda: query_node(store, standby.index, "SELECT to_regclass('last')"))
+    query = "SELECT ARRAY[dattablespace, oid, pg_relation_filenode('sparse')] FROM pg_database"
+    relation = RelationFile(
+        *query_node(store, leader, f"{query} WHERE datname = current_database()")
+    )
+    monkeypatch.setattr(removals, "_observe_rows", observe := Mock(wraps=removals._observe_rows))
+    monkeypatch.setattr(removals, "_RANGE_VALIDITY_SECONDS", math.inf, raising=False)
+    directory = NodeDirectory(store.get_path(standby.index))
+    settings = NodeSettings(store.members, standby, standby.host, directory, "")
+
+    async def list_used_blocks(checker):
+        return [
+            block
+            for block in range(256)
+            if await checker.find_affected_table(Removal(2**62, 0, relation, block), 0, None)
+        ]
+
+    with contextlib.closing(removals.RemovalChecker(settings)) as checker:
+        assert asyncio.run(list_used_blocks(checker)) == [200]
+    assert observe.call_count == 3
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root runs PostgreSQL as another user")

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -13,6 +14,10 @@ from retrycheck.service.replicated.wal_records import PAGE_BYTES, RelationFile, 
 _SEGMENT_BLOCK_COUNT = 2**30 // PAGE_BYTES
 _POLL_SECONDS = 0.001
 _ATTEMPT_COUNT = 3
+# A large value reuses thousands of pages, so one query covers the following ones too.
+_RANGE_BLOCK_COUNT = 128
+# To outdate that result, the leader would have to fill, write, lose and read a page in this time.
+_RANGE_VALIDITY_SECONDS = 1.0
 # The replay waits for these events while it conflicts with a query.
 _REPLAY_QUERY = """
     SELECT pg_last_wal_replay_lsn() - '0/0', EXISTS (
@@ -33,6 +38,8 @@ class _Observation(NamedTuple):
     is_replay_blocked: bool
     # The table, if it has one of the rows.
     table: str | None
+    # The blocks without rows among those that follow an initialized one.
+    empty_blocks: set[int]
 
 
 class _RowReader(DatabaseMonitor):
@@ -58,6 +65,8 @@ class RemovalChecker:
         self._readers: dict[int, _RowReader | None] = {0: self._shared_reader}
         self._highest_blocks: dict[RelationFile, int] = {}
         self._replay_lsn = 0
+        # The unused `empty_blocks` of the last observation, and the time until which they hold.
+        self._empty_ranges: dict[RelationFile, tuple[set[int], float]] = {}
 
     def close(self) -> None:
         for reader in filter(None, self._readers.values()):
@@ -69,8 +78,14 @@ class RemovalChecker:
         """Return the table that would lose visible rows. The record at `sent_lsn` was sent."""
         if self._extends_table(removal) or self._replay_lsn > removal.lsn:
             return None
+        empty_blocks, end_time = self._empty_ranges.get(removal.relation, (set(), 0.0))
+        if removal.block in empty_blocks and time.monotonic() < end_time:
+            empty_blocks.remove(removal.block)
+            return None
         while observation := await self._observe_rows(removal):
-            self._replay_lsn, is_blocked, table = observation
+            self._replay_lsn, is_blocked, table, empty_blocks = observation
+            end_time = time.monotonic() + _RANGE_VALIDITY_SECONDS
+            self._empty_ranges[removal.relation] = (empty_blocks, end_time)
             if self._replay_lsn > removal.lsn:
                 return None
             if self._replay_lsn > removal.previous_lsn:
@@ -109,19 +124,27 @@ class RemovalChecker:
 
     def _create_reader(self, database: str) -> _RowReader:
         member, directory = self._settings.local_member, self._settings.directory
-        options = "-c lock_timeout=1s -c search_path=pg_catalog -c jit=off"
+        options = "-c lock_timeout=1s -c search_path=pg_catalog -c jit=off -c enable_seqscan=off"
         return _RowReader(member, directory, is_local=True, database=database, options=options)
 
 
 def _observe_rows(connection: Connection, removal: Removal) -> _Observation:
     query = _REPLAY_QUERY.format(**removal.relation._asdict())
     ((replay_lsn, is_blocked, table),) = connection.execute(query).fetchall()
-    condition = f"ctid > '({removal.block},0)' AND ctid < '({removal.block + 1},0)'"
+    if table is None:
+        return _Observation(int(replay_lsn), is_blocked, None, set())
+    end_block = removal.block if removal.tids else removal.block + _RANGE_BLOCK_COUNT
+    condition = f"ctid > '({removal.block},0)' AND ctid < '({end_block},0)'"
     if removal.tids:
         condition = f"ctid IN ({', '.join(repr(f'({b},{n})') for b, n in removal.tids)})"
     # `table` is quoted already.
-    has_rows = table and connection.execute(f"SELECT FROM ONLY {table} WHERE {condition}").rowcount
+    rows = connection.execute(
+        f"SELECT DISTINCT (ctid::text::point)[0]::bigint FROM ONLY {table} WHERE {condition}"
+    )
+    used_blocks = {block for (block,) in rows}
+    has_rows = bool(used_blocks) if removal.tids else removal.block in used_blocks
     if has_rows and (later_lsn := connection.execute(query).fetchall()[0][0]) > removal.lsn:
         # The standby had the record from an earlier connection, so the rows may be newer.
         replay_lsn = later_lsn
-    return _Observation(int(replay_lsn), is_blocked, table if has_rows else None)
+    empty_blocks = set(range(removal.block + 1, end_block)) - used_blocks
+    return _Observation(int(replay_lsn), is_blocked, table if has_rows else None, empty_blocks)
