@@ -23,6 +23,8 @@ _CRASH = re.compile(
 _DIVERGENCE = re.compile(rb"requested timeline \d+ (is not a child|does not contain minimum)")
 # A lost connection, a conflict, exhausted resources, a signal, and another postmaster's lock.
 _EXTERNAL_STATES = (b"08", b"40", b"53", b"57", b"F0001")
+# An I/O error, and an internal one. Any client can cause the others, as with a rejected login.
+_INTERNAL_STATES = (b"58", b"XX")
 _EXTERNAL_MESSAGE = re.compile(rb"TCP/IP sockets|shared memory|semaphore|could not fork")
 
 
@@ -65,7 +67,8 @@ class PostgresLog:
                 return
             self.checkpoint_error_count += error["process"] == b"checkpointer"
             if error["severity"] != b"ERROR":
-                self.failure_count += 1
-                self.has_diverged |= _DIVERGENCE.search(line) is not None
                 is_essential = error["process"] in (b"postmaster", b"startup")
-                self.crash_count += is_essential or error["severity"] == b"PANIC"
+                is_crash = is_essential or error["severity"] == b"PANIC"
+                self.crash_count += is_crash
+                self.failure_count += is_crash or error["state"].startswith(_INTERNAL_STATES)
+                self.has_diverged |= is_essential and _DIVERGENCE.search(line) is not None
