@@ -53,7 +53,7 @@ def skips_only_shared_work(slice_: Slice, read: Read) -> bool:
     """Tell whether each write that changes what `read` decides is a completion mark or a join.
 
     A completion mark follows all the work that it makes an attempt skip. In a join, both sides read
-    after their commits, and then have the same single step.
+    after their commits, and then have the same steps.
     """
     operation, table = slice_.operation, slice_.tables[read.table]
     writes = list(_iter_writes(slice_, read.table))
@@ -197,13 +197,13 @@ def _follows_work(slice_: Slice, write: _Access, read: _Access, work: Step) -> b
 
 
 def _describe_joined_work(slice_: Slice, read: _Access) -> object:
-    """Describe the only work that depends on `read`, if all other writes commit before `read`."""
+    """Describe the work that depends on `read`, if all other writes commit before `read`."""
     flow, times = DataFlow(read.operation), map_effect_times(read.operation)
     work = [s for s in list_working_steps(slice_, read.operation) if flow.depends_on(s, read.step)]
     writes = (step for step in flow.steps if isinstance(step, Write) and step not in work)
-    if len(work) != 1 or any(times[each.index] > read.step.index for each in writes):
+    if not work or any(times[each.index] > read.step.index for each in writes):
         return object()
-    return _describe_work(slice_, read, work[0]), getattr(work[0], "where", None)
+    return [(_describe_work(slice_, read, each), getattr(each, "where", None)) for each in work]
 
 
 def _list_prior_writes(read: _Access) -> list[_Access]:
@@ -230,9 +230,11 @@ def _is_join(slice_: Slice, read: _Access, write: _Access) -> bool:
         known: dict[Expression, Expression] = {}
         for mark in (e for e in (*_list_prior_writes(read), write) if e.step.table == other.table):
             known |= _map_stored_values(mark, other, get_updates(mark.step))
-        (work,) = (s for s in list_working_steps(slice_, peer) if flow.depends_on(s, other))
-        conditions = set(flow.list_conditions(work)).difference(flow.list_conditions(write.step))
+        work = [s for s in list_working_steps(slice_, peer) if flow.depends_on(s, other)]
+        conditions = {each for step in work for each in flow.list_conditions(step)}
+        conditions.difference_update(flow.list_conditions(write.step))
+        reached = list_reached_steps(peer, known)
         is_decided = all(decide_condition(peer, each, known) is not None for each in conditions)
-        if is_decided and work in list_reached_steps(peer, known):
+        if is_decided and all(step in reached for step in work):
             return True
     return False

@@ -1,6 +1,5 @@
 # Each approval commits its flag, reads the other, and pays and notifies under one key. That is correct.
 # expect app.approve_first/recoverability: proven
-# expected failure: a join is recognized only if it enables a single step
 externals:
   notices: {idempotency: by_key}
   bank: {idempotency: by_key}
