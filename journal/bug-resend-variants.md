@@ -6,6 +6,7 @@
 - **Fix.** `attempts.py` traces values through sends, polled rows, cells and results, and two keys are equal only if the trace shows it. `successors.py` lists the operations that the state of a row enables, in sequence. Each of their sends is compared with the first, unless it follows a reply. `repeated_work.py` collects the keys of the whole path, so an adapter's inbox or a job table counts.
 - **Test.** `tests/bugs/dependencies/resend_variants`. Of its first 24 faulty models, the earlier code proved 21. Two rounds of model-written variants then had 5 and 4 faulty designs proven by the draft of the fix: identities of other names, a request that records its operator, a status query from another service, a timer from outside the model, nine subscribers, an amount that is asked for again, and a row for each attempt. All are tests.
 - **Changed expectation.** One case in `tests/plan/test_routes.py` called a sweeper's second booking, without any literal, other work.
+- **A false alarm.** A send after a call counted as its fallback although `on_timeout` always ends the attempt: `timeout_returns_fix.yaml`.
 - **Cost.** In the generated company of seed 4217, 3 of 2,600 operations get this hazard. The analysis takes about 1.2 CPU-seconds there, and no service reads over 50 others for it. Two events without a literal, whose subscriber mails or counts each, can be unknown until they get one.
 
 ## Options that failed

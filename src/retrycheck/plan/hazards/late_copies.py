@@ -14,6 +14,7 @@ from retrycheck.plan.hazards.attempts import (
     Site,
     iter_reached_sites,
 )
+from retrycheck.plan.hazards.call_cycles import list_transitive_callees
 from retrycheck.plan.hazards.repeated_work import collect_keys, list_marks, map_work
 from retrycheck.plan.hazards.successors import iter_successors
 from retrycheck.plan.hazards.values import Hazard
@@ -24,8 +25,9 @@ from retrycheck.plan.routes import RouteFinder, Send
 
 def iter_late_copies(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
     operation = finder.get_profile(name).service.operations[name]
-    window = operation.topic and relations.facts.get(("operations", name, "retry_window"))
-    if not isinstance(window, int) or not (targets := _collect_expiring_targets(relations, name)):
+    if not operation.topic or not _uses_retention(relations, finder, name):
+        return
+    if not (targets := _collect_expiring_targets(relations, name)):
         return
     identity = operation.input.identity
     sends = [
@@ -42,10 +44,20 @@ def iter_late_copies(relations: Relations, finder: RouteFinder, name: str) -> It
             for target in sorted(targets):
                 reason = (
                     f"{' and '.join([send.operation, *senders[:1]])} can send one identity twice, "
-                    "any time apart, which exceeds its `retry_window`. Guard its work on "
+                    "any time apart, which exceeds any `retry_window`. Guard its work on "
                     f"{target} with a row without `retention`."
                 )
                 yield Hazard(name, "shares_job_key", target, reason)
+
+
+def _uses_retention(relations: Relations, finder: RouteFinder, name: str) -> bool:
+    """No fact decides this, so that deleting a `retry_window` cannot remove the hazard."""
+    profiles = {each: finder.get_profile(each) for each in list_transitive_callees(relations, name)}
+    return any(
+        any(relations.externals[e].retention for e in profile.footprints[each].externals)
+        or any(profile.service.tables[t].retention for t in profile.footprints[each].written_tables)
+        for each, profile in profiles.items()
+    )
 
 
 def _collect_expiring_targets(relations: Relations, name: str) -> set[str]:

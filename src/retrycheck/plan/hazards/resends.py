@@ -75,6 +75,8 @@ class Resends:
             collect_reached_steps(flow, {outcome: value}, call)
             for value in ("timeout", *get_outcomes(self._relations, call))
         )
+        if not can_reach_end(call.on_timeout or ()):
+            after_timeout.clear()
         indexes = after_timeout - after_timeout.intersection(*after_replies)
         indexes.update(step.index for step in iter_steps(call.on_timeout or ()))
         cause = f"If its call of {call.target} times out, the first send can have taken effect"
