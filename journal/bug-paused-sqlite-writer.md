@@ -1,10 +1,15 @@
-# A paused SQLite writer blocks the others (open)
+# A paused SQLite writer blocks the others (partly open)
 
 - **Found by.** A review of the documents, by a model (K46).
 - **Cause.** The kernel releases SQLite's write lock only when its process ends.
-- **Options, none built.** Shorter transactions only narrow the window, since a commit needs the lock.
-  A waiter could kill a stopped holder, but that may be an operator's suspended `admin restore`. A
+- **Fix.** A writer that has waited for 5 s sends SIGCONT to a stopped server that has the lock file open, and to its descendants
+  (`storage/sqlite_lock_holders.py`). Both transactions then commit.
+- **Cost.** That ends an operator's pause, and is logged.
+- **Open.** SIGCONT does not resume a frozen cgroup or a process in a debugger, and does not reach another user or PID namespace. A stopped `admin`
+  is left alone, since its operator may intend to end it.
+- **Options, not built.** Shorter transactions only narrow the window, since a commit needs the lock. Killing the holder
+  loses its runs' progress, and nothing may restart it. Stopping it again after its commit could undo an operator's SIGCONT. A
   writer process that others may kill needs a round trip for each statement. A second writer beside the
   lock corrupts the file when the first resumes.
-- **Test.** `test_writer_that_is_paused_in_its_transaction_does_not_block_another` in
-  `tests/service/test_sqlite.py`, an expected failure
+- **Test.** `tests/service/test_stopped_writer.py`. `test_writer_that_is_paused_in_its_transaction_does_not_block_another` in
+  `tests/service/test_sqlite.py` is the expected failure for a holder that no signal resumes

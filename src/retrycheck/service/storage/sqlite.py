@@ -33,6 +33,7 @@ from retrycheck.service.storage.sqlite_copies import (
     is_intact,
     rebuild_file,
 )
+from retrycheck.service.storage.sqlite_lock_holders import resume_stopped_servers
 from retrycheck.service.storage.transactions import (
     DialectStatement,
     Mode,
@@ -46,6 +47,7 @@ _ROW_BATCH_SIZE = 200
 _KEY_BATCH_SIZE = 4096
 _HEADER_BYTES = 100
 _LOCK_POLL_SECONDS = 0.001
+_STOPPED_WRITER_SECONDS = 5.0
 # An attempt reads the whole file, and blocks the writers meanwhile.
 _REBUILD_RETRY_SECONDS = 60.0
 _PRAGMAS = (
@@ -132,6 +134,8 @@ class SqliteSession:
         self._has_copies = has_copies
         self._copied_schema_version: list[Row] = []
         self._next_rebuild_time = 0.0
+        # Since when every attempt has failed, which can span transactions with short timeouts.
+        self._blocked_time: float | None = None
         self._is_verified = not should_verify
         self._connection: sqlite3.Connection | None = None
         self._is_interrupted = False
@@ -139,9 +143,11 @@ class SqliteSession:
     def run_transaction(self, mode: Mode, function: Callable[[Transaction], _Result]) -> _Result:
         self._is_interrupted = False
         while True:
+            blocked_time, self._blocked_time = self._blocked_time, None
             try:
                 return self._attempt_transaction(mode, function)
             except OSError as error:
+                self._blocked_time = self._resume_lock_holder(blocked_time)
                 if self._is_interrupted or not isinstance(error, BlockingIOError):
                     raise StoreUnavailableError(f"SQLite file {self._path}: {error}") from error
             except sqlite3.OperationalError as error:
@@ -171,6 +177,14 @@ class SqliteSession:
         if self._connection is not None:
             self._connection.close()
             self._connection = None
+
+    def _resume_lock_holder(self, blocked_time: float | None) -> float:
+        """Act once in `_STOPPED_WRITER_SECONDS`, and return the start of the current interval."""
+        if blocked_time is not None and self._has_copies:
+            if time.monotonic() - blocked_time < _STOPPED_WRITER_SECONDS:
+                return blocked_time
+            resume_stopped_servers(get_lock_path(self._path))
+        return time.monotonic()
 
     def _attempt_transaction(
         self, mode: Mode, function: Callable[[Transaction], _Result]
