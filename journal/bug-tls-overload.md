@@ -55,3 +55,10 @@ sockets could be pending, so a burst was dropped although 128 connections were f
 With at most 4,000 clients at a time, a plain run of 780 s showed the replacement of the planner at 1 GiB. By the deep sizes of the caches' entries, a run adds 8 KB to the server's
 report cache (full after 9,000 runs), 2 KB to its forwarded frames (7,500 runs) and 1.6 KB to its manifest caches (100,000 runs). With these caches at a hundredth of their sizes,
 over TLS, the server still grew from 124 to 141 MiB between 3,300 and 12,800 runs. That remainder was not traced, so a slow leak is not excluded.
+
+## Handshakes without CPU (open)
+
+A hint is an HTTP reply, so each needs a handshake. A prototype let the server's own loop take up to 16 handshakes whenever the TLS processes were
+saturated. The server and its children had one core of a busy machine, and got 500 new connections a second for 10 s, each with a timeout of 3 s.
+Of 5,000 attempts, 2,021 and 2,423 got a reply without it, and 2,368 and 2,338 with it. It was dropped: it adds no CPU, and returns the
+handshakes to the loop that executes the runs. `test_client_gets_a_hint_while_the_tls_processes_get_no_cpu` stays an expected failure.
