@@ -7,12 +7,12 @@ The same holds for a send that a mark or an opt-out exempts from that finding.
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 
 from msgspec.structs import astuple
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Constant, Expression, InputField
+from retrycheck.model.expressions import Constant, Expired, Expression, InputField
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.steps import (
     Call,
@@ -53,7 +53,7 @@ def iter_exempt_sends(profile: ServiceProfile) -> Iterator[StepReference]:
 
 def map_exposed_steps(
     duplicates: Iterable[StepReference],
-    exempt_sends: Iterable[StepReference],
+    exempt_sends: Collection[StepReference],
     index: ModelIndex,
     locations: Mapping[str, OperationLocations],
 ) -> ExposedSteps:
@@ -62,6 +62,7 @@ def map_exposed_steps(
     varying_fields = defaultdict[str, set[str]](set)
     exposed: ExposedSteps = {}
     sends: list[tuple[Operation, Step, set[str] | None]] = []
+    renewing_sends = defaultdict[tuple[str, str], dict[int, tuple[Operation, Step]]](dict)
     for reference in sorted(duplicates):
         sender, step = _resolve_step(reference, index)
         sends.append((sender, step, None))
@@ -78,10 +79,13 @@ def map_exposed_steps(
         identity, values = _get_message(sender, step, index)
         flow = DataFlow(sender)
         fields = {n for n, v in values.items() if _can_vary(flow, v, sender_fields or set())}
+        fields.update(_iter_branching_fields(sender, step, flow, index))
         if sender_fields is None and (not fields or _merges_inputs(sender)):
             fields.update(identity)
         # The receivers of a forwarder with a stable identity depend on its `keeps_identity`.
         is_absorbed = sender_fields is not None and fields.isdisjoint(identity)
+        if not is_absorbed and StepReference(sender.name, step.index) in exempt_sends:
+            renewing_sends[key, sender.name][step.index] = sender, step
         if is_absorbed or fields <= varying_fields[key]:
             continue
         varying_fields[key] |= fields
@@ -92,7 +96,27 @@ def map_exposed_steps(
             exposed[key][receiver.name] = _describe_steps(
                 receiver, steps, varying_fields[key], index, locations[receiver.name]
             )
+    # Only its own protections keep an exempt send with a new identity from repeating such work.
+    for (key, name), pairs in renewing_sends.items():
+        if any(exposed[key].values()):
+            senders, own_steps = zip(*(pairs[each] for each in sorted(pairs)), strict=True)
+            described = _describe_steps(senders[0], list(own_steps), set(), index, locations[name])
+            exposed[key][name] = (*exposed[key].get(name, ()), *described)
     return exposed
+
+
+def _iter_branching_fields(
+    sender: Operation, step: Step, flow: DataFlow, index: ModelIndex
+) -> Iterator[str]:
+    """Yield the fields in which another attempt can differ, by taking another branch."""
+    conditions = flow.list_conditions(step)
+    if flow.collect_uses(conditions) or Expired() in flow.iter_nodes(conditions):
+        _, values = _get_message(sender, step, index)
+        for other in filter(_creates_input, flow.steps):
+            is_alternative = type(other) is type(step) and not flow.can_both_run(step, other)
+            if is_alternative and get_step_target(other) == get_step_target(step):
+                _, other_values = _get_message(sender, other, index)
+                yield from (name for name in values if values[name] != other_values.get(name))
 
 
 def _resolve_step(reference: StepReference, index: ModelIndex) -> tuple[Operation, Step]:
@@ -140,10 +164,13 @@ def _can_vary(flow: DataFlow, expression: Expression, varying_fields: set[str]) 
 def _iter_repeated_steps(
     receiver: Operation, varying_fields: set[str], index: ModelIndex
 ) -> Iterator[Step]:
-    """Yield the steps with work, except the calls that a provider deduplicates across inputs."""
+    """Yield the sends and the work, except the calls that a provider deduplicates across inputs."""
     flow = DataFlow(receiver)
     keeps_identity = varying_fields.isdisjoint(receiver.input.identity)
-    for step in filter(is_marked_as_work, iter_written_steps(flow.steps)):
+    for step in iter_written_steps(flow.steps):
+        has_receiver = _creates_input(step) and list_receivers(receiver, step, index)
+        if not (is_marked_as_work(step) or has_receiver):
+            continue
         # The checks of the receiver cover a repeat in which all that `step` reads is equal.
         expressions = (e for s in (step, *flow.list_dependencies(step)) for e in get_expressions(s))
         if keeps_identity and varying_fields.isdisjoint(flow.collect_fields(expressions)):
@@ -174,9 +201,13 @@ def _describe_steps(
     varying_references = {("", field) for field in varying_fields}
     tables = index.profiles[get_service_name(receiver.name)].service.tables
     definition_finder = DefinitionFinder(receiver, tables, index.model.externals)
-    signatures = {s.index: s for s in list_signatures(receiver, flow.steps, is_marked_as_work)}
+    indexes = {step.index for step in (*steps, *filter(is_marked_as_work, flow.steps))}
+    signatures = {
+        each.index: each
+        for each in list_signatures(receiver, flow.steps, lambda step: step.index in indexes)
+    }
     subject_counts = Counter(signature.subject for signature in signatures.values())
-    for step in steps:
+    for step in (each for each in steps if each.index in signatures):
         signature = signatures[step.index]
         has_siblings = subject_counts[signature.subject] > 1
         named = {
@@ -186,7 +217,8 @@ def _describe_steps(
         }
         # A send that nothing protects repeats already, whatever an edit does to it. Beside others
         # on its target, it could be taken for one that the edit breaks.
-        can_absorb = bool(named) or isinstance(step, Write) or has_siblings
+        is_protected = named or flow.list_conditions(step)
+        can_absorb = is_protected or isinstance(step, Write) or has_siblings
         definitions = definition_finder.list_all_digests(step) if can_absorb else ()
         target = get_declaration_key(get_service_name(receiver.name), step), ""
         named.add(NamedDigest(compute_short_digest(type(step).__name__), (target,)))

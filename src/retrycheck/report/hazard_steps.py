@@ -14,7 +14,7 @@ from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Call, Publish, Return, Step, Write, get_step_target
 from retrycheck.plan.blockers import Blocker
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
-from retrycheck.plan.footprints import get_key
+from retrycheck.plan.footprints import get_key, get_output_channel, is_send
 from retrycheck.plan.index import ModelIndex
 from retrycheck.plan.planner import ServicePlan
 from retrycheck.report.exposed_steps import list_receivers
@@ -80,8 +80,23 @@ def _iter_related_roles(role: HazardRole, index: ModelIndex) -> Iterator[HazardR
         sender = profile.service.operations[role.operation]
         for channel, steps in profile.footprints[role.operation].sends.items():
             if channel.name == role.target:
-                for receiver in list_receivers(sender, steps[0], index):
+                for receiver in _list_identity_receivers(sender, steps[0], index):
                     yield HazardRole(receiver.name, "receiver", "")
+
+
+def _list_identity_receivers(sender: Operation, send: Step, index: ModelIndex) -> list[Operation]:
+    """Return the receivers of `send`, and those to which they pass on their whole identity."""
+    receivers = list_receivers(sender, send, index)
+    names = {each.name for each in receivers}
+    for receiver in receivers:
+        flow = index.profiles[get_service_name(receiver.name)].get_data_flow(receiver.name)
+        for step in filter(is_send, flow.steps):
+            identity = index.relations.get_message(get_output_channel(step)).identity
+            if flow.collect_fields(step.values[n] for n in identity) >= {*receiver.input.identity}:
+                added = [r for r in list_receivers(receiver, step, index) if r.name not in names]
+                names.update(each.name for each in added)
+                receivers += added
+    return receivers
 
 
 def list_hazard_digests(
