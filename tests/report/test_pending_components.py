@@ -100,3 +100,30 @@ def test_page_shows_the_regression_of_the_gate():
         render_project("api"), render_project(), pending_components={"mail": PendingNames()}
     )
     assert b"1 regression against the base" in page
+
+
+def test_scan_follows_an_alias():
+    text = "x-providers: &providers\n  psp: {idempotency: none}\nexternals: *providers\n"
+    assert "psp" in scan_names([text]).subjects
+
+
+def test_word_in_a_pending_declaration_is_not_the_name_of_a_service():
+    names = scan_names(["externals:\n  smtp: {description: Sends mail}\nservices: {}"])
+    settings = ViewSettings(pending_components={"new": names})
+    view = create_view(render_project("mail"), render_project(), settings)
+    assert not view.comparison.regressions
+
+
+@pytest.mark.parametrize(("topic", "expected_ids"), [("placed", ["orders.run"]), ("other", [])])
+def test_gate_reports_a_fact_that_only_a_pending_subscriber_reads(topic, expected_ids):
+    def render_publisher(ordering):
+        document = {
+            "topics": {"placed": MESSAGE},
+            "services": {"orders": {"operations": {"run": OPERATIONS["orders"]}}},
+            "runtime": {"topics": {"placed": {"ordering": ordering}}},
+        }
+        return render_files({"orders/a.json": json.dumps(document).encode()})
+
+    settings = ViewSettings(pending_components={"new": scan_names([f"subscribe: {topic}"])})
+    view = create_view(render_publisher("none"), render_publisher("total"), settings)
+    assert [change.id for change in view.comparison.regressions] == expected_ids

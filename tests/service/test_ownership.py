@@ -141,6 +141,14 @@ def test_opt_out_that_an_earlier_release_admitted_passes_no_double_charge(sqlite
     with contextlib.closing(Store(sqlite_deployment.store_url)) as store:
         store.query("UPDATE components SET project_scope_at = NULL")
         assert admin.wait_for_error(admin.submit("dispatch", f"{TOPIC}{SUBSCRIBER}#")["id"]) is None
+        store.query("UPDATE components SET publisher = 'former' WHERE name = 'mail'")
+        sqlite_deployment.create_token("former", "--scope=publish:shop/*")
+        store.query(
+            "UPDATE tokens SET revoked_at = created_at, created_at = 0 WHERE submitter = 'former'"
+        )
+        assert (
+            admin.wait_for_error(admin.submit("dispatch", f"{TOPIC}{SUBSCRIBER}##")["id"]) is None
+        )
         store.query("UPDATE components SET publisher = 'mail' WHERE name = 'mail'")
     error = admin.wait_for_error(admin.submit("dispatch", TOPIC + DUPLICATING_SUBSCRIBER)["id"])
     assert ("mail/model.yaml:1:" in error, "must be published again" in error) == (True, True)

@@ -23,11 +23,20 @@ from retrycheck.schema.summaries import Declaration, OperationSummary, ServiceSu
 from retrycheck.schema.values import Value
 
 
+def map_topic_facts(index: ModelIndex) -> dict[str, list[Fact]]:
+    """Return the facts of each topic that has any, even if no check reads them."""
+    facts: dict[str, list[Fact]] = {}
+    for path in sorted(path for path in index.model.facts if path[0] == "topics"):
+        facts.setdefault(path[1], []).append(Fact(path, index.model.facts[path]))
+    return facts
+
+
 def compute_model_digests(index: ModelIndex) -> dict[str, str]:
     model = index.model
     declarations = {
         **{f"topic {name}": topic for name, topic in model.topics.items()},
         **{f"publishers of {name}": index.topic_sources[name] for name in model.topics},
+        **{f"facts of {name}": facts for name, facts in map_topic_facts(index).items()},
         **{f"external {name}": external for name, external in model.externals.items()},
     }
     return _compute_digests(declarations)

@@ -16,6 +16,7 @@ _NAME = re.compile(_TOKEN, re.ASCII)
 _OCCURRENCE = re.compile(
     rf"""(?:(subscribe|publish|call){_SEPARATOR}[ \t]*+["']?)?({_TOKEN})({_SEPARATOR})?""", re.ASCII
 )
+_ALIAS = re.compile(r"\*\w")
 # The escapes of JSON and YAML that can stand for a character of a token.
 _ESCAPE = re.compile(r"\\(?:/|(?:x|u00|U000000)([0-9a-fA-F]{2}))")
 
@@ -53,9 +54,16 @@ def _decode_escapes(text: str) -> str:
 
 
 def _scan_sections(texts: Iterable[str], key: str) -> frozenset[str]:
-    """A top-level section in block style ends at the next such key, and any other with its file."""
+    """A top-level section in block style ends at the next such key, and any other with its file.
+
+    An alias in a section can stand for any part of its file.
+    """
     pattern = rf"(?ms)^{key}{_SEPARATOR}.*?(?=^\w|\Z)|{key}{_SEPARATOR}.*"
-    sections = (section for text in texts for section in re.findall(pattern, text))
+    sections = (
+        text if _ALIAS.search(section) else section
+        for text in texts
+        for section in re.findall(pattern, text)
+    )
     return frozenset(match[0] for section in sections for match in _NAME.finditer(section))
 
 

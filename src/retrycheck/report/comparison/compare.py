@@ -26,7 +26,10 @@ from retrycheck.report.comparison.issues import (
     list_base_issues,
     list_resolved_issues,
 )
-from retrycheck.report.comparison.pending import iter_pending_dependencies
+from retrycheck.report.comparison.pending import (
+    collect_reordered_publishers,
+    iter_pending_dependencies,
+)
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.weakening import WeakeningFinder
 from retrycheck.report.reading import (
@@ -252,7 +255,10 @@ class _Comparer:
 
     def _iter_pending_dependencies(self) -> Iterator[tuple[str, str]]:
         names = self._renames.new if self._pending_components else ()
-        if edited := list(filter(self._causes.is_edited, names)):
+        edited = list(filter(self._causes.is_edited, names))
+        if self._pending_components:
+            edited += sorted(collect_reordered_publishers(self._base, self._report) - {*edited})
+        if edited:
             yield from iter_pending_dependencies(self._report, edited, self._pending_components)
 
     def _iter_declaration_weakenings(self) -> Iterator[Change]:

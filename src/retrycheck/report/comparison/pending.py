@@ -50,6 +50,24 @@ def iter_pending_dependencies(
                 yield name, text
 
 
+def collect_reordered_publishers(base: LazyReport, report: LazyReport) -> set[str]:
+    """Return the publishers of each topic whose facts differ. Only a subscriber reads those."""
+    topics = {
+        f"topic {key.removeprefix('facts of ')}"
+        for key, _ in base.digests.items() ^ report.digests.items()
+        if key.startswith("facts of ") and not report.header.has_model_of(base.header)
+    }
+    if not topics:
+        return set()
+    report = report.get_whole_report()
+    return {
+        name
+        for service in report.list_services(report.encoded_services)
+        for name, operation in service.operations.items()
+        if not topics.isdisjoint(operation.targets[1:])
+    }
+
+
 def _select_keys(keys: Iterable[str], tokens: frozenset[str]) -> list[str]:
     return [key for key in keys if may_contain_name(tokens, key.partition(" ")[2])]
 
@@ -60,7 +78,7 @@ def _uses_declaration(report: LazyReport, name: str, component: str, names: Pend
     (service,) = report.list_services([service_name])
     targets = service.operations[name].targets
     declarations = filter(None, map(report.get_declaration, targets))
-    subjects = [name, service_name]
+    subjects = [name, service_name] if "services" in names.subjects else [name]
     subjects += (k.partition(" ")[2] for k in targets if k.startswith(("topic ", "external ")))
     subjects += (str(f.value) for f in service.facts if f.path == ("operations", name, "pool"))
     return any(_is_in_component(each.location, component) for each in declarations) or any(

@@ -85,21 +85,23 @@ def get_project_scopes(
     """Return whether each component was published with the scope of its whole project.
 
     A pending publication without that scope does not take it from the files in the head.
-    Earlier releases did not record that, so a valid token of the publisher counts too.
+    Earlier releases did not record that, so a token of the publisher counts too, if it is valid
+    now or was at the publication.
     """
     rows = transaction.query_keys(
-        "SELECT project, name, publisher, project_scope_at = published_at "
+        "SELECT project, name, publisher, published_at, project_scope_at = published_at "
         "OR (error IS NOT NULL AND project_scope_at IS NOT NULL) "
         "FROM components WHERE project IN {keys}",
         projects,
     )
-    tokens = [
-        t for t in list_tokens(transaction).values() if t.revoked_at is None and not t.is_expired
-    ]
-    publishers = {p: {t.submitter for t in tokens if t.can_publish(p, "*")} for p in projects}
+    tokens, now = list_tokens(transaction).values(), time.time()
+    project_tokens = {p: [t for t in tokens if t.can_publish(p, "*")] for p in projects}
     scopes: dict[str, dict[str, bool]] = {project: {} for project in projects}
-    for project, name, publisher, has_project_scope in rows:
-        scopes[project][name] = bool(has_project_scope) or publisher in publishers[project]
+    for project, name, publisher, published_at, has_project_scope in rows:
+        scopes[project][name] = bool(has_project_scope) or any(
+            token.submitter == publisher and any(map(token.is_valid_at, (published_at, now)))
+            for token in project_tokens[project]
+        )
     return scopes
 
 

@@ -35,6 +35,10 @@ class TokenRecord(NamedTuple):
     def is_expired(self) -> bool:
         return self.expires_at is not None and time.time() >= self.expires_at
 
+    def is_valid_at(self, timestamp: float) -> bool:
+        ends = (end for end in (self.revoked_at, self.expires_at) if end is not None)
+        return self.created_at <= timestamp and all(timestamp < end for end in ends)
+
     @property
     def can_submit(self) -> bool:
         return any(s == SUBMIT_SCOPE or s.startswith(PUBLISH_PREFIX) for s in self.scopes)
