@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator, Mapping
 from msgspec.structs import astuple
 
 from retrycheck.model.declarations import External, Operation, Table
-from retrycheck.model.expressions import Expired, iter_nodes
+from retrycheck.model.expressions import Constant, Expired, Expression, iter_nodes
 from retrycheck.model.steps import (
     Fail,
     If,
@@ -25,6 +25,7 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.plan.footprints import is_send
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import ReferenceResolver, get_declaration_key, get_input_key
@@ -173,12 +174,20 @@ class DefinitionFinder:
         has_where = getattr(step, "where", None) is not None
         kind = type(step).__name__, options, has_where, isinstance(step, If) and exits
         yield NamedDigest(compute_short_digest(kind), ((key, ""),) if key else ())
-        for role, name, expression in iter_roles(step):
+        for role, name, expression in _list_roles(step):
             field = "" if key.startswith("external ") else name
             target = ((key.replace("operation ", "request ", 1), field),) if key else ()
             digest = compute_short_digest((kind, role, erase_identifiers(expression)))
             yield NamedDigest(digest, (*target, *resolver.list_references(step, [expression])))
 
 
+def _list_roles(step: Step) -> list[tuple[str, str, Expression]]:
+    """A message has `null` for each optional field that its send omits, so that does not count."""
+    omitted = ("values", Constant(None)) if is_send(step) else None
+    return [
+        (role, name, value) for role, name, value in iter_roles(step) if (role, value) != omitted
+    ]
+
+
 def _count_expressions(step: Step) -> NamedDigest:
-    return NamedDigest(f"{type(step).__name__} {len(get_expressions(step))}")
+    return NamedDigest(f"{type(step).__name__} {len(_list_roles(step))}")

@@ -1,7 +1,7 @@
 """Finds the work that an edit puts under an opt-out or the mark of a table that the base has."""
 
 import operator
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from retrycheck.report.comparison.renames import Renames
@@ -40,14 +40,68 @@ def iter_lowered_work(
     new = renames.new[name]
     if (old := renames.old.get(renames.operations.get(name, ""))) and old.shape == new.shape:
         return
-    level = _get_level(report, name)
-    if level in (None, "guaranteed") or (level == "resumable" and f"request {name}" in new.targets):
+    if not _is_below_default(level := _get_level(report, name), name, new):
         return
     old_counts, counts = _count_work(renames, name)
     for other, old_name in renames.operations.items():
         moved_keys = (counts - old_counts) & operator.sub(*_count_work(renames, other))
         if moved_keys and _get_level(base, old_name) not in (None, level):
             yield f"work on {min(moved_keys)} moved from {other}, and its level is now {level}"
+
+
+def iter_rerouted_work(report: LazyReport, renames: Renames, name: str) -> Iterator[str]:
+    """Yield a phrase if work that had another input now waits for a send that may be lost."""
+    new, old = renames.new[name], renames.old.get(renames.operations.get(name, ""))
+    gained = -_count_work_change(renames, name) if not old or old.shape != new.shape else Counter()
+    sources = [
+        other
+        for other in renames.operations
+        if gained and gained & _count_work_change(renames, other)
+    ]
+    old_keys = [
+        renames.new_keys.get(key, key)
+        for each in (*sources, *[name] * bool(old))
+        for key in renames.old[renames.operations[each]].targets[:1]
+    ]
+    for key in sorted(set(old_keys) - set(new.targets[:1])):
+        whole_report = report.get_whole_report()
+        senders = _collect_lossy_senders(whole_report, new.targets[0])
+        if added := senders - _collect_lossy_senders(whole_report, key):
+            yield f"work moved from {key} behind {min(added)}, which is not required to send"
+
+
+def _count_work_change(renames: Renames, name: str) -> Counter[str]:
+    """Count the steps that `name` has lost on each target. A gained step counts as -1."""
+    old_counts, counts = _count_work(renames, name)
+    old_counts.subtract(counts)
+    return old_counts
+
+
+def _collect_lossy_senders(report: LazyReport, input_key: str) -> set[str]:
+    """Return the operations that lead to `input_key`, and whose level or marks excuse a loss."""
+    senders = defaultdict[str, dict[str, OperationSummary]](dict)
+    for service in report.list_services(report.encoded_services):
+        for name, operation in service.operations.items():
+            for key in operation.targets[1:]:
+                senders[key][name] = operation
+    keys, names = [input_key], set[str]()
+    for key in keys:
+        for name, sender in senders.pop(key.replace("request ", "operation ", 1), {}).items():
+            keys += sender.targets[:1]
+            if (
+                "recoverability" in sender.opt_outs
+                or _is_below_default(_get_level(report, name), name, sender)
+                or any(
+                    m.kind == "abandoned" or m.target == key.partition(" ")[2] for m in sender.marks
+                )
+            ):
+                names.add(name)
+    return names
+
+
+def _is_below_default(level: str | None, name: str, operation: OperationSummary) -> bool:
+    is_request = not {f"request {name}", f"operation {name}"}.isdisjoint(operation.targets[:1])
+    return level not in (None, "guaranteed") and not (level == "resumable" and is_request)
 
 
 def _get_level(report: LazyReport, name: str) -> str | None:

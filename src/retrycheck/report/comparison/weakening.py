@@ -9,7 +9,11 @@ from functools import partial
 
 from msgspec.structs import asdict, replace
 
-from retrycheck.report.comparison.exempt_work import iter_exempt_work, iter_lowered_work
+from retrycheck.report.comparison.exempt_work import (
+    iter_exempt_work,
+    iter_lowered_work,
+    iter_rerouted_work,
+)
 from retrycheck.report.comparison.field_renames import get_field_types, list_replaced_fields
 from retrycheck.report.comparison.fields import Members, list_predecessors
 from retrycheck.report.comparison.hidden_steps import (
@@ -132,6 +136,7 @@ class WeakeningFinder:
             texts += dict.fromkeys(self._iter_hidden_blocking_steps(old_name, name))
             texts += iter_exempt_work(self._report, self._renames, name)
         texts += iter_lowered_work(self._base, self._report, self._renames, name)
+        texts += iter_rerouted_work(self._report, self._renames, name)
         if old_name and new.merging_key is not None:
             obligation = self._base.find_obligations(old_name).get(f"{old_name}/idempotency")
             old_key = obligation.requirement.key if obligation else old.merging_key or old.identity
