@@ -42,6 +42,7 @@ _DATA_MODULES = (
     "retrycheck.pipeline.run",
     "retrycheck.pipeline.outages",
     "retrycheck.report.build",
+    "retrycheck.report.hazard_steps",
     "retrycheck.report.totals",
 )
 
