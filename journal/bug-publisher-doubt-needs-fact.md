@@ -9,7 +9,7 @@
   first seed, because its first message can only come from outside the model.
 - **Wrong guess.** That exception was the first fix. It passed the first seed and left the cause.
 - **Cost.** Such a counterexample is unknown until the subscriber declares `early_inputs: possible`, which its reason says.
-- **Left.** A doubt judges only the first counterexample of a finding, and facts can change which one is first. No seed has shown that.
-  It can only exchange unknown and disproven.
+- **Left.** A doubt judges only the first counterexample of a finding, and facts can change which one is first. Seed 14000773 shows that
+  for a callee's table, and is an expected failure. It can only exchange unknown and disproven. A fix needs a search for an undoubted trace, and was not tried.
 - **Tests.** `without_fact.yaml` in `tests/bugs/false_alarms/false_alarm_job_before_publish`, and `own_publisher_bug.yaml` in
   `tests/bugs/scenarios/fact_removal_disproves`. Both fail on 9bff5e5.

@@ -146,3 +146,16 @@ The others did not, for lack of time. No timeout was examined.
 
 - A difference of 11 in a count of 1,907 states was a wrong proof of a handler of three steps. No smaller sample had met it.
 - The three other failures were in `plan/doubts.py`, which changes a verdict after the engines have agreed.
+
+A third run, of 47471ea from 14,000,000, had 18 minutes. It lacks the later changes of the hazards.
+
+| Tests | Seeds | Timeouts | Failures |
+|---|---|---|---|
+| kernel; solver | 385; 430 | 2; 0 | none |
+| rules; on staged handlers | 2,000; 1,383 | 0 | none |
+| partitioned leaves; the kernel's transitions | 1,781; 2,000 | 2; 0 | none |
+| mutants | 895 | 0 | [14000299](bug-result-field-of-one-subscriber.md); 14000244 |
+| unfiltered models: fixpoint; rules; fewer facts | 685; 865; 830 | 0 | [14000690](bug-result-field-of-one-subscriber.md); [14000773](bug-publisher-doubt-needs-fact.md) |
+
+14000244 and 14000773 still fail. In the first, `stable-result` proves a handler that deletes the row of a `fresh()` key and then sends that key. The search lets
+another input carry such a key, and says unknown. By reading, the proof holds, as no step names a row by an input's field. No fix was tried.

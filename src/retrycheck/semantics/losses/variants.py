@@ -31,6 +31,7 @@ from retrycheck.semantics.bounds.call_results import (
     list_consumers,
     list_result_members,
 )
+from retrycheck.semantics.bounds.generated_keys import add_input_fields
 from retrycheck.semantics.losses.fixed_paths import has_fixed_result
 from retrycheck.semantics.losses.paths import (
     TRUE,
@@ -88,7 +89,9 @@ def fix_peer_results(slice_: Slice) -> Slice | None:
         if isinstance(step, Call) and step.index in dict(members[operation.name])
     )
     variant = _fix_call_results(slice_) if is_exact else None
-    return variant.slice if variant and variant.slice.operation == slice_.operation else None
+    if variant is None or variant.slice.operation.steps != slice_.operation.steps:
+        return None
+    return variant.slice
 
 
 def _fix_call_results(slice_: Slice) -> Variant | None:
@@ -98,6 +101,7 @@ def _fix_call_results(slice_: Slice) -> Variant | None:
     if not any(results.values()):
         return None
     replaced = {}
+    fields: dict[str, dict[str, FieldType]] = {}
     for operation in operations:
         message = operation.input
         values: dict[Expression, Expression] = {}
@@ -108,12 +112,12 @@ def _fix_call_results(slice_: Slice) -> Variant | None:
             values = {m: InputField(n) for m, _, _ in results[operation.name] for n in strings}
         else:
             values = {member: InputField(name) for member, name, _ in results[operation.name]}
-            fields = {name: type_ for _, name, type_ in results[operation.name]}
-            message = replace(message, fields=message.fields | fields)
+            fields[operation.name] = {name: type_ for _, name, type_ in results[operation.name]}
         steps = substitute_variables(operation.steps, values)
-        replaced[operation.name] = replace(operation, input=message, steps=steps)
+        replaced[operation.name] = replace(operation, steps=steps)
+    extended = add_input_fields([replaced[name] for name in fields], fields)
     return Variant(
-        _replace_operations(slice_, replaced),
+        _replace_operations(slice_, replaced | {each.name: each for each in extended}),
         "If each call returns the same values in every attempt, this may happen: {}. To see the "
         "execution and its fix, take those values from fields of the input.",
     )
