@@ -4,7 +4,7 @@
 - **Symptom.** The failure of a first payment attempt arrived after the success of the second, and marked the order as unpaid. All three default requirements were proven.
 - **Cause.** Blind writes do not race, and the baseline runs both orders.
 - **Fix.** `plan/hazards/overtaken_messages.py` makes `race_freedom` unknown, unless facts order the messages.
-- **Cost.** No other model of the tests or of the testers changed, and no operation of the company of seed 4217.
+- **Cost.** No other model of the tests or of the independent tests changed, and no operation of the company of seed 4217.
 - **Test.** `tests/bugs/lost_work/older_message_sets_status`.
 
 ## Other designs of that test

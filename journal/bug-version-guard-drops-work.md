@@ -9,3 +9,5 @@
 - **False alarms.** The same test had three correct designs unknown: a row's own version counter, a tombstone with `deleted_by`, and a status that branches choose. The first two are told apart only by the names of their columns.
 - **Third test.** `input.version >= row.last + 1` passed for a test of a gap, and a caller that treats `duplicate` as `ok` for one that notices the skip. Both are fixed.
 - **Under `ordering`.** The exemption is gone: it proved real losses. On the company of seed 4217, 30 more operations have the hazard, of which 25 had been proven. Each adds a field to a total behind its guard, so the generator's label was wrong. A further test for calls that send an amount was built and removed: the search already reported all five forms that were tried, since a fault separates the call from the write.
+- **The share of unknowns.** With all new guards, 450 of the 8,793 obligations of that company were unknown at 53480a41 (5.12%), above the target of 5%. Exempting an increment whose condition has a further field was built, and proved 19 of them again. It was discarded, since those are wrong proofs.
+- **Messages.** A model's review found a toll that is published behind such a guard, in one transaction with its write. A message with an `int` field and none of the stored state now counts. One that also has such state is a change event, which a late input rightly omits, so `toll_in_change_event_bug` stays an expected failure.

@@ -1,6 +1,7 @@
 """Random fragments of a handler: validation, secondary writes, publishes and calls.
 
-The fragments are correct in any combination. Secondary writes run in the deduplicated
+The fragments are correct in any combination, except that a version guard makes a late input lose
+the amount of a fragment behind it. Secondary writes run in the deduplicated
 transaction. Calls and direct publishes take their values from the input alone, so that a retry
 repeats them exactly.
 """
