@@ -4,7 +4,9 @@ import asyncio
 import base64
 import contextlib
 import os
+import sys
 import time
+from pathlib import Path
 
 import msgspec
 import psutil
@@ -121,6 +123,20 @@ def test_deposed_primary_cannot_take_the_key_that_its_successor_has_lost():
         assert store.wait_until_caught_up() != leader
         writer.wait_for_commits()
         assert writer.find_lost_numbers() == set()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="both other nodes keep their fences")
+def test_store_gets_a_leader_if_the_candidate_dies_after_it_has_closed_the_timeline():
+    store = ReplicatedStore()
+    store.command = (sys.executable, Path(__file__).with_name("stalled_candidate.py"))
+    with store:
+        leader = store.wait_until_caught_up()
+        store.pause(leader)
+        (marker,) = wait_until(lambda: list(store.path.glob("candidate.*")))
+        store.kill(int(marker.suffix[1:]))
+        store.resume(leader)
+        store.wait_for_statuses(lambda nodes: leader in nodes and not nodes[leader].is_primary)
+        store.wait_for_statuses(lambda nodes: any(s.is_primary for s in nodes.values()), 40)
 
 
 def create_status(timeline=1, is_primary=False, **fields):
