@@ -8,7 +8,7 @@ A model that had written none of them compared each replacement with the test be
 | 86cfd18: no case with a poller is searched without reductions | 14 cases were still left out | Each is compared with the plain search on sampled scenarios at smaller bounds |
 | 3bce8e7, and later 69e6661: the solver's scenarios have some tables empty | Weaker, and not replaced. Only the comparison with `ExecutionFormula` needs that | The drawn rows are compared with the solver's proof again |
 | The database test excused five kinds of outcome | Those excuses are gone. But every serializable MySQL transaction with an append was compared as `read_committed` | That happens only if deferring the statements changes the order of appends. An expected failure shows that outcome |
-| 9c0de66: the slow link went from 150,000 to 40,000 bytes a second | The faster link has its limit of twice the time again. Its exclusion is no longer asserted. That is accepted, as the link delays the search too little to count as slow | None. The expected failure at 80,000 stays |
+| 9c0de66: the slow link went from 150,000 to 40,000 bytes a second | The faster link has its limit of twice the time again. Its exclusion is no longer asserted. That is accepted, as the link delays the search too little to count as slow | None. At 80,000, seed 0 now passes, and seed 2 is the expected failure |
 | The churn test exceeded three times the undisturbed time on other seeds | Seeds 3 to 39 take at most 2.41 times on both grids, with no restart | None |
 
 The original pipeline test also asserted that no random model reaches a limit of the product. That does not hold, and is a known issue.

@@ -3,7 +3,6 @@
 import asyncio
 import base64
 import contextlib
-import os
 import sys
 import time
 from pathlib import Path
@@ -25,14 +24,11 @@ from tests.support.replicated_store import (
 )
 from tests.support.store_network import SERVERS, ProxiedStore
 
-NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="only root can create network namespaces")
-
 
 def count_restarts(store):
     return [store.read_log(index).count("restarting: ") for index in INDEXES]
 
 
-@NEEDS_ROOT
 def test_leader_that_is_cut_from_a_standby_is_replaced_once_the_servers_lose_it():
     with ProxiedStore() as store, Writer(store.url) as writer:
         leader = wait_for_etcd_leadership(store)
@@ -51,7 +47,6 @@ def test_leader_that_is_cut_from_a_standby_is_replaced_once_the_servers_lose_it(
 
 # A status request times out at the second latency, and a read of etcd at both.
 @pytest.mark.parametrize("delay_seconds", [0.8, 1.1])
-@NEEDS_ROOT
 def test_leader_with_a_high_latency_is_replaced_and_no_standby_restarts(delay_seconds):
     with ProxiedStore() as store, Writer(store.url) as writer:
         leader = wait_for_etcd_leadership(store)

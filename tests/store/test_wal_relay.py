@@ -126,8 +126,8 @@ def test_one_query_covers_many_reused_pages(store, monkeypatch):
     assert observe.call_count == 3
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root runs PostgreSQL as another user")
 def test_relay_admits_only_the_account_of_postgres(store):
+    assert os.geteuid() == 0, "only root runs PostgreSQL as another user"
     standby = (store.wait_until_caught_up() + 1) % len(INDEXES)
     parameters = conninfo_to_dict(query_node(store, standby, "SHOW primary_conninfo"))
     with pytest.raises(psycopg.OperationalError, match="closed the connection"):

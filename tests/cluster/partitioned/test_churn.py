@@ -123,10 +123,17 @@ def test_a_slow_machine_is_excluded_and_reported(resource):
     assert simulation.statistics["slow_machine"] == 1
 
 
-@pytest.mark.parametrize("bytes_per_second", [150_000, 80_000])
-def test_a_moderately_slow_link_at_most_doubles_the_time(monkeypatch, bytes_per_second):
+@pytest.mark.parametrize(
+    ("bytes_per_second", "seed"),
+    [
+        (150_000, 0),
+        (80_000, 0),
+        pytest.param(80_000, 2, marks=pytest.mark.xfail(strict=True, reason="excluded too late")),
+    ],
+)
+def test_a_moderately_slow_link_at_most_doubles_the_time(monkeypatch, bytes_per_second, seed):
     monkeypatch.setattr(simulated_faults, "SLOW_LINK_RATE", bytes_per_second)
-    simulation = create_simulation(0)
+    simulation = create_simulation(seed)
     simulation.run_until(lambda: simulation.stored_checkpoint.partitions)
     simulation.faults.slow_machine_id = "machine-3"
     finish_search(simulation, max_factor=2)
