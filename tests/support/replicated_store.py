@@ -53,6 +53,13 @@ def signal_process_tree(pid, signal_number):
             break
 
 
+def remove_shared_memory(data_path):
+    """A killed postmaster leaves a System V segment, of which a machine has only 4096."""
+    with contextlib.suppress(FileNotFoundError, IndexError):
+        segment_id = (data_path / "postmaster.pid").read_text().splitlines()[6].split()[1]
+        subprocess.run(["ipcrm", "--shmem-id", segment_id], capture_output=True, check=False)
+
+
 class ReplicatedStore:
     """Entering creates the store and waits for all nodes, unless `is_started` is false."""
 
@@ -119,6 +126,7 @@ class ReplicatedStore:
             process = self.processes.pop(index)
             kill_process_tree(process.pid)
             process.wait()
+            remove_shared_memory(self.get_path(index) / "state/postgres")
 
     def pause(self, *indexes):
         for index in indexes:
