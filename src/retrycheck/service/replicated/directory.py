@@ -1,6 +1,7 @@
 """The data directory of a store node."""
 
 import contextlib
+import errno
 import fcntl
 import logging
 import os
@@ -98,9 +99,13 @@ class NodeDirectory:
         That file has no checksum and never changes, and a promotion copies it to every node.
         """
         name, content, copy = f"{timeline:08X}.history", b"", b""
-        with contextlib.suppress(OSError):
+        try:
             content = (self.data_path / "pg_wal" / name).read_bytes()
-        with contextlib.suppress(FileNotFoundError):
+        except OSError as error:
+            if error.errno not in (errno.ENOENT, errno.EIO):
+                # A lack of descriptors or memory says nothing about the file.
+                return True
+        with contextlib.suppress(OSError):
             copy = self.history_path.read_bytes()
         copied_name, _, copied_content = copy.partition(b"\n")
         has_copy = copied_name == name.encode()

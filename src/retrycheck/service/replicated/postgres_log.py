@@ -25,7 +25,10 @@ _DIVERGENCE = re.compile(rb"requested timeline \d+ (is not a child|does not cont
 _EXTERNAL_STATES = (b"08", b"40", b"53", b"57", b"F0001")
 # An I/O error, and an internal one. Any client can cause the others, as with a rejected login.
 _INTERNAL_STATES = (b"58", b"XX")
-_EXTERNAL_MESSAGE = re.compile(rb"TCP/IP sockets|shared memory|semaphore|could not fork")
+_EXTERNAL_MESSAGE = re.compile(
+    rb"TCP/IP sockets|shared memory|semaphore|could not fork|Cannot allocate memory"
+    rb"|No space left|quota exceeded|File too large|Read-only file system|Too many open files"
+)
 
 
 class PostgresLog:
