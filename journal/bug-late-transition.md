@@ -6,7 +6,7 @@
 - **Fix.** `plan/hazards/late_transitions.py`. Two neighbors stay proven, as a serial order has the same result: a test and a call without any later write, and a charge without a test before an update that misses. `required` on that update finds the second.
 - **Test.** `tests/bugs/races/late_transition`.
 
-## Second round
+## Further variants
 
 - **Found by.** An independent test of the verdicts, by a model.
 - **Symptom.** Nine variants were proven: the work or the write in a callee, a deleted job, a claim that the cancellation ignores, no test before the call, a shipment whose status only a later event sets, and three sagas that drop the reply after a timeout or a cancellation.

@@ -6,7 +6,7 @@
 - **Fix.** `plan/hazards/unjudged_reads.py`. Pairing the question with every later write was built first: the search already finds those races, and it made their repair by compare-and-set unknown. A job that reads the shared row stays proven. Its steps are those of the correct pattern in which an event names a row and its subscriber forwards the latest state, so no guard for it was built.
 - **Test.** `tests/bugs/races/unjudged_read`, `shared_row_read_back`.
 
-## Second round: the reader is another operation
+## Further variants: the reader is another operation
 
 - **Found by.** Two independent tests of the verdicts, by models.
 - **Symptom.** A job paid the amount of a later request, and a callee paid the payee of a concurrent one.

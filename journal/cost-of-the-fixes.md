@@ -9,6 +9,7 @@
 | `9527f56` | 3 | 27, 24, 26; 63 to 65 s | 3.6 to 3.8 s | 82, 70, 74 s | 385 |
 | `29ac46e` | 3 | did not finish in about 340 s | | | |
 | `111c64e` | 1 | 80; 180 s | 9.3 s | 133 s | 396 |
+| `15371e4`, with the fix below and further analyses | 2 | 53, 63; 108, 132 s | 5.9, 7.0 s | 136, 133 s | 450 |
 
 `34d13c1` also did not finish seed 8871 at scale 0.25 in 130 s, or seeds 2 and 3 at scale 0.1 in 80 s. `c2c31f7` had a p50 of 0.47 s on the
 first of these, with 0.5 CPU-seconds in the planner, so its cost grows faster than the model.
