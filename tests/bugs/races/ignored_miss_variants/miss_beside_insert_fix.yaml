@@ -1,0 +1,42 @@
+# Corrects this bug: Two reservations are stored for the last unit.
+# expect shop.buy/race_freedom: proven
+services:
+  shop:
+    tables:
+      seen:
+        key: [order_id]
+        initial: absent
+        bookkeeping: true
+      stock:
+        key: [sku]
+        columns: {free: int}
+        initial: present
+      parcels:
+        key: [order_id]
+        initial: absent
+    operations:
+      buy:
+        request:
+          fields: {order_id: string, sku: string}
+          identity: [order_id]
+        steps:
+        - transaction:
+          - insert: seen
+            on_conflict: ignore
+            as: is_first
+            key: [input.order_id]
+          - if: is_first
+            then:
+            - update: stock
+              where: row.free > 0
+              set: {free: row.free - 1}
+              as: is_taken
+              key: [input.sku]
+            - if: is_taken
+              then:
+              - insert: parcels
+                on_conflict: ignore
+                key: [input.order_id]
+runtime:
+  operations:
+    shop.buy: {routing: round_robin}

@@ -1,0 +1,53 @@
+# Two shipment jobs are stored for the last unit.
+# expect shop.buy/race_freedom: not_proven
+# expected failure: the faulty design is proven
+externals:
+  carrier: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      seen:
+        key: [order_id]
+        initial: absent
+        bookkeeping: true
+      stock:
+        key: [sku]
+        columns: {free: int}
+        initial: present
+      jobs:
+        key: [order_id]
+        columns:
+          status: [new, running, done, failed]
+        initial: absent
+    operations:
+      buy:
+        request:
+          fields: {order_id: string, sku: string}
+          identity: [order_id]
+        steps:
+        - transaction:
+          - insert: seen
+            on_conflict: ignore
+            as: is_first
+            key: [input.order_id]
+          - if: is_first
+            then:
+            - update: stock
+              where: row.free > 0
+              set: {free: row.free - 1}
+              key: [input.sku]
+            - insert: jobs
+              values: {status: new}
+              on_conflict: ignore
+              key: [input.order_id]
+      run:
+        poll: {table: jobs, where: row.status == new}
+        steps:
+        - {call: carrier, key: input.order_id}
+        - update: jobs
+          set: {status: done}
+          key: [input.order_id]
+runtime:
+  operations:
+    shop.buy: {routing: round_robin}
+    shop.run: {routing: round_robin}

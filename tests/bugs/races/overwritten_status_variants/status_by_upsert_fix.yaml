@@ -1,0 +1,50 @@
+# Corrects this bug: An older failure that arrives last overwrites a success, by an upsert.
+# expect shop.record/race_freedom: proven
+topics:
+  hooks:
+    fields:
+      event_id: string
+      order_id: string
+      is_active: bool
+      status: [paid, cancelled]
+    identity: [event_id]
+services:
+  shop:
+    tables:
+      inbox:
+        key: [event_id]
+        initial: absent
+        bookkeeping: true
+      orders:
+        key: [order_id]
+        columns:
+          status: [new, paid, shipped, cancelled]
+        initial: {status: new}
+    operations:
+      record:
+        subscribe: hooks
+        steps:
+        - transaction:
+          - insert: inbox
+            on_conflict: ignore
+            as: is_first
+            key: [input.event_id]
+          - if: is_first
+            then:
+            - if: input.is_active
+              then:
+              - insert: orders
+                values: {status: paid}
+                on_conflict: update
+                key: [input.order_id]
+              else:
+              - insert: orders
+                values: {status: cancelled}
+                on_conflict: update
+                where: row.status == new
+                key: [input.order_id]
+runtime:
+  operations:
+    shop.record: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
+  topics:
+    hooks: {ordering: none}
