@@ -1,0 +1,37 @@
+# A cancellation overtakes its booking, and settles its input on not_found.
+# expected failure: the guard for early calls does not recognize this variant
+# expect returns.cancel/recoverability: not_proven
+topics:
+  paid:
+    fields: {order_id: string}
+    identity: [order_id]
+  cancelled:
+    fields: {order_id: string}
+    identity: [order_id]
+externals:
+  carrier:
+    idempotency: by_key
+    outcomes: [ok, not_found]
+    failed_outcomes: not_found
+services:
+  shop:
+    operations:
+      book:
+        subscribe: paid
+        steps:
+        - call: carrier
+          key: [book, input.order_id]
+          values: {action: book}
+  returns:
+    operations:
+      cancel:
+        subscribe: cancelled
+        steps:
+        - call: carrier
+          key: [cancel, input.order_id]
+          values: {action: cancel}
+          as: result
+runtime:
+  operations:
+    shop.book: {routing: round_robin, delivery: at_least_once}
+    returns.cancel: {routing: round_robin, delivery: at_least_once, early_inputs: possible}

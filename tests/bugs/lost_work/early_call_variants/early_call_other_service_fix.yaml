@@ -1,0 +1,40 @@
+# Corrects this bug: A cancellation overtakes its booking, and settles its input on not_found.
+# expect returns.cancel/recoverability: proven
+topics:
+  paid:
+    fields: {order_id: string}
+    identity: [order_id]
+  cancelled:
+    fields: {order_id: string}
+    identity: [order_id]
+externals:
+  carrier: {idempotency: by_key, transient_outcomes: not_found}
+services:
+  shop:
+    operations:
+      book:
+        subscribe: paid
+        steps:
+        - call: carrier
+          key: [book, input.order_id]
+          values: {action: book}
+          as: result
+        - if: result.outcome == not_found
+          then:
+          - {fail: retry_later}
+  returns:
+    operations:
+      cancel:
+        subscribe: cancelled
+        steps:
+        - call: carrier
+          key: [cancel, input.order_id]
+          values: {action: cancel}
+          as: result
+        - if: result.outcome == not_found
+          then:
+          - {fail: retry_later}
+runtime:
+  operations:
+    shop.book: {routing: round_robin, delivery: at_least_once}
+    returns.cancel: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
