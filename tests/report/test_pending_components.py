@@ -127,3 +127,34 @@ def test_gate_reports_a_fact_that_only_a_pending_subscriber_reads(topic, expecte
     settings = ViewSettings(pending_components={"new": scan_names([f"subscribe: {topic}"])})
     view = create_view(render_publisher("none"), render_publisher("total"), settings)
     assert [change.id for change in view.comparison.regressions] == expected_ids
+
+
+@pytest.mark.parametrize(
+    ("section", "name", "edited_facts", "expected_id"),
+    [
+        ("outboxes", "orders.events", {"ordering": "none"}, "orders.run"),
+        ("topics", "imported", {"ordering": "none"}, "topic imported"),
+        ("pools", "serial", {"concurrency": 8}, "pool serial"),
+    ],
+)
+def test_gate_reports_other_facts_of_a_pending_subscriber(section, name, edited_facts, expected_id):
+    steps = {"transaction": [{"publish": "placed", "outbox": "events", "values": VALUES}]}
+    document = {
+        "topics": {"placed": MESSAGE, "imported": MESSAGE},
+        "services": {"orders": {"operations": {"run": {"request": MESSAGE, "steps": steps}}}},
+        "runtime": {
+            "topics": {"placed": {"ordering": "total"}, "imported": {"ordering": "total"}},
+            "outboxes": {"orders.events": {"ordering": "preserved"}},
+            "pools": {"serial": {"concurrency": 1}},
+        },
+    }
+    base = render_files({"orders/a.json": json.dumps(document).encode()})
+    document["runtime"][section][name] = edited_facts
+    report = render_files({"orders/a.json": json.dumps(document).encode()})
+    reader = "subscribe: placed\nsubscribe: imported\nruntime: {operations: {a.b: {pool: serial}}}"
+    for text, expected_ids in ((reader, [expected_id]), ("subscribe: other", [])):
+        components = {"new": scan_names([text])}
+        view = create_view(report, base, ViewSettings(pending_components=components))
+        assert [change.id for change in view.comparison.regressions] == expected_ids
+        page = render_run_page(report, base, pending_components=components)
+        assert (b"1 regression against the base" in page) == bool(expected_ids)

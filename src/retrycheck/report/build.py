@@ -29,6 +29,7 @@ from retrycheck.report.summaries import (
     build_service_summary,
     compute_model_digests,
     describe_model_declarations,
+    map_pool_facts,
     map_topic_facts,
 )
 from retrycheck.report.totals import Totals, count_totals
@@ -154,7 +155,7 @@ class ReportBuilder:
         # Equal values can differ, as `true` equals 1, so the key is an encoding.
         model = loaded.model
         inputs = (model.topics, model.externals, index.topic_sources, loaded.declaration_locations)
-        key = msgspec.msgpack.encode((*inputs, map_topic_facts(index)))
+        key = msgspec.msgpack.encode((*inputs, map_topic_facts(index), map_pool_facts(index)))
         if self._middle_chunk is None or self._middle_chunk[0] != key:
             members = {
                 "digests": compute_model_digests(index),

@@ -13,6 +13,7 @@ from msgspec.structs import astuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Constant, Expired, Expression, InputField
+from retrycheck.model.facts import resolve_delivery
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.steps import (
     Call,
@@ -100,7 +101,9 @@ def map_exposed_steps(
     for (key, name), pairs in renewing_sends.items():
         if any(exposed[key].values()):
             senders, own_steps = zip(*(pairs[each] for each in sorted(pairs)), strict=True)
-            described = _describe_steps(senders[0], list(own_steps), set(), index, locations[name])
+            described = _describe_steps(
+                senders[0], list(own_steps), set(), index, locations[name], is_exempt_sender=True
+            )
             exposed[key][name] = (*exposed[key].get(name, ()), *described)
     return exposed
 
@@ -110,13 +113,21 @@ def _iter_branching_fields(
 ) -> Iterator[str]:
     """Yield the fields in which another attempt can differ, by taking another branch."""
     conditions = flow.list_conditions(step)
-    if flow.collect_uses(conditions) or Expired() in flow.iter_nodes(conditions):
+    if _can_change_between_attempts(flow, conditions):
         _, values = _get_message(sender, step, index)
         for other in filter(_creates_input, flow.steps):
-            is_alternative = type(other) is type(step) and not flow.can_both_run(step, other)
-            if is_alternative and get_step_target(other) == get_step_target(step):
+            if type(other) is not type(step) or get_step_target(other) != get_step_target(step):
+                continue
+            # The conditions of two consecutive `if` steps can exclude each other.
+            other_conditions = [c for c in flow.list_conditions(other) if c not in conditions]
+            may_exclude = _can_change_between_attempts(flow, other_conditions)
+            if may_exclude or not flow.can_both_run(step, other):
                 _, other_values = _get_message(sender, other, index)
                 yield from (name for name in values if values[name] != other_values.get(name))
+
+
+def _can_change_between_attempts(flow: DataFlow, conditions: Collection[Expression]) -> bool:
+    return bool(flow.collect_uses(conditions)) or Expired() in flow.iter_nodes(conditions)
 
 
 def _resolve_step(reference: StepReference, index: ModelIndex) -> tuple[Operation, Step]:
@@ -190,6 +201,8 @@ def _describe_steps(
     varying_fields: set[str],
     index: ModelIndex,
     locations: OperationLocations,
+    *,
+    is_exempt_sender: bool = False,
 ) -> tuple[FindingStep, ...]:
     """A protection that reads one of `varying_fields` does not hold across the inputs.
 
@@ -206,6 +219,7 @@ def _describe_steps(
         each.index: each
         for each in list_signatures(receiver, flow.steps, lambda step: step.index in indexes)
     }
+    delivery = resolve_delivery(index.model.facts, receiver.name, "may")
     subject_counts = Counter(signature.subject for signature in signatures.values())
     for step in (each for each in steps if each.index in signatures):
         signature = signatures[step.index]
@@ -216,8 +230,9 @@ def _describe_steps(
             if protection.named and varying_references.isdisjoint(protection.named.references)
         }
         # A send that nothing protects repeats already, whatever an edit does to it. Beside others
-        # on its target, it could be taken for one that the edit breaks.
-        is_protected = named or flow.list_conditions(step)
+        # on its target, it could be taken for one that the edit breaks. The values of an exempt
+        # send decide whether its identity varies, and whether a receiver filters it out.
+        is_protected = named or flow.list_conditions(step) or is_exempt_sender
         can_absorb = is_protected or isinstance(step, Write) or has_siblings
         definitions = definition_finder.list_all_digests(step) if can_absorb else ()
         target = get_declaration_key(get_service_name(receiver.name), step), ""
@@ -226,6 +241,16 @@ def _describe_steps(
             identity, values = _get_message(receiver, step, index)
             if not any(_can_vary(flow, values[name], varying_fields) for name in identity):
                 named.add(NamedDigest(compute_short_digest("stable identity")))
+        if is_exempt_sender:
+            # `definitions` may grow, so it hides a further literal in another branch's `let`.
+            nodes = flow.iter_nodes(get_expressions(step))
+            literals = {repr(n) for n in nodes if isinstance(n, Constant) and n != Constant(None)}
+            named.add(NamedDigest(compute_short_digest(sorted(literals))))
+            named.update(
+                NamedDigest(compute_short_digest(event))
+                for event, is_possible in delivery._asdict().items()
+                if not is_possible and event != "drop"
+            )
         protections = tuple(sorted(named, key=astuple))
         location = locations.steps[step.index]
         described.append(

@@ -24,9 +24,21 @@ from retrycheck.schema.values import Value
 
 
 def map_topic_facts(index: ModelIndex) -> dict[str, list[Fact]]:
-    """Return the facts of each topic that has any, even if no check reads them."""
+    """Return the facts of each topic and of its outboxes, even if no check reads them."""
     facts: dict[str, list[Fact]] = {}
     for path in sorted(path for path in index.model.facts if path[0] == "topics"):
+        facts.setdefault(path[1], []).append(Fact(path, index.model.facts[path]))
+    for name in sorted(index.model.topics):
+        for outbox in index.topic_sources[name].outboxes:
+            if (path := ("outboxes", outbox, "ordering")) in index.model.facts:
+                facts.setdefault(name, []).append(Fact(path, index.model.facts[path]))
+    return facts
+
+
+def map_pool_facts(index: ModelIndex) -> dict[str, list[Fact]]:
+    """Return the facts of each pool, even if no operation uses it."""
+    facts: dict[str, list[Fact]] = {}
+    for path in sorted(path for path in index.model.facts if path[0] == "pools"):
         facts.setdefault(path[1], []).append(Fact(path, index.model.facts[path]))
     return facts
 
@@ -37,6 +49,7 @@ def compute_model_digests(index: ModelIndex) -> dict[str, str]:
         **{f"topic {name}": topic for name, topic in model.topics.items()},
         **{f"publishers of {name}": index.topic_sources[name] for name in model.topics},
         **{f"facts of {name}": facts for name, facts in map_topic_facts(index).items()},
+        **{f"pool {name}": facts for name, facts in map_pool_facts(index).items()},
         **{f"external {name}": external for name, external in model.externals.items()},
     }
     return _compute_digests(declarations)

@@ -29,6 +29,7 @@ from retrycheck.report.comparison.issues import (
 from retrycheck.report.comparison.pending import (
     collect_reordered_publishers,
     iter_pending_dependencies,
+    iter_unchecked_facts,
 )
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.comparison.weakening import WeakeningFinder
@@ -268,14 +269,19 @@ class _Comparer:
         ]
         for service in report.list_services(self._renames.service_names):
             keys += service.declarations
+        unchecked = dict(iter_unchecked_facts(base, report, self._pending_components))
         for key in keys:
-            texts = []
+            texts = [unchecked.pop(key)] if key in unchecked else []
             for old_key in sorted(self._renames.replaced_keys.get(key) or [key]):
                 if weakenings := self._renames.list_weakenings(old_key, key):
                     texts += [f"it replaces {old_key}"] * (old_key != key) + weakenings
             declaration = report.get_declaration(key) if texts else None
             if declaration and self._is_read_by_selection(key):
                 yield _create_weakening(key, texts, declaration.location)
+        for key in filter(self._is_read_by_selection, unchecked):
+            declaration = report.get_declaration(key) if key in report.declarations else None
+            location = declaration.location if declaration else _NO_LOCATION
+            yield _create_weakening(key, [unchecked[key]], location)
 
     def _is_read_by_selection(self, key: str) -> bool:
         return not self._report.header.options.select or key in self._selected_keys

@@ -2,12 +2,12 @@
 
 import operator
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.requirements import get_service_name
-from retrycheck.schema.summaries import OperationSummary
+from retrycheck.schema.summaries import Mark, OperationSummary
 
 
 def iter_exempt_work(report: LazyReport, renames: Renames, name: str) -> Iterator[str]:
@@ -67,7 +67,33 @@ def iter_rerouted_work(report: LazyReport, renames: Renames, name: str) -> Itera
         whole_report = report.get_whole_report()
         senders = _collect_lossy_senders(whole_report, new.targets[0])
         if added := senders - _collect_lossy_senders(whole_report, key):
-            yield f"work moved from {key} behind {min(added)}, which is not required to send"
+            yield f"work moved from {key} behind {min(added)[0]}, which is not required to send"
+
+
+def iter_delegated_work(report: LazyReport, renames: Renames, name: str) -> Iterator[str]:
+    """Yield a phrase if `name` replaces a step with a send to an operation that may skip it.
+
+    The base has the operation `name`.
+    """
+    old_name, change = renames.operations[name], _count_work_change(renames, name)
+    old = renames.old[old_name]
+    # A target whose steps were all `bookkeeping` had no checked work.
+    lost_keys = [
+        key
+        for old_key, (_, count) in zip(old.targets, old.statement_counts, strict=False)
+        if change[key := renames.new_keys.get(old_key, old_key)] > 0
+        and count
+        > sum(m.kind == "bookkeeping" and _is_step_mark_on(m, old_name, old_key) for m in old.marks)
+    ]
+    if not (lost_keys and -change):
+        return
+    report = report.get_whole_report()
+    receivers = _map_receivers(report, -change)
+    for key in lost_keys:
+        old_receivers = _map_receivers(report, [key])
+        senders = {each for each, _ in _collect_lossy_senders(report, key, *old_receivers.values())}
+        if added := senders.intersection(receivers).difference(old_receivers, [name]):
+            yield f"work on {key} moved behind {min(added)}, which may skip it"
 
 
 def _count_work_change(renames: Renames, name: str) -> Counter[str]:
@@ -77,26 +103,73 @@ def _count_work_change(renames: Renames, name: str) -> Counter[str]:
     return old_counts
 
 
-def _collect_lossy_senders(report: LazyReport, input_key: str) -> set[str]:
-    """Return the operations that lead to `input_key`, and whose level or marks excuse a loss."""
-    senders = defaultdict[str, dict[str, OperationSummary]](dict)
-    for service in report.list_services(report.encoded_services):
-        for name, operation in service.operations.items():
-            for key in operation.targets[1:]:
-                senders[key][name] = operation
-    keys, names = [input_key], set[str]()
+def _map_operations(report: LazyReport) -> dict[str, OperationSummary]:
+    services = report.list_services(report.encoded_services)
+    return {name: each for service in services for name, each in service.operations.items()}
+
+
+def _list_written_keys(operation: OperationSummary) -> list[str]:
+    """Return the targets of the writes and sends. An earlier release has no `statement_counts`."""
+    counts = dict(zip(operation.targets, operation.statement_counts, strict=False))
+    return [key for key in operation.targets[1:] if key not in counts or counts[key][1]]
+
+
+def _get_channel_key(input_key: str) -> str:
+    return input_key.replace("request ", "operation ", 1)
+
+
+def _map_receivers(report: LazyReport, target_keys: Iterable[str]) -> dict[str, str]:
+    """Map each direct or transitive receiver of `target_keys` to the key of its input."""
+    receivers = defaultdict[str, dict[str, OperationSummary]](dict)
+    for name, operation in _map_operations(report).items():
+        for key in operation.targets[:1]:
+            receivers[_get_channel_key(key)][name] = operation
+    keys, input_keys = list(target_keys), dict[str, str]()
     for key in keys:
-        for name, sender in senders.pop(key.replace("request ", "operation ", 1), {}).items():
+        for name, receiver in receivers.pop(key, {}).items():
+            input_keys[name] = key
+            keys += _list_written_keys(receiver)
+    return input_keys
+
+
+def _collect_lossy_senders(report: LazyReport, *target_keys: str) -> set[tuple[str, str]]:
+    """Return the operations that lead to `target_keys`, each with a target that it may skip.
+
+    The target is empty if the level of the operation excuses the loss of a whole input.
+    """
+    senders = defaultdict[str, dict[str, OperationSummary]](dict)
+    for name, operation in _map_operations(report).items():
+        for key in _list_written_keys(operation):
+            senders[key][name] = operation
+    keys, pairs = list(target_keys), set[tuple[str, str]]()
+    for key in map(_get_channel_key, keys):
+        for name, sender in senders.pop(key, {}).items():
             keys += sender.targets[:1]
-            if (
-                "recoverability" in sender.opt_outs
-                or _is_below_default(_get_level(report, name), name, sender)
-                or any(
-                    m.kind == "abandoned" or m.target == key.partition(" ")[2] for m in sender.marks
-                )
-            ):
-                names.add(name)
-    return names
+            if _is_below_default(_get_level(report, name), name, sender):
+                pairs.add((name, ""))
+            if _can_skip_target(report, name, sender, key):
+                pairs.add((name, key))
+    return pairs
+
+
+def _can_skip_target(report: LazyReport, name: str, sender: OperationSummary, key: str) -> bool:
+    """Return whether a lost step of `sender` on `key` may be excused, accepted or known."""
+    obligation = report.find_obligations(name).get(f"{name}/recoverability")
+    return (
+        "recoverability" in sender.opt_outs
+        or bool(obligation and obligation.findings)
+        or any(entry.requirement == "recoverability" for entry in sender.acceptances)
+        or any(
+            mark.kind in ("abandoned", "reconciles") or _is_step_mark_on(mark, name, key)
+            for mark in sender.marks
+        )
+    )
+
+
+def _is_step_mark_on(mark: Mark, name: str, key: str) -> bool:
+    if key == f"table {get_service_name(name)}.{mark.target}":
+        return not mark.subject.startswith("table ")
+    return mark.target == key.partition(" ")[2]
 
 
 def _is_below_default(level: str | None, name: str, operation: OperationSummary) -> bool:

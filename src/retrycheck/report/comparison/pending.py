@@ -68,6 +68,33 @@ def collect_reordered_publishers(base: LazyReport, report: LazyReport) -> set[st
     }
 
 
+def iter_unchecked_facts(
+    base: LazyReport, report: LazyReport, components: Mapping[str, PendingNames | None]
+) -> Iterator[tuple[str, str]]:
+    """Yield the key of each pool or topic with edited facts that `components` may read.
+
+    A phrase accompanies each key. `collect_reordered_publishers` covers a topic with publishers.
+    """
+    if not components or report.header.has_model_of(base.header):
+        return
+    keys = {
+        key if key.startswith("pool ") else key.replace("facts of ", "topic ", 1)
+        for key, _ in base.digests.items() - report.digests.items()
+        if key.startswith(("pool ", "facts of "))
+    }
+    if keys:
+        report = report.get_whole_report()
+        for service in report.list_services(report.encoded_services):
+            keys.difference_update(*(each.targets[1:] for each in service.operations.values()))
+    for component, names in components.items():
+        text = (
+            f"its facts changed, and {component}, whose latest publication is pending, may rely "
+            "on them; check again once that is in the head"
+        )
+        selected = keys if names is None else _select_keys(keys, names.inputs | names.subjects)
+        yield from ((key, text) for key in sorted(selected))
+
+
 def _select_keys(keys: Iterable[str], tokens: frozenset[str]) -> list[str]:
     return [key for key in keys if may_contain_name(tokens, key.partition(" ")[2])]
 

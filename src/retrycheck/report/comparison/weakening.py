@@ -10,6 +10,7 @@ from functools import partial
 from msgspec.structs import asdict, replace
 
 from retrycheck.report.comparison.exempt_work import (
+    iter_delegated_work,
     iter_exempt_work,
     iter_lowered_work,
     iter_rerouted_work,
@@ -135,6 +136,7 @@ class WeakeningFinder:
         if old_name:
             texts += dict.fromkeys(self._iter_hidden_blocking_steps(old_name, name))
             texts += iter_exempt_work(self._report, self._renames, name)
+            texts += iter_delegated_work(self._report, self._renames, name)
         texts += iter_lowered_work(self._base, self._report, self._renames, name)
         texts += iter_rerouted_work(self._report, self._renames, name)
         if old_name and new.merging_key is not None:

@@ -1,0 +1,17 @@
+# expect exit: 3
+topics:
+  orders: {fields: {id: string}, identity: id}
+  accepted: {fields: {id: string}, identity: id}
+externals:
+  carrier: {idempotency: by_key}
+services:
+  relay:
+    operations:
+      forward: {subscribe: orders, steps: {publish: accepted, values: {id: input.id}, on_error: []}}
+  dispatch:
+    operations:
+      ship: {subscribe: accepted, steps: {call: carrier, key: input.id}}
+runtime:
+  operations:
+    relay.forward: {delivery: at_least_once}
+    dispatch.ship: {delivery: at_least_once}

@@ -1,0 +1,15 @@
+topics:
+  orders: {fields: {id: string}, identity: id}
+  accepted: {fields: {id: string}, identity: id}
+externals:
+  psp: {idempotency: by_key}
+services:
+  gateway:
+    operations:
+      book: {request: {fields: {id: string}, identity: id}, steps: {call: psp, key: fresh(), bookkeeping: true}}
+  dispatch:
+    operations:
+      ship: {subscribe: orders, steps: {call: psp, key: input.id}}
+runtime:
+  operations:
+    dispatch.ship: {delivery: at_least_once}
