@@ -18,6 +18,7 @@ import msgspec
 from tests.promises.checker import Result
 from tests.promises.exchange_checks import check_exchanges, collect_runs
 from tests.promises.history import History
+from tests.promises.violations import Promise
 from tests.support.cluster import COMMAND, get_metric, wait_until
 from tests.support.nodes import Deployment
 from tests.support.replicated_store import INDEXES, ReplicatedStore
@@ -68,7 +69,10 @@ def record_upgrade(checkout, store_kind, directory):
         deployment = resources.enter_context(Deployment(url, directory, command))
         servers = [deployment.start_server() for _ in range(2)]
         workers = [deployment.start_workers(*servers) for _ in range(2)]
-        options = [f"--server={','.join(s.url for s in servers)}", f"--token={deployment.token}"]
+        # Release 0.1.0 has neither scopes nor projects.
+        usage = subprocess.check_output([*command, "admin", "create-token", "--help"], text=True)
+        token = deployment.create_token("load", *["--scope=publish:*/*"] * ("--scope" in usage))
+        options = [f"--server={','.join(s.url for s in servers)}", f"--token={token}"]
         load = subprocess.Popen(
             [
                 python,
@@ -105,7 +109,11 @@ def main():
                 counts["reports with a fault"] += any(
                     obligation["cause"] == "fault" for obligation in report["obligations"]
                 )
-    result = Result(list(check_exchanges(exchanges, runs, is_complete=True)), counts, True)
+    violations = list(check_exchanges(exchanges, runs, is_complete=True))
+    if not any(exchange.kind == "list" for exchange in exchanges):
+        print("Labels are not checked, because the load of that release sends none.")
+        violations = [each for each in violations if each.promise != Promise.LABELS_FIND_THE_RUN]
+    result = Result(violations, counts, True)
     print(dict(counts))
     return result.format_violations() or None
 

@@ -189,6 +189,9 @@ class TableRepairer(_ThreadedConnection):
         )
         super().__init__(conninfo, None)
 
+    async def has_uncopied_table(self) -> bool | None:
+        return await self._run_in_thread(repairs.has_uncopied_table)
+
     async def find_tables_to_repair(self) -> set[str] | None:
         return await self._run_in_thread(repairs.find_tables_to_repair)
 

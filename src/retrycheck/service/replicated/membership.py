@@ -50,6 +50,7 @@ _ABSENT_MEMBER_SECONDS = 10.0
 # The pause after a verification of the data, as a multiple of its duration.
 _VERIFICATION_PAUSE_FACTOR = 10
 _MIN_VERIFICATION_PAUSE_SECONDS = 5.0
+_COPY_POLL_SECONDS = 10.0
 _MAX_FAILED_CONNECTION_COUNT = 3
 _LOGGER = logging.getLogger(__name__)
 
@@ -193,7 +194,16 @@ class Membership:
                 seconds = 0
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(max(seconds, _MIN_VERIFICATION_PAUSE_SECONDS)):
-                    await self._repair_event.wait()
+                    await self._wait_for_repair()
+
+    async def _wait_for_repair(self) -> None:
+        """Return once a repair is requested, or a migration has left a table without its copy."""
+        while True:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._repair_event.wait(), _COPY_POLL_SECONDS)
+                return
+            if self._repair_requests is not None and await self._repairer.has_uncopied_table():
+                return
 
     async def _verify_data(self) -> bool | None:
         if (is_intact := await self._monitor.verify_data()) is None:

@@ -66,6 +66,10 @@ _TERMINATE_LOCK_HOLDERS = """
 _LOGGER = logging.getLogger(__name__)
 
 
+def has_uncopied_table(connection: Connection) -> bool:
+    return any(table.copied_columns != table.columns for table in list_tables(connection))
+
+
 def find_tables_to_repair(connection: Connection) -> set[str]:
     """Return the tables that have no complete copy, or differ from it or from an index."""
     return {table.name for table in list_tables(connection) if _needs_repair(connection, table)}
