@@ -53,10 +53,15 @@ def signal_process_tree(pid, signal_number):
             break
 
 
-def remove_shared_memory(data_path):
-    """A killed postmaster leaves a System V segment, of which a machine has only 4096."""
+def read_shared_memory_id(data_path):
     with contextlib.suppress(FileNotFoundError, IndexError):
-        segment_id = (data_path / "postmaster.pid").read_text().splitlines()[6].split()[1]
+        return (data_path / "postmaster.pid").read_text().splitlines()[6].split()[1]
+    return None
+
+
+def remove_shared_memory(segment_ids):
+    """A killed postmaster leaves a System V segment, of which a machine has only 4096."""
+    for segment_id in segment_ids:
         subprocess.run(["ipcrm", "--shmem-id", segment_id], capture_output=True, check=False)
 
 
@@ -69,6 +74,8 @@ class ReplicatedStore:
         self.command_prefixes = {}
         self.secret = generate_secret()
         self._is_started = is_started
+        # They stay until `_stop_nodes`, so that a restart finds them as after a real crash.
+        self._shared_memory_ids = set()
 
     def __enter__(self):
         with contextlib.ExitStack() as resources:
@@ -126,7 +133,8 @@ class ReplicatedStore:
             process = self.processes.pop(index)
             kill_process_tree(process.pid)
             process.wait()
-            remove_shared_memory(self.get_path(index) / "state/postgres")
+            if segment_id := read_shared_memory_id(self.get_path(index) / "state/postgres"):
+                self._shared_memory_ids.add(segment_id)
 
     def pause(self, *indexes):
         for index in indexes:
@@ -194,6 +202,7 @@ class ReplicatedStore:
     def _stop_nodes(self, exception_type, *_):
         exit_codes = {index: process.poll() for index, process in self.processes.items()}
         self.kill(*(index for index, exit_code in exit_codes.items() if exit_code is None))
+        remove_shared_memory(self._shared_memory_ids)
         if exception_type is not None:
             print(f"exit codes: {exit_codes}")
             for path in sorted(self.path.glob("*.log")):
