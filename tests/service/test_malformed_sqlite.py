@@ -11,13 +11,14 @@ from pathlib import Path
 
 import pytest
 
-from retrycheck.service.storage import projects, runs, tokens
+from retrycheck.service.storage import blobs, projects, runs, tokens
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
 from retrycheck.service.storage.transactions import Mode, StoreError
 from tests.support.stores import (
     Store,
     count_backup_rows,
+    create_blobs,
     create_run,
     publish_project,
     try_first_publication,
@@ -86,6 +87,20 @@ def test_row_that_a_cell_count_hides_is_read_and_backed_up(tmp_path, name):
     flip_bits(path, offsets[name] + 4, offsets[f"sqlite_autoindex_{name}_1"] + 4)
     with open_store(path) as store:
         assert (count_backup_rows(store), store.read_report(run_id)) == (row_count, b"report")
+
+
+def test_damaged_pin_flag_hides_no_blob(tmp_path):
+    (blob,) = create_blobs([b"content"])
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        store.write(blobs.insert_blobs, [blob], True)
+    content = bytearray(path.read_bytes())
+    digest_offset = content.index(blob.digest, find_root_offsets(path)["blobs"])
+    # The serial type 9, the integer 1, becomes 13, an empty text. 7 is the type of `created_at`.
+    content[content.rindex(b"\x09\x07", 0, digest_offset)] ^= 4
+    path.write_bytes(content)
+    with open_store(path) as store:
+        assert store.read(blobs.get_blob_states, [blob.digest]) == {blob.digest: (blob.size, True)}
 
 
 def zero_last_sector(path, name):

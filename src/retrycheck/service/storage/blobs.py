@@ -17,7 +17,7 @@ import zstandard
 
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.table_copies import query_table_or_copy
-from retrycheck.service.storage.transactions import DamagedDataError, Mode, Transaction
+from retrycheck.service.storage.transactions import DamagedDataError, Mode, Row, Transaction
 
 DIGEST_BYTES = 32
 
@@ -81,9 +81,14 @@ def find_unpinned_digests(transaction: Transaction, digests: Sequence[bytes]) ->
 
 
 def get_blob_states(transaction: Transaction, digests: Sequence[bytes]) -> dict[bytes, BlobState]:
-    rows = transaction.query_keys(
-        "SELECT digest, size, is_pinned FROM blobs WHERE digest IN {keys}", digests
-    )
+    def is_intact(row: Row) -> bool:
+        _, size, state = row
+        return isinstance(size, int) and state in (0, 1, 2)
+
+    sql = "SELECT digest, size, is_pinned FROM blobs WHERE digest IN {keys}"
+    rows = transaction.query_keys(sql, digests)
+    if not all(map(is_intact, rows)):
+        rows = query_table_or_copy(transaction, "blobs", sql, digests, is_intact)
     return {digest: BlobState(size, state == 1) for digest, size, state in rows if state in (0, 1)}
 
 
