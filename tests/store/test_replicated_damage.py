@@ -98,13 +98,17 @@ def delay_verification(nodes, leader):
         connection.execute("BEGIN; LOCK barrier")
         waiters = "SELECT FROM pg_locks WHERE relation = 'barrier'::regclass AND NOT granted"
         wait_until(lambda: connection.execute(waiters).rowcount)
-        connection.execute("CHECKPOINT")
-        for _ in range(10):
-            connection.execute(
-                "SELECT count(get_raw_page(oid::regclass::text, number)) "
-                "FROM pg_class, generate_series(0, relpages - 1) AS number"
-            )
-        yield
+        evict_buffers(connection)
+        yield connection
+
+
+def evict_buffers(connection):
+    connection.execute("CHECKPOINT")
+    for _ in range(10):
+        connection.execute(
+            "SELECT count(get_raw_page(oid::regclass::text, number)) "
+            "FROM pg_class, generate_series(0, relpages - 1) AS number"
+        )
 
 
 def damage_files(nodes, index, condition, damage):
@@ -341,6 +345,34 @@ def test_standby_that_refuses_wal_keeps_its_rows_while_the_other_is_down(nodes, 
             store.query("SELECT")
     nodes.wait_for_statuses(lambda found: standby in found and found[standby].refused_nonce)
     nodes.start(other)
+    wait_for_rows(nodes, expected_rows)
+
+
+@pytest.mark.parametrize("fault", ["kill", "block replay"])
+def test_lagging_standby_refuses_the_removal_of_a_row_that_it_has_not_replayed(nodes, store, fault):
+    store.write(migrate_schema)
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    with delay_verification(nodes, leader) as connection, contextlib.ExitStack() as resources:
+        standby = wait_for_standby(nodes, leader)
+        if fault == "kill":
+            nodes.kill(standby)
+        else:
+            reader = resources.enter_context(contextlib.closing(connect_to_node(nodes, standby)))
+            reader.execute("BEGIN; TABLE servers")
+            query_node(nodes, leader, "BEGIN; LOCK servers; COMMIT")
+        # The first chunk of the new segment has both inserts.
+        connection.execute("SELECT pg_switch_wal()")
+        store.write(tokens.insert_token, tokens.generate_token(), "old")
+        expected_rows = read_rows(nodes, leader)
+        evict_buffers(connection)
+        damage_files(nodes, leader, "relname = 'tokens'", zero_file)
+        with contextlib.suppress(StoreError):
+            store.write(tokens.insert_token, tokens.generate_token(), "new")
+        resources.close()
+        if fault == "kill":
+            nodes.start(standby)
+        assert query_node(nodes, wait_for_standby(nodes, leader), COUNT_OLD_TOKENS)
     wait_for_rows(nodes, expected_rows)
 
 

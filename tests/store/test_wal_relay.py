@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 import os
 import re
 import subprocess
@@ -110,7 +109,6 @@ def test_one_query_covers_many_reused_pages(store, monkeypatch):
         *query_node(store, leader, f"{query} WHERE datname = current_database()")
     )
     monkeypatch.setattr(removals, "_observe_rows", observe := Mock(wraps=removals._observe_rows))
-    monkeypatch.setattr(removals, "_RANGE_VALIDITY_SECONDS", math.inf, raising=False)
     directory = NodeDirectory(store.get_path(standby.index))
     settings = NodeSettings(store.members, standby, standby.host, directory, "")
 
@@ -118,7 +116,7 @@ def test_one_query_covers_many_reused_pages(store, monkeypatch):
         return [
             block
             for block in range(256)
-            if await checker.find_affected_table(Removal(2**62, 0, relation, block), 0, None)
+            if await checker.find_affected_table(Removal(2**62, 0, relation, block), None)
         ]
 
     with contextlib.closing(removals.RemovalChecker(settings)) as checker:

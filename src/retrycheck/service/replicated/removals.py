@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import time
 from collections.abc import Awaitable, Callable
 from typing import NamedTuple
 
@@ -16,13 +15,8 @@ _POLL_SECONDS = 0.001
 _ATTEMPT_COUNT = 3
 # A large value reuses thousands of pages, so one query covers the following ones too.
 _RANGE_BLOCK_COUNT = 128
-# To outdate that result, the leader would have to fill, write, lose and read a page in this time.
-_RANGE_VALIDITY_SECONDS = 1.0
-# The replay waits for these events while it conflicts with a query.
 _REPLAY_QUERY = """
-    SELECT pg_last_wal_replay_lsn() - '0/0', EXISTS (
-            SELECT FROM pg_stat_get_activity(NULL) WHERE backend_type = 'startup'
-            AND wait_event_type IN ('Lock', 'BufferPin', 'IPC')),
+    SELECT pg_last_wal_replay_lsn() - '0/0',
         (SELECT table_oid::regclass::text
             FROM pg_filenode_relation({tablespace_oid}, {file_number}) AS file_oid,
                 coalesce((SELECT indrelid FROM pg_index WHERE indexrelid = file_oid), file_oid)
@@ -35,7 +29,6 @@ _REPLAY_QUERY = """
 
 class _Observation(NamedTuple):
     replay_lsn: int
-    is_replay_blocked: bool
     # The table, if it has one of the rows.
     table: str | None
     # The blocks without rows among those that follow an initialized one.
@@ -65,36 +58,37 @@ class RemovalChecker:
         self._readers: dict[int, _RowReader | None] = {0: self._shared_reader}
         self._highest_blocks: dict[RelationFile, int] = {}
         self._replay_lsn = 0
-        # The unused `empty_blocks` of the last observation, and the time until which they hold.
-        self._empty_ranges: dict[RelationFile, tuple[set[int], float]] = {}
+        # The unused `empty_blocks` of the last observation, and its `replay_lsn`.
+        self._empty_ranges: dict[RelationFile, tuple[set[int], int]] = {}
 
     def close(self) -> None:
         for reader in filter(None, self._readers.values()):
             reader.close()
 
     async def find_affected_table(
-        self, removal: Removal, sent_lsn: int, send_earlier_wal: Callable[[], Awaitable[None]]
+        self, removal: Removal, send_earlier_wal: Callable[[], Awaitable[None]]
     ) -> str | None:
-        """Return the table that would lose visible rows. The record at `sent_lsn` was sent."""
+        """Return the table that would lose visible rows.
+
+        Only a commit makes rows visible, so an observation without rows holds until the next one.
+        """
         if self._extends_table(removal) or self._replay_lsn > removal.lsn:
             return None
-        empty_blocks, end_time = self._empty_ranges.get(removal.relation, (set(), 0.0))
-        if removal.block in empty_blocks and time.monotonic() < end_time:
+        empty_blocks, observed_lsn = self._empty_ranges.get(removal.relation, (set(), 0))
+        if removal.block in empty_blocks and observed_lsn > removal.last_commit_lsn:
             empty_blocks.remove(removal.block)
             return None
         while observation := await self._observe_rows(removal):
-            self._replay_lsn, is_blocked, table, empty_blocks = observation
-            end_time = time.monotonic() + _RANGE_VALIDITY_SECONDS
-            self._empty_ranges[removal.relation] = (empty_blocks, end_time)
+            self._replay_lsn, table, empty_blocks = observation
+            self._empty_ranges[removal.relation] = (empty_blocks, self._replay_lsn)
             if self._replay_lsn > removal.lsn:
                 return None
             if self._replay_lsn > removal.previous_lsn:
                 return table
-            if table is not None:
-                # That WAL may delete the rows.
-                await send_earlier_wal()
-            elif is_blocked or self._replay_lsn > sent_lsn:
+            if table is None and self._replay_lsn > removal.last_commit_lsn:
                 return None
+            # That WAL may commit an insert or a deletion of the rows.
+            await send_earlier_wal()
             await asyncio.sleep(_POLL_SECONDS)
         return None
 
@@ -130,9 +124,11 @@ class RemovalChecker:
 
 def _observe_rows(connection: Connection, removal: Removal) -> _Observation:
     query = _REPLAY_QUERY.format(**removal.relation._asdict())
-    ((replay_lsn, is_blocked, table),) = connection.execute(query).fetchall()
+    ((replay_lsn, table),) = connection.execute(query).fetchall()
+    # The first query's catalog snapshot can precede `replay_lsn`.
+    table = table or connection.execute(query).fetchall()[0][1]
     if table is None:
-        return _Observation(int(replay_lsn), is_blocked, None, set())
+        return _Observation(int(replay_lsn), None, set())
     end_block = removal.block if removal.tids else removal.block + _RANGE_BLOCK_COUNT
     condition = f"ctid > '({removal.block},0)' AND ctid < '({end_block},0)'"
     if removal.tids:
@@ -147,4 +143,4 @@ def _observe_rows(connection: Connection, removal: Removal) -> _Observation:
         # The standby had the record from an earlier connection, so the rows may be newer.
         replay_lsn = later_lsn
     empty_blocks = set(range(removal.block + 1, end_block)) - used_blocks
-    return _Observation(int(replay_lsn), is_blocked, table if has_rows else None, empty_blocks)
+    return _Observation(int(replay_lsn), table if has_rows else None, empty_blocks)

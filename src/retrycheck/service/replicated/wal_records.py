@@ -19,6 +19,7 @@ _RECORD_LENGTH = struct.Struct("=I")
 # The LSN of the previous record, the operation, and the resource manager.
 _RECORD_HEADER = struct.Struct("=8xQBB6x")
 _XLOG_MANAGER, _HEAP2_MANAGER, _HEAP_MANAGER, _BTREE_MANAGER = 0, 9, 10, 11
+_TRANSACTION_MANAGER = 1
 _INITIALIZES_PAGE = 0x80
 # The block's identifier in the record, its fork with flags, and the length of its data.
 _BLOCK_HEADER = struct.Struct("=BBH")
@@ -57,6 +58,8 @@ class Removal(NamedTuple):
     relation: RelationFile
     block: int
     tids: tuple[tuple[int, int], ...] = ()
+    # No transaction commits after this LSN and before `lsn`.
+    last_commit_lsn: int = 0
 
 
 class _BlockReference(NamedTuple):
@@ -75,6 +78,7 @@ class RemovalFinder:
         self._parts: list[bytes] = []
         self._missing_byte_count = 0
         self._last_record_lsn = 0
+        self._last_commit_lsn = 0
 
     def get_last_record_lsn(self, chunk_lsn: int) -> int:
         """Return the LSN of the last whole record before the next chunk, or 0 if it is unknown."""
@@ -84,12 +88,17 @@ class RemovalFinder:
         for lsn, record in self.split_records(chunk_lsn, chunk):
             # The standby rejects a damaged record by its checksum, unless it already has it.
             with contextlib.suppress(struct.error, LookupError):
-                yield from _decode_removals(lsn, record)
+                _, _, manager = _RECORD_HEADER.unpack_from(record)
+                if manager == _TRANSACTION_MANAGER:
+                    self._last_commit_lsn = lsn
+                for removal in _decode_removals(lsn, record):
+                    yield removal._replace(last_commit_lsn=self._last_commit_lsn)
 
     def split_records(self, chunk_lsn: int, chunk: bytes) -> Iterator[tuple[int, bytes]]:
         """Yield the LSN and the content of each record that ends in `chunk`."""
         if chunk_lsn != self._next_lsn:
             self._missing_byte_count = self._last_record_lsn = 0
+            self._last_commit_lsn = chunk_lsn
         self._next_lsn, offset = chunk_lsn + len(chunk), 0
         while offset < len(chunk):
             page_end = min(len(chunk), offset + PAGE_BYTES - (chunk_lsn + offset) % PAGE_BYTES)

@@ -155,10 +155,9 @@ class WalRelay:
                 await _send_message(writer, kind, body)
                 continue
             chunk = _Chunk(body, writer)
-            sent_lsn = finder.get_last_record_lsn(chunk.lsn)
             for removal in finder.find_removals(chunk.lsn, chunk.content):
                 send_earlier_wal = functools.partial(chunk.send_until, removal.lsn)
-                table = await checker.find_affected_table(removal, sent_lsn, send_earlier_wal)
+                table = await checker.find_affected_table(removal, send_earlier_wal)
                 if table is not None:
                     self._record_refusal(Refusal(peer.index, removal.lsn), table)
                     raise ConnectionAbortedError
