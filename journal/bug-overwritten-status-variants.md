@@ -8,4 +8,6 @@
 
 **Test.** `tests/bugs/races/overwritten_status_variants`.
 
-**Fix.** None has been attempted. The faulty models are strict expected failures.
+**Fix.** Upserts, fields and direct callees count, and a guard exempts a pair of statuses only if it can keep one from overwriting the other. For a callee the hazard is on the subscriber, whose delivery facts settle it.
+
+**Open.** `pending_overwrites_webhook_bug.yaml`: nothing in the model relates the provider to the topic of its webhook. No fix has been attempted.

@@ -4,8 +4,8 @@
 
 **Symptom.** A statement counts a transferred amount twice. Every obligation was proven.
 
-**Cause.** The analysis of skews does not follow the results of callees.
+**Cause.** The analysis of skews skipped an operation with fewer than two reads of its own.
 
 **Test.** `tests/bugs/races/read_skew_through_callees`.
 
-**Fix.** None has been attempted. The faulty models are strict expected failures.
+**Fix.** Its precheck for two reads also counts calls of operations. The rest of the analysis followed their results already.

@@ -8,4 +8,4 @@
 
 **Test.** `tests/bugs/races/reordered_copy_variants`.
 
-**Fix.** None has been attempted. The faulty models are strict expected failures.
+**Fix.** The analysis follows direct callees and relays, whose delivery must be ordered too. A guard that only tests for inequality is no exemption. Literals on two topics, and a version that a relay counts, are hazards. The hazard is on the subscriber that gets the unordered messages, so two models expect it there instead of at the writer.

@@ -8,4 +8,6 @@
 
 **Test.** `tests/bugs/races/two_services_decide_on_copies`.
 
-**Fix.** None has been attempted. The faulty models are strict expected failures.
+**Fix.** Work on one side suffices, and tested decrements with untested replicas are a hazard of their own.
+
+**Failed option.** Accepting work on either side without more made `crossed_decisions/one_service_decides_fix.yaml` unknown. A side whose work is all behind the other's subscriber therefore exempts the pair.

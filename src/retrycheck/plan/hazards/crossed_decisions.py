@@ -2,13 +2,16 @@
 
 from collections.abc import Iterator
 
+from retrycheck.model.expressions import Binary
 from retrycheck.model.steps import Publish, Read, Write, get_step_target
 from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.hazards.attempts import Attempt, Site, is_broadcast, iter_reached_sites
+from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.hazards.repeated_work import map_work
 from retrycheck.plan.hazards.successors import create_successor
 from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.hazards.version_guards import is_column, list_guards
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
 
@@ -25,11 +28,20 @@ def iter_crossed_decisions(
         for remote in (relations.profiles[each] for each in sorted(services) if each in senders):
             for rival in remote.senders[Channel(topic, is_topic=True)]:
                 for reply, receiver, received in _iter_copies(remote, rival):
-                    if (
-                        (reply.topic, received) == (topic, publish.topic)
-                        and remote is not profile
-                        and _is_final_decision(relations, name, publish, subscriber, receiver)
-                        and _is_final_decision(relations, rival, reply, receiver, subscriber)
+                    if (reply.topic, received) != (topic, publish.topic) or remote is profile:
+                        continue
+                    if _replicates_debit(profile, name, subscriber) and _replicates_debit(
+                        remote, rival, receiver
+                    ):
+                        reason = (
+                            f"It and {rival} each test and decrement their own copy of an amount, "
+                            "so both spend it if the messages cross. Let one service decide."
+                        )
+                        yield Hazard(name, "repeats_test", publish.topic, reason)
+                    elif (
+                        _is_final_decision(relations, name, publish, subscriber)
+                        and _is_final_decision(relations, rival, reply, receiver)
+                        and _decide_separately(relations, (name, receiver), (rival, subscriber))
                     ):
                         reason = (
                             f"It and {rival} each test a copy that the message of the other "
@@ -52,23 +64,52 @@ def _iter_copies(profile: ServiceProfile, name: str) -> Iterator[tuple[Publish, 
                         yield publish, each, topic
 
 
-def _is_final_decision(
-    relations: Relations, name: str, publish: Publish, subscriber: str, receiver: str
-) -> bool:
-    """Tell whether `subscriber` prevents `publish` if it is first, and else undoes nothing.
+def _replicates_debit(profile: ServiceProfile, name: str, subscriber: str) -> bool:
+    """Tell whether `name` decrements a column after a test of it, and `subscriber` without one."""
+    tested = set(_iter_decrements(profile, name, is_tested=True))
+    return not tested.isdisjoint(_iter_decrements(profile, subscriber, is_tested=False))
 
-    The work of `receiver`, which tests the copy of the other side, does not count.
+
+def _iter_decrements(
+    profile: ServiceProfile, name: str, is_tested: bool
+) -> Iterator[tuple[str, str]]:
+    """Yield the table and column of each decrement, by whether any work tests that column."""
+    flow = profile.get_data_flow(name)
+    steps = list(filter(is_marked_as_work, flow.steps))
+    nodes = set(flow.iter_nodes(guard for step in steps for guard in list_guards(flow, step)))
+    for write in (step for step in steps if isinstance(step, Write)):
+        for column, value in get_assignments(write).items():
+            if (
+                isinstance(value, Binary)
+                and value.operator == "-"
+                and is_column(value.left, column)
+                and any(is_column(node, column) for node in nodes) == is_tested
+            ):
+                yield write.table, column
+
+
+def _is_final_decision(relations: Relations, name: str, publish: Publish, subscriber: str) -> bool:
+    """Tell whether `subscriber` prevents `publish` if it is first, and else undoes nothing."""
+    return any(
+        Site(later, publish) not in later.list_sites()
+        for later in _iter_later_attempts(Attempt(relations, subscriber), name)
+    ) and not any(map(_has_reaction, _iter_later_attempts(Attempt(relations, name), subscriber)))
+
+
+def _decide_separately(relations: Relations, *sides: tuple[str, str]) -> bool:
+    """Tell whether a side decides some work, and none leaves all its work to the other's copy.
+
+    Each of `sides` is an operation, and the receiver of its message in the other service.
     """
-    attempt = Attempt(relations, name)
-    sites = iter_reached_sites(attempt.list_sites(), lambda site: site.attempt.name != receiver)
-    return (
-        any(
-            Site(later, publish) not in later.list_sites()
-            for later in _iter_later_attempts(Attempt(relations, subscriber), name)
-        )
-        and not any(map(_has_reaction, _iter_later_attempts(attempt, subscriber)))
-        and bool(map_work(site for site in sites if site.attempt.name != receiver))
-    )
+    passive = [name for name, receiver in sides if not _reaches_work(relations, name, receiver)]
+    return len(passive) < len(sides) and not any(_reaches_work(relations, n, None) for n in passive)
+
+
+def _reaches_work(relations: Relations, name: str, receiver: str | None) -> bool:
+    """The work of `receiver`, which tests the copy of the other side, does not count."""
+    starts = Attempt(relations, name).list_sites()
+    sites = iter_reached_sites(starts, lambda site: site.attempt.name != receiver)
+    return bool(map_work(site for site in sites if site.attempt.name != receiver))
 
 
 def _iter_later_attempts(first: Attempt, name: str) -> Iterator[Attempt]:

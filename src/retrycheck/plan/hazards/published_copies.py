@@ -4,12 +4,22 @@ See "Copies that diverge" in docs/dependencies.md.
 """
 
 from collections.abc import Iterator
+from itertools import permutations, product
 from typing import NamedTuple
 
-from retrycheck.model.expressions import InputField
-from retrycheck.model.steps import Publish, Read, Step, Write
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    Constant,
+    Expression,
+    InputField,
+    RowColumn,
+)
+from retrycheck.model.steps import Call, Publish, Read, Step, Write
 from retrycheck.plan.footprints import Channel
-from retrycheck.plan.hazards.cell_accesses import Cell, can_share_row
+from retrycheck.plan.hazards.attempts import is_broadcast
+from retrycheck.plan.hazards.cell_accesses import Cell, Key, can_overlap, can_share_row
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.delivery_order import check_delivery_order
 from retrycheck.plan.hazards.effects import admits_claims
@@ -17,70 +27,217 @@ from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.hazards.projections import iter_sent_cells
 from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.hazards.version_guards import list_guards
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.reachability import collect_reached_steps, decide_condition
+from retrycheck.schema.requirements import get_service_name
 
 
 class _Source(NamedTuple):
-    """`publish` sends the value that `write`, of the same `stage`, stores in `cell`."""
+    """`publish` sends the value that `write`, of the same `stage`, stores in `cell`.
+
+    `relays` has each subscriber that forwards it without testing a column, with the row's key.
+    """
 
     stage: Stage
     publish: Publish
     write: Write
     cell: Cell
+    relays: tuple[tuple[Operation, Key], ...] = ()
 
 
 def iter_reordered_copies(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
-    """Find a subscriber that stores a cell of its publisher without testing any column."""
+    """Find a subscriber that stores a cell of a publisher, whichever value its copy holds."""
     footprint, operation = profile.footprints[name], profile.service.operations[name]
-    if not (operation.topic and footprint.valued_tables) or "ordering" in operation.requirements:
+    if not operation.topic or "ordering" in operation.requirements:
         return
-    for copy in filter(_is_copy, chains.list_writes(name)):
-        writers = (profile.footprints[each] for each in list_writers(profile, copy.step.table))
-        is_read_model = all(writer.input_channel.is_topic for writer in writers)
-        if is_read_model and not any(cell.column for cell in copy.write.tested):
-            for source in _iter_sources(chains, copy):
-                reason = (
-                    f"It overwrites {copy.cell.table}.{copy.cell.column} with what "
-                    f"{source.stage.name} has stored in {source.cell.table}, so an older value "
-                    "stays if its message arrives last. Send a version of that row, and let the "
-                    "write ignore an older one."
-                )
-                hazard = Hazard(name, "repeats_test", copy.step.table, reason)
-                yield check_delivery_order(chains.relations, operation, copy.cell.key, hazard)
+    if not (footprint.written_tables or footprint.callees):
+        return
+    for target, copy in _iter_copies(chains, name):
+        value = copy.write.value and copy.stage.resolve_term(copy.write.value).value
+        sources: Iterator[_Source] = iter(())
+        if isinstance(value, InputField):
+            sources = _iter_sources(chains, operation.topic, copy.cell.key, value.name, set())
+        elif value and copy.stage.name == name:
+            yield from _iter_reordered_literals(chains, profile, copy)
+        for source in sources:
+            hazard = Hazard(name, "repeats_test", target, _describe_copy(copy, source))
+            for subscriber, key in ((operation, copy.cell.key), *source.relays):
+                yield check_delivery_order(chains.relations, subscriber, key, hazard)
+    yield from _iter_relay_versions(chains, chains.get_first_stage(name), operation.topic)
 
 
-def _is_copy(write: StageWrite) -> bool:
-    identity = write.stage.analysis.operation.input.identity
+def _iter_relay_versions(chains: Chains, relay: Stage, topic: str) -> Iterator[Hazard]:
+    """Find a subscriber of `topic` that forwards a value with a version which counts arrivals."""
+    analysis = relay.analysis
+    counters = (w for w in chains.list_writes(relay.name) if w.write.kind == "increment")
+    publishes = (s for s in analysis.flow.steps if isinstance(s, Publish) and not s.bookkeeping)
+    for counter, publish in product(counters, publishes):
+        if None in counter.cell.key or _has_column_guard(relay, publish):
+            continue
+        for (version, sent), (field, expression) in permutations(publish.values.items(), 2):
+            value, key = analysis.flow.resolve_value(expression), counter.cell.key
+            forward = _Source(relay, publish, counter.step, counter.cell)
+            if (
+                isinstance(value, InputField)
+                and counter.cell in analysis.collect_cells([sent])
+                and _orders_copy(chains, forward, field, version)
+            ):
+                for source in _iter_sources(chains, topic, key, value.name, set()):
+                    reason = (
+                        f"It numbers the messages of {source.stage.name} in the order of arrival, "
+                        f"so an older {field} can get a greater {version}. Forward a version of "
+                        f"the row of {source.cell.table}."
+                    )
+                    hazard = Hazard(relay.name, "repeats_test", publish.topic, reason)
+                    yield check_delivery_order(chains.relations, analysis.operation, key, hazard)
+
+
+def _has_column_guard(stage: Stage, step: Step) -> bool:
+    return any(cell.column for cell in stage.analysis.collect_guards(step)[0])
+
+
+def _describe_copy(copy: StageWrite, source: _Source) -> str:
     return (
-        isinstance(write.write.value, InputField)
-        and not write.step.bookkeeping
-        and None not in write.cell.key
-        and can_share_row(identity, write.write.cell, write.write.cell)
+        f"It overwrites {copy.cell.table}.{copy.cell.column} with what "
+        f"{source.stage.name} has stored in {source.cell.table}, so an older value "
+        "stays if its message arrives last. Send a version of that row, and let the "
+        "write ignore an older one."
     )
 
 
-def _iter_sources(chains: Chains, copy: StageWrite) -> Iterator[_Source]:
-    relations = chains.relations
-    channel = Channel(copy.stage.analysis.operation.topic or "", is_topic=True)
-    assert isinstance(copy.write.value, InputField)
-    stages = (chains.get_first_stage(each.operation) for each in relations.feeders.get(channel, ()))
-    publishes = [
-        (stage, step)
-        for stage in stages
+def _iter_copies(chains: Chains, name: str) -> Iterator[tuple[str, StageWrite]]:
+    """Yield the copies that `name` or a direct callee stores, each with the target of its step."""
+    yield from ((w.step.table, w) for w in chains.list_writes(name) if _is_copy(chains, name, w))
+    first = chains.get_first_stage(name)
+    for call in first.analysis.flow.steps:
+        if (
+            isinstance(call, Call)
+            and call.calls_operation
+            and not call.bookkeeping
+            and not _has_column_guard(first, call)
+        ):
+            for stage in chains.list_stages(first, [call], frozenset(), True):
+                writes = stage.iter_writes()
+                yield from ((call.target, w) for w in writes if _is_copy(chains, name, w))
+
+
+def _is_copy(chains: Chains, name: str, write: StageWrite) -> bool:
+    """Tell whether inputs of `name` overwrite each other's value in a read model by `write`."""
+    identity = chains.get_first_stage(name).analysis.operation.input.identity
+    owner = chains.relations.profiles[get_service_name(write.stage.name)]
+    return (
+        write.write.value is not None
+        and not write.step.bookkeeping
+        and None not in write.cell.key
+        and can_share_row(identity, write.cell, write.cell)
+        and all(
+            each == write.stage.name or owner.footprints[each].input_channel.is_topic
+            for each in list_writers(owner, write.step.table)
+        )
+        and _admits_older_value(write)
+    )
+
+
+def _admits_older_value(copy: StageWrite) -> bool:
+    """Tell whether `copy` tests no column, or only that columns differ from its input."""
+    tested = {cell for cell in copy.write.tested if cell.column}
+    if not tested or not tested <= copy.write.compared:
+        return not tested
+    flow, step = copy.stage.analysis.flow, copy.step
+    known: dict[Expression, bool] = {}
+    for node in flow.iter_nodes(list_guards(flow, step)):
+        if isinstance(node, Binary):
+            types = {type(flow.resolve_binding(each)) for each in (node.left, node.right)}
+            if not types.isdisjoint((RowColumn, BindingMember)):
+                if node.operator not in ("==", "!=") or InputField not in types:
+                    return False
+                known[node] = node.operator == "!="
+    writes = (each for each in (step, *flow.list_dependencies(step)) if isinstance(each, Write))
+    return step.index in collect_reached_steps(flow, known) and all(
+        decide_condition(flow, each.where or Constant(True), known) for each in writes
+    )
+
+
+def _list_publishes(chains: Chains, topic: str, key: Key) -> list[tuple[Stage, Publish, Key]]:
+    """Return each publish to `topic`, with the fields of `key` in terms of its own input."""
+    feeders = chains.relations.feeders.get(Channel(topic, is_topic=True), ())
+    fields = [part.name for part in key if isinstance(part, InputField)]
+    return [
+        (stage, step, tuple(stage.analysis.flow.resolve_value(step.values[f]) for f in fields))
+        for stage in (chains.get_first_stage(each.operation) for each in feeders)
         for step in stage.analysis.flow.steps
-        if isinstance(step, Publish) and step.topic == channel.name
+        if isinstance(step, Publish) and step.topic == topic
     ]
-    for stage, publish in publishes:
-        parts = (part for part in copy.cell.key if isinstance(part, InputField))
-        key = {stage.analysis.flow.resolve_value(publish.values[part.name]) for part in parts}
-        for source in _iter_stored_cells(chains, stage, publish, copy.write.value.name):
-            if set(source.cell.key) == key and (len(publishes) > 1 or _can_repeat(chains, source)):
+
+
+def _iter_sources(
+    chains: Chains, topic: str, key: Key, field: str, visited_topics: set[str]
+) -> Iterator[_Source]:
+    """Yield the cells that `field` of `topic` holds, also through subscribers that forward it."""
+    visited_topics.add(topic)
+    publishes = _list_publishes(chains, topic, key)
+    for stage, publish, source_key in publishes:
+        sources = list(_iter_stored_cells(chains, stage, publish, field))
+        for source in sources:
+            if {*source.cell.key} == {*source_key} and (
+                len(publishes) > 1 or _can_repeat(chains, source)
+            ):
                 yield source
+        upstream = stage.analysis.operation.topic
+        value = stage.analysis.flow.resolve_value(publish.values[field])
+        if (
+            upstream
+            and upstream not in visited_topics
+            and not sources
+            and isinstance(value, InputField)
+            and None not in source_key
+            and not is_broadcast(chains.relations, upstream)
+        ):
+            relay = (stage.analysis.operation, source_key)
+            relays = () if _has_column_guard(stage, publish) else (relay,)
+            for source in _iter_sources(chains, upstream, source_key, value.name, visited_topics):
+                yield source._replace(relays=(*source.relays, *relays))
+
+
+def _iter_reordered_literals(
+    chains: Chains, profile: ServiceProfile, copy: StageWrite
+) -> Iterator[Hazard]:
+    """Find two topics that each set a literal in `copy`, while its source alternates."""
+    name, operation = copy.stage.name, copy.stage.analysis.operation
+    rivals = (
+        write
+        for each in list_writers(profile, copy.step.table)
+        if profile.service.operations[each].topic != operation.topic
+        for write in chains.list_writes(each)
+        if can_overlap(write.cell, copy.cell) and write.value not in (None, copy.value)
+        if _is_copy(chains, each, write)
+    )
+    for rival in rivals:
+        for first, second in product(*(_iter_literal_sources(chains, w) for w in (copy, rival))):
+            if can_overlap(first.cell, second.cell) and all(
+                value and source.stage.get_condition(source.write).admits_value(source.cell, value)
+                for source, value in ((first, rival.value), (second, copy.value))
+            ):
+                yield Hazard(name, "repeats_test", copy.step.table, _describe_copy(copy, first))
+
+
+def _iter_literal_sources(chains: Chains, copy: StageWrite) -> Iterator[_Source]:
+    """Yield each write of a publisher that stores the literal of `copy` under the same key."""
+    topic = copy.stage.analysis.operation.topic or ""
+    for stage, publish, key in _list_publishes(chains, topic, copy.cell.key):
+        for write in chains.list_writes(stage.name):
+            if (
+                write.cell.column
+                and (write.value, {*write.cell.key}) == (copy.value, {*key})
+                and stage.analysis.flow.can_both_run(write.step, publish)
+            ):
+                yield _Source(stage, publish, write.step, write.cell)
 
 
 def _can_repeat(chains: Chains, source: _Source) -> bool:
     """Tell whether a second input of the operation can write the cell of `source` again."""
-    stage, publish, _, cell = source
+    stage, publish, _, cell, _ = source
     writes = (each for each in chains.list_writes(stage.name) if each.cell == cell)
     operation = stage.analysis.operation
     return bool(operation.poll) or (
@@ -140,7 +297,7 @@ def _orders_copy(chains: Chains, source: _Source, field: str, version: str) -> b
 def _create_version_hazard(
     chains: Chains, source: _Source, counter: Cell, raises: list[StageWrite]
 ) -> Hazard:
-    stage, publish, write, cell = source
+    stage, publish, write, cell, _ = source
     reason = (
         f"It changes {cell.table}.{cell.column} without raising {counter.table}.{counter.column} "
         "in that transaction, so a subscriber that compares that version can keep another value. "

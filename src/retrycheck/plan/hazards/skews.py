@@ -5,6 +5,7 @@ from itertools import combinations, product
 
 from retrycheck.model.expressions import Binary, Constant, Expression
 from retrycheck.model.steps import (
+    Call,
     Delete,
     Fail,
     If,
@@ -34,7 +35,8 @@ from retrycheck.schema.requirements import get_service_name
 def iter_read_skews(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
     """Find work on two reads, between which another input can move an amount."""
     footprint = profile.footprints[name]
-    if sum(isinstance(step, Read | PrefixRead) for step in footprint.steps) < 2:
+    call_count = sum(isinstance(step, Call) and step.calls_operation for step in footprint.steps)
+    if call_count + sum(isinstance(step, Read | PrefixRead) for step in footprint.steps) < 2:
         return
     flow = profile.get_data_flow(name)
     for work, uses, is_sum in _iter_use_pairs(flow):

@@ -1,6 +1,5 @@
 # Two orders ship the last unit, since only the existence of the stock row is tested.
 # expect shop.buy/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   ship:
     fields: {order_id: string}

@@ -1,6 +1,5 @@
 # Two reservations are stored for the last unit.
 # expect shop.buy/race_freedom: not_proven
-# expected failure: the faulty design is proven
 services:
   shop:
     tables:

@@ -1,6 +1,5 @@
 # Two shipment jobs are stored for the last unit.
 # expect shop.buy/race_freedom: not_proven
-# expected failure: the faulty design is proven
 externals:
   carrier: {idempotency: by_key}
 services:

@@ -1,6 +1,5 @@
 # Two jobs ship the last unit, since the miss of the decrement is ignored.
 # expect shop.run/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   ship:
     fields: {order_id: string}

@@ -1,6 +1,5 @@
 # Two orders redeem one voucher, since the miss of its delete is ignored.
 # expect shop.redeem/race_freedom: not_proven
-# expected failure: the faulty design is proven
 services:
   shop:
     tables:

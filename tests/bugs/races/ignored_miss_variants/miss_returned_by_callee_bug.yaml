@@ -1,6 +1,5 @@
 # A caller ignores that the callee found no stock.
 # expect shop.buy/race_freedom: not_proven
-# expected failure: the faulty design is proven
 externals:
   carrier: {idempotency: by_key}
 services:

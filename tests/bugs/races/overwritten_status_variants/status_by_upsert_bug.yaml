@@ -1,6 +1,5 @@
 # An older failure that arrives last overwrites a success, by an upsert.
 # expect shop.record/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   hooks:
     fields:

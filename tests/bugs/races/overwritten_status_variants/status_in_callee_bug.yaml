@@ -1,6 +1,5 @@
 # An older failure that arrives last overwrites a success, in a callee.
-# expect shop.record/race_freedom: not_proven
-# expected failure: the faulty design is proven
+# expect front.record/race_freedom: not_proven
 topics:
   hooks:
     fields:

@@ -1,6 +1,5 @@
 # An older failure that arrives last overwrites a success, since the guard excludes only shipped orders.
 # expect shop.record/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   hooks:
     fields:

@@ -1,6 +1,5 @@
 # Two callees read the two sides of a transfer.
 # expect report.send/race_freedom: not_proven
-# expected failure: the faulty design is proven
 services:
   shop:
     tables:

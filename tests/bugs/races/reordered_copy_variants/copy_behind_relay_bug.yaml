@@ -1,6 +1,5 @@
 # A replica stores unordered prices behind a relay.
 # expect search.put/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   edits:
     fields: {event_id: string, sku: string, price: int, revision: int}

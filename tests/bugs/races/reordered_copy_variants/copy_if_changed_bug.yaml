@@ -1,6 +1,5 @@
 # A replica skips only an equal price, so an older price overwrites a newer one.
 # expect search.copy/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   edits:
     fields: {event_id: string, sku: string, price: int, revision: int}

@@ -1,6 +1,5 @@
 # A callee stores unordered prices.
-# expect search.put/race_freedom: not_proven
-# expected failure: the faulty design is proven
+# expect bridge.copy/race_freedom: not_proven
 topics:
   edits:
     fields: {event_id: string, sku: string, price: int, revision: int}

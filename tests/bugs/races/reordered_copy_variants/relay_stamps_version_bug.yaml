@@ -1,6 +1,5 @@
 # A relay numbers unordered events on arrival.
-# expect search.copy/race_freedom: not_proven
-# expected failure: the faulty design is proven
+# expect relay.stamp/race_freedom: not_proven
 topics:
   edits:
     fields: {event_id: string, sku: string, price: int}

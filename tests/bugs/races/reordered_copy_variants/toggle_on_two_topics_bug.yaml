@@ -1,6 +1,5 @@
 # Suspension and resumption travel on two topics.
 # expect access.on_enabled/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   enabled:
     fields: {event_id: string, account_id: string}

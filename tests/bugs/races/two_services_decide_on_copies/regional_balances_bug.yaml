@@ -1,6 +1,5 @@
 # Two regions each spend a replicated balance.
 # expect east.spend/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   east:
     fields:

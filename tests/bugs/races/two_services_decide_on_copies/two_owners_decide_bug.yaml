@@ -1,6 +1,5 @@
 # Two services decide on their own copies of the status.
 # expect shop.cancel/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   cancelled:
     fields: {order_id: string}
