@@ -31,7 +31,7 @@ class Relations(NamedTuple):
 
     `identity_collisions` is by channel and `key_collisions` by topic, and neither has empty values.
     `shared_keys` is by external, and `compensating_services` by callee. `callees` has each
-    operation that calls another.
+    operation that calls another. `calling_services` has, by external, those that send it a key.
     `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
     `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
     """
@@ -46,6 +46,7 @@ class Relations(NamedTuple):
     key_collisions: Mapping[str, dict[tuple[str, str], str]]
     shared_keys: Mapping[str, list[SharedKey]]
     compensating_services: Mapping[str, Collection[str]]
+    calling_services: Mapping[str, Collection[str]]
     sending_services: Mapping[Channel, Collection[str]]
     subscribing_services: Mapping[str, Collection[str]]
     feeders: Mapping[Channel, list[Feeder]]
@@ -137,6 +138,7 @@ class ModelIndex:
                 self._find_shared_keys,
             ),
             compensating_services=parts.compensators,
+            calling_services=parts.external_keys,
             sending_services=parts.senders,
             subscribing_services=parts.subscribers,
             feeders=_update_values(

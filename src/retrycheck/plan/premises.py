@@ -84,7 +84,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `keeps_values` | a caller | a target, for which a retry reads the same values |
     | `owns_marks` | a receiver | a target, whose work no wrong mark or fault of a callee skips |
     | `undoes_own_work` | a caller | a compensating callee, which tests for the forward call |
-    | `keeps_tombstone` | a subscriber | a table, whose rows outlast the inputs that they stop |
+    | `keeps_tombstone` | an operation | a table, whose rows outlast the inputs that they stop |
     | `arrives_in_order` | a request, whose callers exclude early inputs | the same |
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
     | `reads_writes` | a reader | a table or a callee, whose lag changes none of its work |

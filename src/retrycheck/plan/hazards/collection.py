@@ -11,6 +11,7 @@ from retrycheck.plan.hazards.call_cycles import (
 from retrycheck.plan.hazards.compensations import iter_blind_compensations
 from retrycheck.plan.hazards.crossed_decisions import iter_crossed_decisions
 from retrycheck.plan.hazards.double_routes import iter_double_routes
+from retrycheck.plan.hazards.dropped_retries import iter_dropped_retries
 from retrycheck.plan.hazards.early_calls import iter_early_calls
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.plan.hazards.fault_answers import FaultAnswers
@@ -82,6 +83,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_reread_amounts(relations.externals, profile, name)
         yield from iter_repeated_jobs(relations, finder, name)
         yield from resends.iter_hazards(name)
+        yield from iter_dropped_retries(relations, profile, name)
         yield from iter_crossed_decisions(relations, profile, name)
         yield from iter_early_calls(relations, profile, name)
         yield from iter_late_copies(relations, finder, name)

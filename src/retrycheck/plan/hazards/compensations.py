@@ -1,9 +1,11 @@
 """Compensating callees that change a shared row whether or not the forward call was applied."""
 
-from collections.abc import Iterator
+import itertools
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
 
 from retrycheck.model.expressions import BindingMember
-from retrycheck.model.steps import Call, Write, iter_steps
+from retrycheck.model.steps import Call, Read, Write, iter_steps
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import can_reach_end
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, CellWrite, can_overlap
@@ -15,17 +17,28 @@ from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.schema.requirements import get_service_name
 
 
+class _Callee(NamedTuple):
+    """`origins` maps each field of the operation `target` to fields of the first caller.
+
+    `tested_services` has the services and `tested_tables` the tables that decide a call on the way.
+    """
+
+    target: str
+    origins: dict[str, set[str]]
+    tested_services: frozenset[str] = frozenset()
+    tested_tables: frozenset[tuple[str, str]] = frozenset()
+
+
 def iter_blind_compensations(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
-    for forward, compensation in _iter_call_pairs(profile, name):
+    for forward, compensation in _iter_callee_pairs(relations, profile, name):
         callee = relations.profiles[get_service_name(forward.target)]
         applied, undone = (analyze_operation(callee, e.target) for e in (forward, compensation))
         identity = profile.service.operations[name].input.identity
         for step in (s for s in undone.flow.steps if isinstance(s, Write) and not s.bookkeeping):
             fields = undone.flow.collect_fields(step.key)
-            arguments = (value for field, value in compensation.values.items() if field in fields)
-            is_own_row = profile.get_data_flow(name).collect_fields(arguments).issuperset(identity)
+            is_own_row = _collect_origins(compensation, fields).issuperset(identity)
             if any(_is_blind(each, applied, is_own_row) for each in undone.iter_writes(step)):
                 reason = (
                     f"After a timeout of {forward.target}, {compensation.target} changes "
@@ -36,8 +49,62 @@ def iter_blind_compensations(
                 yield Hazard(name, "undoes_own_work", compensation.target, reason)
 
 
+def _collect_origins(callee: _Callee, fields: Iterable[str]) -> set[str]:
+    return {origin for field in fields for origin in callee.origins.get(field, ())}
+
+
+def _list_callees(relations: Relations, caller: DataFlow, start: Call) -> list[_Callee]:
+    """Return the callee of `start`, and each operation that it calls at any depth."""
+    origins = {field: {*caller.collect_fields([value])} for field, value in start.values.items()}
+    callees = [_Callee(start.target, origins)]
+    for callee in callees:
+        service = get_service_name(callee.target)
+        flow = relations.profiles[service].get_data_flow(callee.target)
+        calls = [step for step in flow.steps if isinstance(step, Call) and step.calls_operation]
+        for call in (c for c in calls if all(c.target != each.target for each in callees)):
+            origins = {
+                field: _collect_origins(callee, flow.collect_fields([value]))
+                for field, value in call.values.items()
+            }
+            tests = flow.list_dependencies(call)
+            services = callee.tested_services.union(
+                get_service_name(each.target) for each in calls if each in tests
+            )
+            tables = callee.tested_tables.union(
+                (service, each.table) for each in tests if isinstance(each, Read | Write)
+            )
+            callees.append(_Callee(call.target, origins, services, tables))
+    return callees
+
+
+def _iter_callee_pairs(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[tuple[_Callee, _Callee]]:
+    """Yield two operations of one service that a call and its compensation reach.
+
+    A facade that asks that service first, or tests a table of the forward call, is exempt.
+    """
+    for pair in _iter_call_pairs(profile, name):
+        flow = profile.get_data_flow(name)
+        forwards, compensations = (_list_callees(relations, flow, call) for call in pair)
+        services = {each.target: get_service_name(each.target) for each in forwards}
+        written_tables = {
+            (service, table)
+            for target, service in services.items()
+            for table in relations.profiles[service].footprints[target].written_tables
+        }
+        for forward, compensation in itertools.product(forwards, compensations):
+            if (
+                forward.target != compensation.target
+                and services[forward.target] == get_service_name(compensation.target)
+                and compensation.tested_services.isdisjoint(services.values())
+                and compensation.tested_tables.isdisjoint(written_tables)
+            ):
+                yield forward, compensation
+
+
 def _iter_call_pairs(profile: ServiceProfile, name: str) -> Iterator[tuple[Call, Call]]:
-    """Yield each call of an operation, and one of its service that undoes it after a timeout."""
+    """Yield each call of an operation, and another that undoes it after a timeout."""
     steps = profile.footprints[name].steps
     for step in (each for each in steps if isinstance(each, Call) and each.calls_operation):
         for forward in map(steps.__getitem__, step.compensates):
@@ -45,7 +112,6 @@ def _iter_call_pairs(profile: ServiceProfile, name: str) -> Iterator[tuple[Call,
                 isinstance(forward, Call)
                 and forward.calls_operation
                 and forward.target != step.target
-                and get_service_name(forward.target) == get_service_name(step.target)
                 and _can_follow_timeout(profile.get_data_flow(name), forward, step)
             ):
                 yield forward, step

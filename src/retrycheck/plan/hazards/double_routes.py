@@ -5,13 +5,15 @@ import itertools
 from collections.abc import Hashable, Iterable, Iterator
 
 from retrycheck.model.expressions import Binding, BindingMember, Expression
-from retrycheck.model.steps import Call, Publish, Update, get_step_target, map_iterations
+from retrycheck.model.steps import Call, Publish, Update, Write, get_step_target, map_iterations
 from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.footprints import is_send
 from retrycheck.plan.hazards.attempts import Attempt, Site, has_many_subscribers, iter_reached_sites
+from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.hazards.repeated_jobs import list_subscribers
 from retrycheck.plan.hazards.repeated_work import (
     Work,
+    collect_keys,
     collect_payload,
     have_different_literals,
     is_same_work,
@@ -21,6 +23,7 @@ from retrycheck.plan.hazards.repeated_work import (
 )
 from retrycheck.plan.hazards.resends import get_outcomes, iter_repeat_hazards
 from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.hazards.version_guards import is_increment
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
@@ -32,6 +35,7 @@ def iter_double_routes(
     footprint = profile.footprints[name]
     if footprint.sends:
         yield from _iter_own_routes(relations, profile, name)
+        yield from _iter_local_routes(relations, profile, name)
     topic = profile.service.operations[name].topic
     if (
         topic
@@ -62,13 +66,39 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
         first, second = (Site(attempt, step) for step in pair)
         own, other = map(collect_payload, (first, second))
         is_alternative = second in after_failure and flow.depends_on(second.step, first.step)
-        if is_alternative or not (own <= other or other <= own):
+        if is_alternative or (own and other and own.isdisjoint(other)):
             continue
         originals = {} if first.is_broadcast() or second.is_broadcast() else get_work(first)
         cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
         for repeat in iter_repeats(originals, originals and get_work(second), is_same_work):
             if all(_is_acyclic(each.site) for each in (repeat.first, repeat.second)):
                 yield from iter_repeat_hazards(name, cause, repeat)
+
+
+def _iter_local_routes(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    """An operation adds an amount to a cell, and a receiver of its send adds it again."""
+    flow = profile.get_data_flow(name)
+    if not any(
+        is_increment(flow, column, value) and flow.collect_fields([value])
+        for step in flow.steps
+        if isinstance(step, Write)
+        for column, value in get_assignments(step).items()
+    ):
+        return
+    attempt = Attempt(relations, name)
+    originals = map_work(site for site in attempt.list_sites() if isinstance(site.step, Write))
+    for send in attempt.list_sites() if originals else ():
+        if not is_send(send.step) or send.step.compensates or send.is_broadcast():
+            continue
+        cause = f"It does its work and also sends its input to {get_step_target(send.step)}"
+        for repeat in iter_repeats(originals, _map_relayed_work([send]), is_same_work):
+            first, second = repeat.first.site, repeat.second.site
+            can_repeat = flow.can_both_run(first.step, send.step) and _is_acyclic(second)
+            if repeat.first.column and can_repeat:
+                keys = collect_keys(first) & collect_keys(second, {attempt})
+                yield from iter_repeat_hazards(name, cause, repeat._replace(shared_keys=keys))
 
 
 def _is_acyclic(site: Site) -> bool:

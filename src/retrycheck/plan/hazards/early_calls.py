@@ -4,15 +4,17 @@ import re
 from collections.abc import Iterator
 
 from retrycheck.model.expressions import BindingMember
-from retrycheck.model.steps import Call, Fail, Write
-from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
+from retrycheck.model.steps import Call, Fail, Step, Write
+from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.schema.facts import Fact
 
-_ABSENCE_NAME = re.compile(r"not_found|missing|absent|no_such|^unknown_")
+_ABSENCE_NAME = re.compile(
+    r"not_?found|not_?exist|missing|absent|no_?such|^unknown.", re.IGNORECASE
+)
 
 
 def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
@@ -24,9 +26,9 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
         external = relations.externals[call.target]
         outcomes = () if external.idempotency == "read_only" else external.outcomes
         for outcome in filter(_ABSENCE_NAME.search, outcomes):
-            if _handles_outcome(profile.get_data_flow(name), call, outcome):
+            if _handles_outcome(profile, name, call, outcome):
                 continue
-            for creator in _list_creators(profile, name, call, outcome):
+            for creator in _list_creators(relations, profile, name, call, outcome):
                 if (early_inputs := relations.facts.get(path)) == "excluded":
                     facts = (Fact(path, "excluded"),)
                     yield Hazard(name, "asks_in_order", call.target, "", consumed_facts=facts)
@@ -40,33 +42,53 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
                 yield Hazard(name, "asks_in_order", call.target, reason, missing_facts)
 
 
-def _handles_outcome(flow: DataFlow, call: Call, outcome: str) -> bool:
+def _is_log_write(profile: ServiceProfile, name: str, step: Step) -> bool:
+    """Tell whether `step` is a `bookkeeping` write of a table that only `name` uses."""
+    return (
+        isinstance(step, Write)
+        and step.bookkeeping
+        and not any(
+            step.table in profile.footprints[other].accessed_tables
+            or (operation.poll and operation.poll.table == step.table)
+            for other, operation in profile.service.operations.items()
+            if other != name
+        )
+    )
+
+
+def _handles_outcome(profile: ServiceProfile, name: str, call: Call, outcome: str) -> bool:
+    flow = profile.get_data_flow(name)
     member = BindingMember(call.binding or "", "outcome")
     reached = collect_reached_steps(flow, {member: outcome}, call)
     return any(
         (isinstance(step, Fail | Write) or is_marked_as_work(step)) and flow.depends_on(step, call)
         for step in flow.steps
-        if step.index in reached
+        if step.index in reached and not _is_log_write(profile, name, step)
     )
 
 
-def _list_creators(profile: ServiceProfile, name: str, call: Call, outcome: str) -> list[str]:
+def _list_creators(
+    relations: Relations, profile: ServiceProfile, name: str, call: Call, outcome: str
+) -> list[str]:
     """Return the operations that send the external a field of `call`, and share no tombstone.
 
     One that handles `outcome` is the later of the two.
     """
 
-    def collect_fields(operation: str, step: Call) -> set[str]:
-        return profile.get_data_flow(operation).collect_fields([*step.key, *step.values.values()])
+    def collect_fields(owner: ServiceProfile, operation: str, step: Call) -> set[str]:
+        return owner.get_data_flow(operation).collect_fields([*step.key, *step.values.values()])
 
-    own = profile.footprints[name]
+    own, fields = profile.footprints[name], collect_fields(profile, name, call)
+    services = {profile.service.name, *relations.calling_services.get(call.target, ())}
     return [
         other
-        for other, footprint in profile.footprints.items()
-        if other != name and own.written_tables.isdisjoint(footprint.tested_tables)
-        if own.tested_tables.isdisjoint(footprint.written_tables)
+        for service in sorted(services)
+        for other, footprint in relations.profiles[service].footprints.items()
+        if other != name
+        if service != profile.service.name or own.written_tables.isdisjoint(footprint.tested_tables)
+        if service != profile.service.name or own.tested_tables.isdisjoint(footprint.written_tables)
         for step in footprint.steps
         if isinstance(step, Call) and step.target == call.target
-        if collect_fields(other, step) & collect_fields(name, call)
-        if not _handles_outcome(profile.get_data_flow(other), step, outcome)
+        if collect_fields(relations.profiles[service], other, step) & fields
+        if not _handles_outcome(relations.profiles[service], other, step, outcome)
     ]

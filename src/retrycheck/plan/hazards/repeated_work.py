@@ -250,8 +250,9 @@ def can_be_same_work(original: Work, repeat: Work) -> bool:
             and not have_different_literals(*map(_map_used_fields, (original, repeat)))
         )
     literals = [_collect_key_literals(each.site.step) for each in (original, repeat)]
+    has_same_values = own == other and len(map_literals(own)) < len(own)
     return (own.keys() <= other.keys() or other.keys() <= own.keys()) and not (
-        (literals[0] - literals[1] and literals[1] - literals[0])
+        (literals[0] - literals[1] and literals[1] - literals[0] and not has_same_values)
         or any(map(_OTHER_WORK_NAME.search, literals[1] - literals[0]))
     )
 

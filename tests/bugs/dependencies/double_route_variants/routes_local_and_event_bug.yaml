@@ -1,5 +1,4 @@
 # One payment is credited in the request and by its event.
-# expected failure: only sends with nested payloads are compared
 # expect shop.pay/idempotency: not_proven
 topics:
   deposits:

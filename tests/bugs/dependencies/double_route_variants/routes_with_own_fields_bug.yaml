@@ -1,5 +1,4 @@
 # One payment is credited by a call and by an event, each with one field of its own.
-# expected failure: only sends with nested payloads are compared
 # expect shop.pay/idempotency: not_proven
 topics:
   deposits:

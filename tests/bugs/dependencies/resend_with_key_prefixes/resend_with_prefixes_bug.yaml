@@ -1,5 +1,4 @@
 # A sweeper pays a pending payment under the prefix sweep, and the worker under the prefix pay.
-# expected failure: two keys that each have a literal of their own count as different work
 # expect shop.start/idempotency: not_proven
 topics:
   commands:

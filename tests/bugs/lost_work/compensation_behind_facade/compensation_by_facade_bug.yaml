@@ -1,5 +1,4 @@
 # After a timeout, a facade credits a debit that never ran.
-# expected failure: only direct callees in one service are compared
 # expect shop.pay/recoverability: not_proven
 services:
   shop:

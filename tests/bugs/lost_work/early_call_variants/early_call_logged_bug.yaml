@@ -1,5 +1,4 @@
 # A cancellation overtakes its booking, and settles its input on not_found.
-# expected failure: the guard for early calls does not recognize this variant
 # expect shop.cancel/recoverability: not_proven
 topics:
   paid:

@@ -1,5 +1,4 @@
 # The retry topic is filtered by the inbox row of the failed attempt.
-# expected failure: the mark `reconciles` is trusted although the receiver skips the call
 # expect shop.book/recoverability: not_proven
 topics:
   paid:

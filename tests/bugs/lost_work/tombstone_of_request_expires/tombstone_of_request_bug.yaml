@@ -1,5 +1,4 @@
 # The tombstone of a request expires before the last attempt of the creation.
-# expected failure: only the tombstone of a subscriber is compared with a retry window
 # expect shop.cancel/recoverability: not_proven
 topics:
   paid:
