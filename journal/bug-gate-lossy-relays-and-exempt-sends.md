@@ -18,3 +18,12 @@
   a move behind a send that is never lost can need a review. So does a new field with a value in an exempt send whose identity varies.
 - **Tests:** in `tests/bugs/gate`, `edited_exempt_send_passes`, `lossy_sender_not_recognized`, `sender_retargets_to_lossy_relay`,
   `table_reader_counts_as_sender` and `work_moves_into_marked_callee`; `tests/report/test_pending_components.py`.
+
+## Further variants
+
+An independent review and an independent test, both by a model, found five more kinds.
+
+- **Fixed:** a lossy relay in a cycle counted as an old receiver, and with `--select` a relay without a checked obligation counted as safe.
+- **Open, with no fix tried yet:** `sender_switches_to_marked_receiver`, `other_operation_gains_lossy_send` and `exempt_send_keeps_literal_set`.
+  Each rule so far starts from one edited operation. Comparing, for each input of the model, the targets that it reaches on checked paths
+  should cover the first two.

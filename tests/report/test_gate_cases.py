@@ -112,3 +112,10 @@ def test_reviewer_can_allow_a_changed_check_that_stays_unknown():
     arguments = (f"{prefix}_edit.yaml", "--base", f"{prefix}_base.yaml", "--allow-weakened")
     result = run_command("check", *arguments, "--jobs=1")
     assert (result.returncode, "is still unknown" in result.stdout) == (0, True), result.stdout
+
+
+def test_relay_outside_the_selection_may_lose_a_message():
+    directory = BUG_DIRECTORY / "gate/lossy_sender_not_recognized"
+    arguments = ("existing_loss_edit.yaml", "--base=existing_loss_base.yaml", "--select=dispatch.*")
+    result = run_command("check", *arguments, "--jobs=1", cwd=directory)
+    assert (result.returncode, "work moved from" in result.stdout) == (3, True)

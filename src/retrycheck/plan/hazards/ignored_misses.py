@@ -202,6 +202,8 @@ def _is_separate_work(chains: Chains, stage: Stage, entry: Step, step: Step) -> 
         callees = map(chains.get_first_stage, list_transitive_callees(relations, step.target))
         if not any(is_marked_as_work(s) for each in callees for s in each.analysis.flow.steps):
             return False
+    if isinstance(step, Insert) and is_irreversible(relations, stage, step):
+        return True
     if not (is_send(step) or _inserts_record(flow, entry, step)) and not (
         isinstance(step, Call) and relations.externals[step.target].idempotency == "by_key"
     ):

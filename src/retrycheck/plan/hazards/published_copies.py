@@ -175,7 +175,7 @@ def _iter_sources(
     chains: Chains, topic: str, key: Key, field: str, visited_topics: set[str]
 ) -> Iterator[_Source]:
     """Yield the cells that `field` of `topic` holds, also through subscribers that forward it."""
-    visited_topics.add(topic)
+    visited_topics = visited_topics | {topic}
     publishes = _list_publishes(chains, topic, key)
     for stage, publish, source_key in publishes:
         sources = list(_iter_stored_cells(chains, stage, publish, field))

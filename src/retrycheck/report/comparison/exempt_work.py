@@ -92,7 +92,11 @@ def iter_delegated_work(report: LazyReport, renames: Renames, name: str) -> Iter
     for key in lost_keys:
         old_receivers = _map_receivers(report, [key])
         senders = {each for each, _ in _collect_lossy_senders(report, key, *old_receivers.values())}
-        if added := senders.intersection(receivers).difference(old_receivers, [name]):
+        # In a cycle, a receiver of `key` can also be on the new path to it.
+        unaffected = old_receivers.keys() - {
+            each for each, _ in _collect_lossy_senders(report, key)
+        }
+        if added := senders.intersection(receivers).difference(unaffected, [name]):
             yield f"work on {key} moved behind {min(added)}, which may skip it"
 
 
@@ -157,7 +161,7 @@ def _can_skip_target(report: LazyReport, name: str, sender: OperationSummary, ke
     obligation = report.find_obligations(name).get(f"{name}/recoverability")
     return (
         "recoverability" in sender.opt_outs
-        or bool(obligation and obligation.findings)
+        or bool(obligation.findings if obligation else report.header.options.select)
         or any(entry.requirement == "recoverability" for entry in sender.acceptances)
         or any(
             mark.kind in ("abandoned", "reconciles") or _is_step_mark_on(mark, name, key)

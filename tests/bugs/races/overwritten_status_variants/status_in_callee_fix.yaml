@@ -1,5 +1,6 @@
 # Corrects this bug: An older failure that arrives last overwrites a success, in a callee.
 # expect shop.record/race_freedom: proven
+# expect front.record/race_freedom: proven
 topics:
   hooks:
     fields:

@@ -1,5 +1,6 @@
 # Corrects this bug: A callee stores unordered prices.
 # expect search.put/race_freedom: proven
+# expect bridge.copy/race_freedom: proven
 topics:
   edits:
     fields: {event_id: string, sku: string, price: int, revision: int}

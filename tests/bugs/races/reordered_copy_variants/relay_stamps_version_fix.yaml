@@ -1,5 +1,6 @@
 # The relay forwards the version of the source.
 # expect search.copy/race_freedom: proven
+# expect relay.stamp/race_freedom: proven
 topics:
   edits:
     fields: {event_id: string, sku: string, price: int, revision: int}

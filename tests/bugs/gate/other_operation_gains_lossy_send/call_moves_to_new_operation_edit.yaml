@@ -1,0 +1,23 @@
+# expect exit: 3
+# expected failure: Only the new sends of the operation that loses the step are followed.
+topics:
+  orders: {fields: {id: string}, identity: id}
+  accepted: {fields: {id: string}, identity: id}
+  staged: {fields: {id: string}, identity: id}
+externals:
+  carrier: {idempotency: by_key}
+  mail: {idempotency: by_key}
+services:
+  gateway:
+    operations:
+      book: {request: {fields: {id: string}, identity: id}, steps: [{call: carrier, key: input.id, bookkeeping: true, on_timeout: []}]}
+  dispatch:
+    operations:
+      ship: {subscribe: orders, steps: [{call: mail, key: input.id}]}
+  booking:
+    operations:
+      book: {subscribe: orders, steps: [{call: gateway.book, values: {id: input.id}}]}
+runtime:
+  operations:
+    dispatch.ship: {delivery: at_least_once}
+    booking.book: {delivery: at_least_once}

@@ -1,0 +1,28 @@
+# expect exit: 3
+# expected failure: Only the new sends of the operation that loses the step are followed.
+topics:
+  orders: {fields: {id: string}, identity: id}
+  accepted: {fields: {id: string}, identity: id}
+  staged: {fields: {id: string}, identity: id}
+externals:
+  carrier: {idempotency: by_key}
+  mail: {idempotency: by_key}
+services:
+  dispatch:
+    operations:
+      ship: {subscribe: accepted, steps: [{call: carrier, key: input.id}]}
+  relay:
+    operations:
+      forward: {subscribe: staged, steps: [{publish: accepted, values: {id: input.id}, bookkeeping: true, on_error: []}]}
+  shop:
+    operations:
+      place: {subscribe: orders, steps: [{call: mail, key: input.id}]}
+  staging:
+    operations:
+      stage: {subscribe: orders, steps: [{publish: staged, values: {id: input.id}}]}
+runtime:
+  operations:
+    dispatch.ship: {delivery: at_least_once}
+    relay.forward: {delivery: at_least_once}
+    shop.place: {delivery: at_least_once}
+    staging.stage: {delivery: at_least_once}

@@ -1,0 +1,22 @@
+topics:
+  orders: {fields: {id: string}, identity: id}
+  accepted: {fields: {id: string}, identity: id}
+  staged: {fields: {id: string}, identity: id}
+externals:
+  carrier: {idempotency: by_key}
+services:
+  dispatch:
+    operations:
+      ship: {subscribe: accepted, steps: {call: carrier, key: input.id}}
+      requeue: {subscribe: accepted, steps: {if: input.id == "x", then: {publish: staged, values: {id: input.id}}}}
+  relay:
+    operations:
+      forward: {subscribe: staged, steps: {publish: accepted, values: {id: input.id}, bookkeeping: true, on_error: []}}
+  shop:
+    operations:
+      place: {subscribe: orders, steps: {publish: accepted, values: {id: input.id}}}
+runtime:
+  operations:
+    dispatch.ship: {delivery: at_least_once}
+    relay.forward: {delivery: at_least_once}
+    shop.place: {delivery: at_least_once}
