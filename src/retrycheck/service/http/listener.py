@@ -90,7 +90,7 @@ class Listener:
         while True:
             try:
                 # This suspends only when the accept queue is empty.
-                for _ in range(MAX_PENDING_SOCKET_COUNT):
+                for _ in range(_LISTEN_BACKLOG):
                     self._pending.append((await self._loop.sock_accept(self._socket))[0])
                     self._has_pending.set()
                     free_count = self._socket_limit - len(self._idle) - len(self._busy)
