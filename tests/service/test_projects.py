@@ -102,15 +102,18 @@ def company(project):
     return project
 
 
-def test_submission_is_a_run_of_the_head_with_its_component_replaced(company):
-    head, head_run_id = company.get_head(), company.get_status()["run"]
-    assert company.get_verdict(head_run_id) == "proven"
-    run = company.submit("dispatch", DUPLICATING_SUBSCRIBER, labels={"pull": "7"})
-    assert (company.get_verdict(run["id"]), run["base"]) == ("disproven", head_run_id)
-    assert company.get_head() == head
-    whole = company.api.submit(company.api.get_files(run["id"]))[1]
-    assert company.api.get_report(whole["id"]) == company.api.get_report(run["id"])
-    _, listing = company.api.call("GET", "/v1/runs", query=f"?project={company.name}")
+def test_submission_is_a_run_of_the_head_with_its_component_replaced(project):
+    # The base can be any finished run with the head's files, so no other project may have them.
+    project.publish("orders", f"{TOPIC}{PUBLISHER}# {project.name}")
+    project.publish("dispatch", SUBSCRIBER)
+    head, head_run_id = project.get_head(), project.get_status()["run"]
+    assert project.get_verdict(head_run_id) == "proven"
+    run = project.submit("dispatch", DUPLICATING_SUBSCRIBER, labels={"pull": "7"})
+    assert (project.get_verdict(run["id"]), run["base"]) == ("disproven", head_run_id)
+    assert project.get_head() == head
+    whole = project.api.submit(project.api.get_files(run["id"]))[1]
+    assert project.api.get_report(whole["id"]) == project.api.get_report(run["id"])
+    _, listing = project.api.call("GET", "/v1/runs", query=f"?project={project.name}")
     assert [(r["component"], r.get("is_publication", False)) for r in listing["runs"]] == [
         ("dispatch", False),
         ("dispatch", True),
