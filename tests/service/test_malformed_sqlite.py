@@ -25,6 +25,7 @@ from tests.support.stores import (
 )
 
 TABLES = ("runs", "blobs", "report_pages", "tokens", "servers", "schema_migrations")
+INDEX_LEAF_PAGE_TYPE = 10
 MIGRATION_TREES = ("schema_migrations", "sqlite_autoindex_schema_migrations_1")
 
 
@@ -192,6 +193,57 @@ def test_flipped_bit_in_any_instance_of_a_value_changes_no_reply(tmp_path, value
             assert read_values(store) == expected_values
             assert count_backup_rows(store)
             assert read_values(store) == expected_values
+
+
+def list_index_row_id_offsets(path):
+    """Return the name of the index and the offset of the row ID, for each entry of each index."""
+    content = path.read_bytes()
+    offsets = []
+    for name, start in find_root_offsets(path).items():
+        page_type, _, cell_count = struct.unpack_from(">BHH", content, start)
+        if page_type == INDEX_LEAF_PAGE_TYPE:
+            for cell in struct.unpack_from(f">{cell_count}H", content, start + 8):
+                first, second = content[start + cell : start + cell + 2]
+                size = first if first < 128 else (first - 128) * 128 + second + 1
+                offsets.append((name, start + cell + size))
+    return offsets
+
+
+def test_index_entry_that_points_to_another_row_changes_no_row(tmp_path, monkeypatch):
+    monkeypatch.setattr("time.time", lambda: 1000.0)
+    new_runs = [create_run() for _ in range(5)]
+    uploads = create_blobs([b"first", b"second", b"third", b"fourth"])
+
+    def change_rows(store):
+        store.write(blobs.insert_blobs, uploads[1:2], True)
+        store.write(blobs.delete_unpinned_blobs, 2000.0)
+        for name in ("bob", "carol"):
+            store.write(tokens.insert_token, name, name, [f"publish:{name}/*"])
+        store.write(runs.cancel_run, new_runs[2].id, "alice")
+        for lease in sorted(store.claim_runs(), key=lambda lease: lease.fence.run_id):
+            store.end_run(lease, store.build_outcome([lease.fence.run_id.encode()]))
+        assert count_backup_rows(store)
+        return read_rows(store)
+
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        for name in ("alice", "bob", "carol"):
+            store.write(tokens.insert_token, name, name)
+        for index, blob in enumerate(uploads):
+            store.write(blobs.insert_blobs, [blob], index == 0)
+        for run in new_runs[:2]:
+            store.finish_run([b"report"], run)
+        for run in new_runs[2:]:
+            store.admit_run(run)
+    content, offsets = path.read_bytes(), list_index_row_id_offsets(path)
+    with open_store(path) as store:
+        expected_rows = change_rows(store)
+    assert len(offsets) > 50
+    for name, offset in offsets:
+        path.write_bytes(content)
+        flip_bits(path, offset)
+        with open_store(path) as store:
+            assert change_rows(store) == expected_rows, (name, offset)
 
 
 def test_cleared_bit_in_a_cell_count_repeats_no_migration(path):

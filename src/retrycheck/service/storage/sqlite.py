@@ -93,6 +93,7 @@ class SqliteTransaction:
         return self._connection.executemany(sql, rows).rowcount
 
     def insert_rows(self, sql: str, rows: Sequence[Row]) -> int:
+        self._comparator.compare_change(sql, *rows)
         inserted_count = 0
         for batch in iter_batches(rows, _ROW_BATCH_SIZE):
             values = ",".join([f"({','.join('?' * len(batch[0]))})"] * len(batch))

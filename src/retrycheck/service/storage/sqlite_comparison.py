@@ -23,6 +23,8 @@ _TABLE = re.compile(r"\b(?:FROM|JOIN) (\w+)")
 _CHANGE = re.compile(
     r"(?:UPDATE|DELETE FROM) (?P<table>\w+) .*?\bWHERE (?P<condition>.*?)( RETURNING [^?]*)?"
 )
+# The columns of the conflict are the first ones of each row.
+_UPSERT = re.compile(r"INSERT INTO (?P<table>\w+) .* ON CONFLICT \((?P<key>[^)]*)\) DO UPDATE .*")
 # The next difference after this time causes another check of the whole file.
 _EXEMPTION_SECONDS = 600.0
 
@@ -61,14 +63,34 @@ class StatementComparator:
         self._exemption_end_times[_remove_placeholders(sql)] = time.monotonic() + _EXEMPTION_SECONDS
 
     def compare_change(self, sql: str, *parameter_rows: Sequence[object]) -> None:
-        """Compare the number of rows that an UPDATE or a DELETE is about to change."""
-        if not (match := _CHANGE.fullmatch(sql)) or match["table"] not in self._copies:
+        """Check the rows that an UPDATE, a DELETE or an upsert is about to change."""
+        match = _CHANGE.fullmatch(sql) or _UPSERT.fullmatch(sql)
+        if not match or match["table"] not in self._copies:
             return
-        query = f"SELECT count(*) FROM {match['table']} WHERE {match['condition']}"
-        for row in parameter_rows:
-            parameters = row[len(row) - query.count("?") :]
-            rows = self._connection.execute(query, parameters).fetchall()
-            self.compare_result(query, parameters, rows)
+        if match.re is _UPSERT:
+            columns = match["key"].split(", ")
+            condition = " AND ".join(f"{name} = ?" for name in columns)
+            selections = [row[: len(columns)] for row in parameter_rows]
+        else:
+            condition = match["condition"]
+            selections = [row[len(row) - condition.count("?") :] for row in parameter_rows]
+        for parameters in selections:
+            self._compare_selection(match["table"], condition, parameters)
+
+    def _compare_selection(self, table: str, condition: str, parameters: Sequence[object]) -> None:
+        query = f"SELECT count(*) FROM {table} WHERE {condition}"
+        rows = self._connection.execute(query, parameters).fetchall()
+        self.compare_result(query, parameters, rows)
+        if rows == [(0,)]:
+            return
+        # If a damaged index entry points to another row, SQLite changes that row and its copy.
+        confirmed_rows = self._connection.execute(
+            f"SELECT count(*) FROM {table} NOT INDEXED "
+            f"WHERE rowid IN (SELECT rowid FROM {table} WHERE {condition}) AND ({condition})",
+            [*parameters, *parameters],
+        )
+        if confirmed_rows.fetchall() != rows:
+            self._report_mismatch(query, [table])
 
     def compare_result(self, sql: str, parameters: Sequence[object], rows: list[Row]) -> None:
         """Raise `CopyMismatchError` unless a query gives the same `rows` on the copies."""
@@ -86,6 +108,9 @@ class StatementComparator:
         except sqlite3.DatabaseError as error:
             if getattr(error, "sqlite_errorname", "") != "SQLITE_CORRUPT":
                 raise
+        self._report_mismatch(sql, tables)
+
+    def _report_mismatch(self, sql: str, tables: Sequence[str]) -> None:
         if time.monotonic() >= self._exemption_end_times.get(_remove_placeholders(sql), 0.0):
             raise CopyMismatchError(sql, tables)
 
