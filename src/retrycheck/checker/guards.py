@@ -32,6 +32,12 @@ def check_bounds(slice_: Slice) -> LocalResult | None:
     return create_unknown("low_bounds", reason)
 
 
+def raise_low_bounds(slice_: Slice) -> Slice:
+    """A rule's proof holds for all bounds, but some of its premises examine lists of inputs."""
+    values = map(max, *map(msgspec.structs.astuple, (slice_.bounds, Bounds())))
+    return msgspec.structs.replace(slice_, bounds=Bounds(*values))
+
+
 def count_items(slice_: Slice) -> int:
     """Return the lowest bound on the length of a list, which also bounds the proofs of rules."""
     lists = (each for o in (slice_.operation, *slice_.peers) for each in o.input.lists.values())

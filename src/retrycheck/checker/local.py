@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING
 from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
-from retrycheck.checker.guards import check_lagging_expiry, count_items
+from retrycheck.checker.guards import check_lagging_expiry, count_items, raise_low_bounds
 from retrycheck.checker.rule_proofs import prove_variants_by_rule
 from retrycheck.checker.serial_losses import cover_serial_losses
 from retrycheck.checker.tasks import PendingSearch
@@ -27,8 +27,9 @@ def check_by_rule(task: CheckTask) -> LocalResult | None:
     """Return the proof of a rule, if `task` allows rules and one applies. Loads no kernel."""
     if not task.use_rules or count_items(task.slice) < DEFAULT_ITEM_COUNT:
         return None
-    proof = prove_variants_by_rule(task.slice)
-    if proof is None or _may_mix_values(task.slice) or check_lagging_expiry(task.slice):
+    slice_ = raise_low_bounds(task.slice)
+    proof = prove_variants_by_rule(slice_)
+    if proof is None or _may_mix_values(slice_) or check_lagging_expiry(slice_):
         return None
     result = LocalResult(
         verdict="proven",
@@ -36,10 +37,10 @@ def check_by_rule(task: CheckTask) -> LocalResult | None:
         reason=proof.reason,
         rule=proof.rule,
         consumed_facts=proof.consumed_facts,
-        repeats=filter_relevant_repeats(task.slice, proof.repeats),
+        repeats=filter_relevant_repeats(slice_, proof.repeats),
     )
-    result = cover_serial_losses(task.slice, result)
-    return _add_assumptions(task.slice, result) if result.verdict == "proven" else None
+    result = cover_serial_losses(slice_, result)
+    return _add_assumptions(slice_, result) if result.verdict == "proven" else None
 
 
 def _may_mix_values(slice_: Slice) -> bool:
