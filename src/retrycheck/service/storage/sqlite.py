@@ -34,6 +34,7 @@ from retrycheck.service.storage.sqlite_copies import (
     rebuild_file,
 )
 from retrycheck.service.storage.sqlite_lock_holders import resume_stopped_servers
+from retrycheck.service.storage.sqlite_wal_copy import copy_commits, is_wal_different, repair_wal
 from retrycheck.service.storage.transactions import (
     DialectStatement,
     Mode,
@@ -270,13 +271,19 @@ class SqliteSession:
             with connection:
                 if self._has_copies:
                     self._comparator.load_schema()
-                return function(SqliteTransaction(connection, self._comparator))
+                result = function(SqliteTransaction(connection, self._comparator))
+            if mode is Mode.WRITE and self._has_copies:
+                copy_commits(self._path)
+            return result
 
     def _connect(self) -> sqlite3.Connection:
         # SQLite would take the file for a new one, and delete its WAL.
         was_written = self._has_copies and get_lock_path(self._path).exists()
         if was_written and self._path.stat().st_size < _HEADER_BYTES:
             raise sqlite3.DatabaseError("the file is truncated")
+        if self._has_copies and is_wal_different(self._path):
+            with lock_writers(self._path):
+                repair_wal(self._path)
         connection = sqlite3.connect(
             self._path, timeout=0, isolation_level=None, check_same_thread=False
         )

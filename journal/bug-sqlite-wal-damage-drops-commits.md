@@ -1,0 +1,14 @@
+# One damaged block of SQLite's WAL undoes confirmed writes
+
+- **Found by.** An independent test of the clients' record under faults, by a model.
+- **Symptom.** After a SIGKILL and one zeroed block or flipped bit in `STORE-wal`, 5 of 5 confirmed runs got 404, a project was gone and a
+  revoked token worked. Nothing was logged, and a backup succeeded.
+- **Cause.** SQLite's recovery takes the first frame with a wrong checksum for the end of the WAL. The tables and their copies go back together.
+- **Fix.** `sqlite_wal_copy.py` appends each commit's frames to a second file, and flushes it, before the write is confirmed. Before a
+  connection opens, the two files are compared, and the frame with the valid checksum wins. A copy with another valid header belongs to an
+  earlier WAL, and is ignored, so a server of an earlier release can share the store.
+- **Rejected options.** Refusing to start loses the commits all the same. A passive checkpoint after each commit is worse: recovery would lay the
+  frames before the damage over newer pages. A truncating one waits for every reader, such as a backup.
+- **Limits.** A WAL that is deleted or empty looks like a clean shutdown. The commits of an earlier release are copied with the next write of this one.
+- **Cost.** Each write transaction writes its pages twice, and has a second flush.
+- **Test.** `tests/service/test_sqlite_wal_copy.py`

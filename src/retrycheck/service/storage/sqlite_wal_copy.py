@@ -1,0 +1,158 @@
+"""A second copy of the committed frames of a SQLite WAL (https://sqlite.org/fileformat.html).
+
+After a crash, SQLite takes the first damaged frame for the end of the WAL, and drops every later
+commit from the tables and from their copies. The caller of a function that writes holds the lock
+of the writers.
+"""
+
+import contextlib
+import logging
+import os
+import sqlite3
+import struct
+from collections.abc import Iterator
+from pathlib import Path
+from typing import IO
+
+_HEADER_BYTES = 32
+_HEADER_PAGE_SIZE = slice(8, 12)
+_HEADER_SALTS = slice(16, 24)
+_FRAME_HEADER_BYTES = 24
+_FRAME_SALTS = slice(8, 16)
+# This is 0 unless the frame ends a commit.
+_FRAME_PAGE_COUNT = slice(4, 8)
+_LOGGER = logging.getLogger(__name__)
+
+
+def copy_commits(path: Path) -> None:
+    """Append the commits that the copy lacks, and flush it."""
+    with _get_wal_path(path).open("rb") as wal, _open_copy(path) as copy:
+        if not _is_valid_header(header := wal.read(_HEADER_BYTES)):
+            return
+        if copy.read(_HEADER_BYTES) != header:
+            copy.truncate(0)
+            copy.seek(0)
+            copy.write(header)
+        frame_bytes = _get_frame_bytes(header)
+        size = copy.seek(0, os.SEEK_END)
+        start = end = offset = size - (size - _HEADER_BYTES) % frame_bytes
+        while True:
+            frame_header = os.pread(wal.fileno(), _FRAME_HEADER_BYTES, offset)
+            if frame_header[_FRAME_SALTS] != header[_HEADER_SALTS]:
+                break
+            offset += frame_bytes
+            end = offset if any(frame_header[_FRAME_PAGE_COUNT]) else end
+        if start < end:
+            wal.seek(start)
+            copy.seek(start)
+            copy.writelines(wal.read(frame_bytes) for _ in range(start, end, frame_bytes))
+            copy.flush()
+            os.fsync(copy.fileno())
+
+
+def is_wal_different(path: Path) -> bool:
+    """A concurrent writer can cause a wrong `True`."""
+    with (
+        contextlib.suppress(FileNotFoundError),
+        _get_wal_path(path).open("rb") as wal,
+        _get_copy_path(path).open("rb") as copy,
+    ):
+        return any(record != twin for _, record, twin in _iter_records(wal, copy))
+    return False
+
+
+def repair_wal(path: Path) -> None:
+    """Replace each damaged record of the WAL, or empty a copy that differs from a valid one."""
+    with (
+        contextlib.suppress(FileNotFoundError),
+        _get_wal_path(path).open("r+b") as wal,
+        _open_copy(path) as copy,
+    ):
+        header = previous = b""
+        is_copy_intact = True
+        for offset, record, twin in _iter_records(wal, copy):
+            if record != twin:
+                if _is_valid_record(record, previous, header):
+                    is_copy_intact, twin = False, record
+                elif _is_valid_record(twin, previous, header):
+                    os.pwrite(wal.fileno(), twin, offset)
+                    _LOGGER.error("%s was damaged, and is restored from its copy", wal.name)
+                elif is_copy_intact:
+                    raise sqlite3.DatabaseError("a frame of its WAL is damaged in both copies")
+                else:
+                    break
+            header, previous = header or twin, twin
+        os.fsync(wal.fileno())
+        if not is_copy_intact:
+            copy.truncate(0)
+
+
+def _iter_records(wal: IO[bytes], copy: IO[bytes]) -> Iterator[tuple[int, bytes, bytes]]:
+    """Yield the offset and both versions of the header, and of each frame that `copy` has.
+
+    Yield nothing if the copy is of an earlier WAL, whose commits are all in the database.
+    """
+    header, twin = wal.read(_HEADER_BYTES), copy.read(_HEADER_BYTES)
+    if not header or not _is_valid_header(twin) or (header != twin and _is_valid_header(header)):
+        return
+    frame_bytes = _get_frame_bytes(twin)
+    offsets = range(_HEADER_BYTES, os.fstat(copy.fileno()).st_size - frame_bytes + 1, frame_bytes)
+    if header != twin and not any(
+        os.pread(wal.fileno(), _FRAME_HEADER_BYTES, offset)[_FRAME_SALTS] == twin[_HEADER_SALTS]
+        for offset in offsets
+    ):
+        return
+    yield 0, header, twin
+    for offset in offsets:
+        yield offset, wal.read(frame_bytes), copy.read(frame_bytes)
+
+
+def _is_valid_record(record: bytes, previous: bytes, header: bytes) -> bool:
+    """The checksum of a frame continues that of the `previous` record."""
+    if not header:
+        return _is_valid_header(record)
+    if len(record) != _get_frame_bytes(header) or record[_FRAME_SALTS] != header[_HEADER_SALTS]:
+        return False
+    initial = header[24:] if previous == header else previous[16:24]
+    content = record[:8] + record[_FRAME_HEADER_BYTES:]
+    return _compute_checksum(content, initial, header) == record[16:24]
+
+
+def _is_valid_header(header: bytes) -> bool:
+    return (
+        len(header) == _HEADER_BYTES
+        and any(header)
+        and _compute_checksum(header[:24], bytes(8), header) == header[24:]
+    )
+
+
+def _compute_checksum(content: bytes, initial: bytes, header: bytes) -> bytes:
+    first, second = struct.unpack(">II", initial)
+    for even, odd in struct.iter_unpack(">II" if header[3] & 1 else "<II", content):
+        first = (first + even + second) % 2**32
+        second = (second + odd + first) % 2**32
+    return struct.pack(">II", first, second)
+
+
+def _get_frame_bytes(header: bytes) -> int:
+    return _FRAME_HEADER_BYTES + int.from_bytes(header[_HEADER_PAGE_SIZE])
+
+
+def _get_wal_path(path: Path) -> Path:
+    return Path(f"{path.resolve()}-wal")
+
+
+def _get_copy_path(path: Path) -> Path:
+    return Path(f"{path.resolve()}-wal-copy")
+
+
+def _open_copy(path: Path) -> IO[bytes]:
+    """A new copy gets the mode and the owner of the database, as SQLite's own files do."""
+    copy_path = _get_copy_path(path)
+    if not copy_path.exists():
+        status = path.stat()
+        copy_path.touch(0o600)
+        copy_path.chmod(status.st_mode & 0o666)
+        if os.geteuid() == 0:
+            os.chown(copy_path, status.st_uid, status.st_gid)
+    return copy_path.open("r+b")
