@@ -38,6 +38,7 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.plan.footprints import collect_input_fields, get_input_channel, iter_assignments
+from retrycheck.plan.names import convert_to_snake_case
 
 KeyRelation = Literal["disjoint", "unrelated", "overlapping"]
 _RELATIONS: tuple[KeyRelation, ...] = ("disjoint", "unrelated", "overlapping")
@@ -182,7 +183,7 @@ class KeyAnalysis:
 
 
 def is_scoped_field(name: str, identity: tuple[str, ...]) -> bool:
-    return name in identity and name.endswith(_IDENTIFIER_SUFFIXES)
+    return name in identity and convert_to_snake_case(name).endswith(_IDENTIFIER_SUFFIXES)
 
 
 def has_call_result(key: KeyPattern) -> bool:

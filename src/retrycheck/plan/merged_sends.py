@@ -22,6 +22,7 @@ from retrycheck.model.steps import (
     map_steps,
 )
 from retrycheck.plan.footprints import Channel, get_output_channel, is_send
+from retrycheck.plan.names import is_row_version_name
 from retrycheck.plan.slices import Slice
 
 # Stands for the position of a list's element among the fields that tell inputs apart.
@@ -97,7 +98,7 @@ def _counts_identity(receiver: Operation, identity: frozenset[InputField]) -> bo
     return any(
         isinstance(value, Binary)
         and value.left == RowColumn(column)
-        and len(step.assignments or ()) == 1
+        and (len(step.assignments or ()) == 1 or not (step.where or is_row_version_name(column)))
         and identity <= set(step.key)
         for step in iter_steps(receiver.steps)
         if isinstance(step, Insert | Update) and not step.bookkeeping

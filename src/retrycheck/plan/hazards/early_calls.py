@@ -8,13 +8,12 @@ from retrycheck.model.steps import Call, Fail, Step, Write
 from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
+from retrycheck.plan.names import convert_to_snake_case
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.schema.facts import Fact
 
-_ABSENCE_NAME = re.compile(
-    r"not_?found|not_?exist|missing|absent|no_?such|^unknown.", re.IGNORECASE
-)
+_ABSENCE_NAME = re.compile(r"not_?found|not_?exist|missing|absent|no_?such|^unknown.")
 
 
 def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
@@ -25,7 +24,9 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
             continue
         external = relations.externals[call.target]
         outcomes = () if external.idempotency == "read_only" else external.outcomes
-        for outcome in filter(_ABSENCE_NAME.search, outcomes):
+        for outcome in (
+            each for each in outcomes if _ABSENCE_NAME.search(convert_to_snake_case(each))
+        ):
             if _handles_outcome(profile, name, call, outcome):
                 continue
             for creator in _list_creators(relations, profile, name, call, outcome):
@@ -43,7 +44,7 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
 
 
 def _is_log_write(profile: ServiceProfile, name: str, step: Step) -> bool:
-    """Tell whether `step` is a `bookkeeping` write of a table that only `name` uses."""
+    """Tell whether `step` is a `bookkeeping` write of a table that decides no other work."""
     return (
         isinstance(step, Write)
         and step.bookkeeping
@@ -51,7 +52,7 @@ def _is_log_write(profile: ServiceProfile, name: str, step: Step) -> bool:
             step.table in profile.footprints[other].accessed_tables
             or (operation.poll and operation.poll.table == step.table)
             for other, operation in profile.service.operations.items()
-            if other != name
+            if other != name and any(map(is_marked_as_work, profile.footprints[other].steps))
         )
     )
 

@@ -137,7 +137,9 @@ class Source:
 
 
 def list_writers(owner: ServiceProfile, table: str) -> list[str]:
-    return sorted({name for name, _ in owner.table_writers.get(table.rpartition(".")[2], ())})
+    """`table` may be qualified. Its own name may have a dot too."""
+    tables = (table, table.removeprefix(f"{owner.service.name}."))
+    return sorted({name for each in tables for name, _ in owner.table_writers.get(each, ())})
 
 
 def _list_related_writers(owner: ServiceProfile, tables: set[str]) -> list[str]:

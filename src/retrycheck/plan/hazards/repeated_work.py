@@ -29,6 +29,7 @@ from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.hazards.remote_marks import bind_marked_row, is_guarded_by
 from retrycheck.plan.hazards.version_guards import is_column, is_increment, list_guards
 from retrycheck.plan.key_patterns import is_scoped_field
+from retrycheck.plan.names import convert_to_snake_case
 from retrycheck.plan.reachability import KnownValues, collect_reached_steps, decide_condition
 
 # A value or a literal with such a word in its name tells attempts apart, and not work.
@@ -65,7 +66,7 @@ class Repeat(NamedTuple):
 
 
 def is_retry_name(name: object) -> bool:
-    return bool(_RETRY_NAME.search(str(name)))
+    return bool(_RETRY_NAME.search(convert_to_snake_case(str(name))))
 
 
 def is_generated(value: TracedValue) -> bool:
@@ -224,7 +225,8 @@ def collect_payload(site: Site) -> set[TracedValue]:
         identity = attempt.relations.get_message(get_output_channel(step)).identity
         for name in identity:
             is_new = len(identity) == 1 and isinstance(values.get(name), OpaqueValue)
-            if is_new or is_scoped_field(name, identity) or name.endswith("command_id"):
+            is_command = convert_to_snake_case(name).endswith("command_id")
+            if is_new or is_command or is_scoped_field(name, identity):
                 values.pop(name, None)
     return set(values.values())
 
@@ -253,7 +255,7 @@ def can_be_same_work(original: Work, repeat: Work) -> bool:
     has_same_values = own == other and len(map_literals(own)) < len(own)
     return (own.keys() <= other.keys() or other.keys() <= own.keys()) and not (
         (literals[0] - literals[1] and literals[1] - literals[0] and not has_same_values)
-        or any(map(_OTHER_WORK_NAME.search, literals[1] - literals[0]))
+        or any(map(_OTHER_WORK_NAME.search, map(str.lower, literals[1] - literals[0])))
     )
 
 
@@ -300,7 +302,7 @@ def _is_counter(work: Work) -> bool:
     """Tell whether `work` counts steps or versions: it adds 1 to a column that an `==` tests."""
     flow = work.site.attempt.flow
     return work.arguments.get(_AMOUNT) == Constant(1) and (
-        "version" in work.column
+        "version" in work.column.lower()
         or any(
             isinstance(test, Binary)
             and test.operator in ("==", "!=")

@@ -19,7 +19,9 @@ from retrycheck.model.expressions import (
 )
 from retrycheck.model.steps import (
     Call,
+    If,
     Insert,
+    Let,
     Publish,
     Return,
     Step,
@@ -34,15 +36,13 @@ from retrycheck.plan.hazards.delivery_order import check_delivery_order
 from retrycheck.plan.hazards.repeated_jobs import list_subscribers
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
+from retrycheck.plan.names import convert_to_snake_case, is_row_version_name
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.schema.requirements import get_service_name
 
 _ORDER_OPERATORS = ("<", "<=", ">", ">=")
-_VERSION_NAME = re.compile(
-    r"version|seq|revision|offset|position|index|lsn|time|_at$", re.IGNORECASE
-)
-_ROW_VERSION_NAME = re.compile(r"((^|_)(version|revision)|Version|Revision)$")
+_VERSION_NAME = re.compile(r"version|seq|revision|offset|position|index|lsn|time|_at$")
 _TOMBSTONE_NAME = re.compile(r"^(is_?)?(deleted|removed)_?(at|on|by.*|reason)?$", re.IGNORECASE)
 # The broker assigns such a field, so it increases within the topic whatever `publish_order` is.
 _TOPIC_POSITION = re.compile(r".*(offset|position|index|lsn)", re.IGNORECASE)
@@ -117,8 +117,9 @@ def _reports_skip(relations: Relations, operation: Operation, guard: _VersionGua
 
 def _separates_statuses(flow: DataFlow, call: Call, statuses: tuple[str, ...]) -> bool:
     outcome = BindingMember(call.binding or "", "outcome")
-    paths = {frozenset(collect_reached_steps(flow, {outcome: each}, call)) for each in statuses}
-    return len(paths) > 1
+    without_effect = {step.index for step in flow.steps if isinstance(step, If | Let)}
+    reached = (collect_reached_steps(flow, {outcome: each}, call) for each in statuses)
+    return len({frozenset(each - without_effect) for each in reached}) > 1
 
 
 def _iter_guards(profile: ServiceProfile, name: str) -> Iterator[_VersionGuard]:
@@ -198,7 +199,7 @@ def _iter_unreplaced_work(
     is_maximum = not (
         operation.input.fields[guard.field].kind == "sequence"
         or guard.field in operation.input.identity
-        or _VERSION_NAME.search(guard.field)
+        or _VERSION_NAME.search(convert_to_snake_case(guard.field))
     )
     keeps_fields = (
         is_maximum
@@ -216,9 +217,7 @@ def _iter_unreplaced_work(
             v
             for c, v in get_assignments(write).items()
             if is_increment(flow, c, v)
-            if write is not guard.write
-            or flow.collect_fields([v])
-            or not _ROW_VERSION_NAME.search(c)
+            if write is not guard.write or flow.collect_fields([v]) or not is_row_version_name(c)
         ]
         if (
             flow.collect_fields(amounts) - {guard.field}
