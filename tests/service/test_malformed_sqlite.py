@@ -11,9 +11,11 @@ from pathlib import Path
 
 import pytest
 
+from retrycheck.pipeline.entries import create_entry, verify_entry
 from retrycheck.service.storage import blobs, projects, runs, tokens
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
+from retrycheck.service.storage.results import SqlResultCache
 from retrycheck.service.storage.transactions import Mode, StoreError
 from tests.support.stores import (
     Store,
@@ -102,6 +104,31 @@ def test_damaged_pin_flag_hides_no_blob(tmp_path):
     path.write_bytes(content)
     with open_store(path) as store:
         assert store.read(blobs.get_blob_states, [blob.digest]) == {blob.digest: (blob.size, True)}
+
+
+@pytest.mark.parametrize("name", ["blobs", "report_pages", "copy_of_blobs", "copy_of_report_pages"])
+def test_blob_that_a_flipped_bit_turns_into_text_is_restored(tmp_path, name):
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        run_id = store.finish_run([b"report"])
+    content, start = path.read_bytes(), find_root_offsets(path)[name]
+    (cell_count,) = struct.unpack_from(">H", content, start + 3)
+    for cell in struct.unpack_from(f">{cell_count}H", content, start + 8):
+        # After the size and the row ID comes the header, which ends with the last column's type.
+        header_offset = start + cell + (2 if content[start + cell] < 128 else 3)
+        flip_bits(path, header_offset + content[header_offset] - 1)
+    with open_store(path) as store:
+        assert store.read_report(run_id) == b"report"
+        assert count_backup_rows(store)
+
+
+def test_cached_result_of_another_type_is_corrupt(tmp_path):
+    with open_store(tmp_path / "results.db", is_cache=True) as store:
+        store.write(migrate_schema)
+        cache = SqlResultCache(store.database, should_wait=False)
+        asyncio.run(cache.put_entries([create_entry(b"key", b"facts", b"result")]))
+        store.query("UPDATE cached_results SET result = CAST(result AS TEXT)")
+        assert list(map(verify_entry, asyncio.run(cache.get_entries([b"key"])))) == [None]
 
 
 def zero_last_sector(path, name):

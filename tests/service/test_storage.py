@@ -3,21 +3,23 @@
 import asyncio
 import contextlib
 import io
+import random
 import time
 
 import pytest
 
 from retrycheck.cluster.partitioned.store import NO_EPOCH
+from retrycheck.files import MAX_FILE_BYTES
 from retrycheck.pipeline.interfaces import CacheEntry
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.maintenance import clean_store
-from retrycheck.service.storage import backup, migrations, projects, runs, tokens
+from retrycheck.service.storage import backup, blobs, migrations, projects, runs, tokens
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.postgres import PostgresSession
 from retrycheck.service.storage.results import SqlResultCache, evict_entries
 from retrycheck.service.storage.searches import SqlSearchStore
 from retrycheck.service.storage.transactions import Mode, StoreError
-from tests.support.stores import Store, create_run
+from tests.support.stores import Store, count_backup_rows, create_blobs, create_run
 
 
 def create_backup(store):
@@ -129,6 +131,14 @@ def test_backup_restores_through_the_other_dialect(store, postgres, tmp_path):
             with pytest.raises(StoreError, match="already has runs"):
                 copy.write(restore_backup, io.BytesIO(content))
             content = create_backup(copy)
+
+
+def test_record_of_the_largest_files_fits_its_length(store, monkeypatch):
+    """The length and the files are both scaled down by two bytes."""
+    monkeypatch.setattr("retrycheck.service.storage.backup._LENGTH_BYTES", 2)
+    contents = [random.Random(seed).randbytes(MAX_FILE_BYTES // 2**16) for seed in range(200)]
+    store.write(blobs.insert_blobs, create_blobs(contents), True)
+    assert count_backup_rows(store) == len(contents)
 
 
 def test_backup_keeps_projects_and_labels(store, tmp_path):

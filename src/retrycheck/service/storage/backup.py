@@ -17,7 +17,8 @@ from retrycheck.service.storage.reports import get_intact_pages
 from retrycheck.service.storage.reservations import reserve_versions
 from retrycheck.service.storage.transactions import Row, StoreError, Transaction
 
-_BATCH_ROW_COUNT = 200
+# This many rows with the largest file must fit the length of a record.
+_BATCH_ROW_COUNT = 50
 _LENGTH_BYTES = 4
 # A restore that is paused or cut off loses its locks after this time.
 _RESTORE_IDLE_TIMEOUT_SECONDS = 30

@@ -90,7 +90,10 @@ def _get_entries(
     for key, facts_digest, result, used_day in transaction.query_keys(
         "SELECT key, facts_digest, result, used_day FROM cached_results WHERE key IN {keys}", keys
     ):
-        found[key].append(_StoredEntry(CacheEntry(key, facts_digest, result), used_day))
+        # A flipped bit can change the type of a value in SQLite. An empty result is corrupt.
+        if isinstance(key, bytes) and isinstance(facts_digest, bytes):
+            entry = CacheEntry(key, facts_digest, result if isinstance(result, bytes) else b"")
+            found[key].append(_StoredEntry(entry, used_day if isinstance(used_day, int) else 0))
     return found
 
 

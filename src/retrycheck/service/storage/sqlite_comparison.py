@@ -134,6 +134,9 @@ def list_value_repairs(connection: sqlite3.Connection) -> list[str]:
                 value, twin = (_read_value(connection, name, *row) for row in (target, source))
                 if has_value_index(connection, table):
                     is_damaged = source[0] == copy and value != twin
+                elif {value[0], twin[0]} == {"text", "blob"}:
+                    # One bit tells the two types apart, and these tables have no text.
+                    is_damaged = value[0] == "text"
                 else:
                     is_damaged = _is_zeroed(_convert_to_bits(value[1]), _convert_to_bits(twin[1]))
                 if is_damaged:
