@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Call, Lookup, get_expressions
+from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, collect_sources, locate_lock
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
@@ -14,7 +15,7 @@ def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
     """Yield the calls of externals that act on what a `read_only` call said of the same entity.
 
     The model does not say whether a call changes what another external answers. So a hazard needs
-    a call that cannot refuse, or that overwrites, and that names every field of the read.
+    a call that names every field of the read, and that cannot refuse an amount.
     """
     profile = relations.profiles[get_service_name(name)]
     calls = {
@@ -29,8 +30,10 @@ def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
     analysis = AccessAnalysis(operation, flow, profile.service.tables, {})
     for work, external in calls.values():
         is_overwrite = external.idempotency == "overwrite"
-        if external.idempotency == "read_only" or len(external.outcomes) > 1:
+        can_refuse = len(external.outcomes) > 1
+        if external.idempotency == "read_only" or (can_refuse and is_overwrite):
             continue
+        is_keyed = external.idempotency == "by_key" and _has_input_key(flow, work)
         sent = collect_sources(flow, work.values.values())
         uses = collect_sources(flow, flow.list_conditions(work)) | {
             use for use in sent if use[0] in readers and (is_overwrite or calls[use[0]][0].key)
@@ -44,6 +47,8 @@ def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
                 and fields
                 and fields <= named
                 and not fields >= set(operation.input.identity)
+                and not (is_keyed and flow.collect_fields(work.key) <= fields)
+                and not (can_refuse and _has_amount(analysis, work))
                 and not any(
                     locate_lock(lock, tuple(map(InputField, fields)))
                     for lock in analysis.collect_locks(reader, work)
@@ -52,11 +57,23 @@ def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
                 reason = (
                     f"Its call of {work.target} depends on what {reader.target} answered for the "
                     f"same {', '.join(sorted(fields))}, and another input can act on that answer "
-                    "too. Hold a `session` lock from the read to the call, or declare the outcome "
-                    f"with which {work.target} refuses. If the call cannot change the answer, "
-                    "mark the read `bookkeeping`."
+                    "too. Hold a `session` lock from the read to the call, or make those fields "
+                    f"the `key` of the call. If {work.target} repeats the test, or the call cannot "
+                    "change the answer, mark the read `bookkeeping`."
                 )
                 yield Hazard(name, "repeats_test", work.target, reason)
+
+
+def _has_input_key(flow: DataFlow, call: Call) -> bool:
+    """Tell whether each part of the key of `call` is a literal or a field."""
+    return bool(call.key) and all(map(flow.resolve_value, call.key))
+
+
+def _has_amount(analysis: AccessAnalysis, call: Call) -> bool:
+    """Tell whether `call` sends an `int` field, which its refusal is taken to test."""
+    types = analysis.operation.input.fields
+    fields = analysis.flow.collect_fields(call.values.values())
+    return any(types[name].kind == "int" for name in fields)
 
 
 def iter_shared_lookups(relations: Relations, name: str) -> Iterator[Hazard]:

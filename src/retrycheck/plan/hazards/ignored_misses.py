@@ -2,16 +2,18 @@
 
 from collections.abc import Iterator
 
-from retrycheck.model.expressions import Binding
+from retrycheck.model.expressions import Binding, Expired, iter_nodes
 from retrycheck.model.steps import (
     Call,
     Delete,
     Fail,
     If,
     Insert,
+    Publish,
     Step,
     TableStatement,
     Update,
+    Write,
     get_expressions,
     get_step_target,
     iter_steps,
@@ -19,10 +21,12 @@ from retrycheck.model.steps import (
 from retrycheck.plan.data_flows import EXISTENCE, DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import get_key, is_send
 from retrycheck.plan.hazards.call_cycles import list_transitive_callees
-from retrycheck.plan.hazards.cell_accesses import can_share_row, get_assignments
-from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
+from retrycheck.plan.hazards.cell_accesses import can_overlap, can_share_row, get_assignments
+from retrycheck.plan.hazards.chains import GENERATED, Chains, Stage, StageWrite
 from retrycheck.plan.hazards.effects import get_deduplication_key, is_irreversible
+from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.hazards.preconditions import OTHER_VALUE
+from retrycheck.plan.hazards.status_conflicts import admits_status, list_admitted_statuses
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
@@ -47,48 +51,186 @@ def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> I
     for entry, claim in claims:
         stage = chains.get_first_stage(name)
         for work in (each for each in steps if _is_separate_work(chains, stage, entry, each)):
-            if claim.is_increment or (
-                _can_await(stage.analysis.flow, work, entry)
-                and (not isinstance(work, Insert) or is_irreversible(chains.relations, stage, work))
-            ):
+            if claim.is_increment or _needs_transition(chains, profile, claim, work):
                 target = get_step_target(work)
+                remedy = (
+                    "Make the update first, and do that work only if it matched, or give the call "
+                    "the key of the row."
+                    if isinstance(work, Call) and work.index < entry.index
+                    else "Do that work only if the update matched."
+                )
                 reason = (
                     f"The update of {claim.cell.table}.{claim.cell.column} misses if another input "
-                    f"came first, and the work on {target} is done all the same. Do that work only "
-                    "if the update matched. If the work does not need it, bind the result with "
-                    "`as` and return it."
+                    f"came first, and the work on {target} is done all the same. {remedy} If the "
+                    "work does not need it, bind the result with `as` and return it."
                 )
                 yield Hazard(name, "repeats_test", target, reason)
     for step in steps:
         if isinstance(step, Delete) and not (step.bookkeeping or step.required or step.compensates):
-            yield from _iter_ignored_deletes(chains, name, step)
+            yield from _iter_ignored_deletes(chains, profile, name, step)
+        if isinstance(step, Update) and step.where and not (step.bookkeeping or step.required):
+            yield from _iter_ignored_rivals(chains, profile, name, step)
 
 
-def _iter_ignored_deletes(chains: Chains, name: str, delete: Delete) -> Iterator[Hazard]:
-    """Find an increment that commits with `delete`, even if another input has deleted the row.
+def _iter_ignored_rivals(
+    chains: Chains, profile: ServiceProfile, name: str, update: Update
+) -> Iterator[Hazard]:
+    """Find work that is done although another operation has ended the status of `update`."""
+    claim = next((each for each in chains.list_writes(name) if each.step is update), None)
+    if not claim or len(list_writers(profile, update.table)) < 2 or _is_tested(claim):
+        return
+    flow = claim.stage.analysis.flow
+    for work in flow.steps if (rival := _find_rival(chains, profile, claim)) else ():
+        if (
+            _is_lasting_work(chains, claim.stage, update, work)
+            and _can_await(flow, work, update)
+            and _needs_transition(chains, profile, claim, work)
+        ):
+            target = get_step_target(work)
+            reason = (
+                f"The update of {update.table} misses if {rival} came first, and the work on "
+                f"{target} is done all the same. Do that work only if the update matched. If the "
+                "work does not need it, bind the result with `as` and return it."
+            )
+            yield Hazard(name, "repeats_test", target, reason)
 
-    A row under the key of the incremented one is taken for its cache entry, and an upsert for
-    a statistic that counts every input.
+
+def _find_rival(chains: Chains, profile: ServiceProfile, claim: StageWrite) -> str | None:
+    """Return an operation that can replace a status that `claim` needs by one that it rejects.
+
+    One that also accepts the status of `claim` is a later stage, which has only overtaken it.
     """
-    writes = chains.list_writes(name)
-    for claim in (each for each in writes if each.step is delete):
-        flow = claim.stage.analysis.flow
-        for work in writes if _is_shared(claim) and not _is_tested(claim) else ():
-            if (
-                work.write.kind == "increment"
-                and isinstance(work.step, Update)
-                and is_marked_as_work(work.step)
-                and flow.share_transaction(delete, work.step)
-                and flow.can_both_run(delete, work.step)
-                and _runs_with(flow, delete, work.step)
-                and not flow.collect_fields(delete.key) <= flow.collect_fields(work.step.key)
-            ):
+    stage, step = claim.stage, claim.step
+    columns = profile.service.tables[step.table].columns
+    stored = {each.cell: each.value for each in stage.iter_writes() if each.step is step}
+    for cell in sorted(stage.analysis.collect_tests(step)[0], key=repr):
+        for name in list_writers(profile, step.table) if cell.column in columns else ():
+            for change in chains.list_writes(name) if name != stage.name else ():
+                if (
+                    can_overlap(change.cell, cell)
+                    and change.value
+                    and change.value != stored.get(cell)
+                    and not admits_status(stage, step, cell, change.value)
+                    and stored.get(cell) not in (statuses := list_admitted_statuses(chains, change))
+                    and any(admits_status(stage, step, cell, status) for status in statuses)
+                ):
+                    return name
+    return None
+
+
+def _needs_transition(
+    chains: Chains, profile: ServiceProfile, claim: StageWrite, work: Step
+) -> bool:
+    """Tell whether `work` can be meant only for the input whose `claim` has changed the status."""
+    stage, update = claim.stage, claim.step
+    flow = stage.analysis.flow
+    has_owner = bool(flow.collect_fields(get_assignments(update).values()))
+    if isinstance(work, Call) and work.index < update.index:
+        return not _has_only_shared_values(stage, work)
+    if not _can_await(flow, work, update):
+        return False
+    if not has_owner and _is_cleared_by_poller(chains, profile, claim):
+        return False
+    names_row = stage.collect_origins(update.key) <= stage.collect_origins(get_expressions(work))
+    if isinstance(work, Publish):
+        return (
+            has_owner
+            or names_row
+            or bool(_collect_payload(stage, work))
+            or not flow.is_guarded(work)
+        )
+    if isinstance(work, Write) and is_irreversible(chains.relations, stage, work):
+        return has_owner or not _is_statistic(chains, profile, stage, work)
+    return names_row or not isinstance(work, Insert)
+
+
+def _has_only_shared_values(stage: Stage, call: Call) -> bool:
+    """Tell whether `call` sends a setting that all inputs read, and nothing of its own input."""
+    uses = stage.analysis.flow.collect_uses(call.values.values())
+    return bool(uses) and not _collect_payload(stage, call)
+
+
+def _collect_payload(stage: Stage, step: Step) -> frozenset[str]:
+    """Return the fields, other than the identity, from which `step` computes its arguments."""
+    identity = stage.analysis.operation.input.identity
+    return stage.collect_origins(get_expressions(step)).difference(identity, [GENERATED])
+
+
+def _is_statistic(chains: Chains, profile: ServiceProfile, stage: Stage, step: Write) -> bool:
+    """Tell whether `step` only adds literals to columns that no operation tests or decrements."""
+    writes = [w for name in list_writers(profile, step.table) for w in chains.list_writes(name)]
+    return not profile.service.tables[step.table].invariant and not any(
+        own.is_increment
+        and (
+            stage.collect_origins([get_assignments(step)[own.cell.column]])
+            or any(
+                can_overlap(own.cell, other.cell)
+                and (other.sign == "-" or other.has_test(other.cell))
+                for other in writes
+            )
+        )
+        for own in writes
+        if own.step is step and own.cell.column
+    )
+
+
+def _is_cleared_by_poller(chains: Chains, profile: ServiceProfile, claim: StageWrite) -> bool:
+    """Tell whether `claim` sets a dirty flag: a poller restores it, and waits for no deadline."""
+    condition = claim.stage.get_condition(claim.step)
+    return any(
+        can_overlap(reset.cell, claim.cell)
+        and reset.value is not None
+        and condition.admits_value(claim.write.cell, reset.value)
+        for name in list_writers(profile, claim.step.table)
+        if (poll := profile.service.operations[name].poll) and poll.table == claim.step.table
+        if poll.where and Expired not in map(type, iter_nodes([poll.where]))
+        for reset in chains.list_writes(name)
+    )
+
+
+def _iter_ignored_deletes(
+    chains: Chains, profile: ServiceProfile, name: str, delete: Delete
+) -> Iterator[Hazard]:
+    """Find work that is done with `delete`, even if another input has deleted the row."""
+    for claim in (each for each in chains.list_writes(name) if each.step is delete):
+        steps = profile.footprints[name].steps if _is_shared(claim) else ()
+        for work in (each for each in steps if _needs_delete(chains, claim, each)):
+            if not _is_tested(claim):
+                target = get_step_target(work)
                 reason = (
-                    f"The delete from {delete.table} misses if another input came first, and "
-                    f"{work.step.table} is changed all the same. Change it only if the delete "
-                    "matched. If the change does not need that row, mark the delete `bookkeeping`."
+                    f"The delete from {delete.table} misses if another input came first, and the "
+                    f"work on {target} is done all the same. Do that work only after a delete that "
+                    "matched. If the work does not need that row, mark the delete `bookkeeping`."
                 )
-                yield Hazard(name, "repeats_test", work.step.table, reason)
+                yield Hazard(name, "repeats_test", target, reason)
+
+
+def _needs_delete(chains: Chains, claim: StageWrite, work: Step) -> bool:
+    """Tell whether `work` can be meant only for the input that has deleted the row of `claim`.
+
+    A row under the key of another write is taken for the cache entry or the hold of that entity.
+    """
+    stage, delete = claim.stage, claim.step
+    flow = stage.analysis.flow
+    if not is_marked_as_work(work) or not _is_separate_work(chains, stage, delete, work):
+        return False
+    fields = flow.collect_fields(delete.key)
+    if isinstance(work, Update) and fields <= flow.collect_fields(work.key):
+        return False
+    if isinstance(work, Update) and flow.share_transaction(delete, work):
+        return True
+    if any(
+        isinstance(step, Insert | Update)
+        and not step.bookkeeping
+        and flow.collect_fields(step.key) == fields
+        and flow.can_both_run(step, delete)
+        for step in flow.steps
+    ):
+        return False
+    is_record = isinstance(work, Publish | Insert) and not is_irreversible(
+        chains.relations, stage, work
+    )
+    return not is_record or not _collect_payload(stage, work) <= fields
 
 
 def _is_shared(claim: StageWrite) -> bool:
@@ -134,19 +276,13 @@ def _only_returns_miss(claim: StageWrite) -> bool:
 
 
 def _excludes_next_input(claim: StageWrite) -> bool:
-    """Tell whether `claim` takes from a limited amount, or stores the one owner of its row.
-
-    A write of only literals, such as a dirty flag, is meant to miss from the second input on.
-    """
+    """Tell whether `claim` takes from a limited amount, or ends the status that it requires."""
     stage, step, write, _ = claim
     tested, compared = stage.analysis.collect_tests(step)
     if write.cell not in tested - compared:
         return False
     condition = stage.get_condition(step)
-    has_owner = bool(stage.analysis.flow.collect_fields(get_assignments(step).values()))
-    return claim.is_increment or (
-        has_owner and not condition.admits_value(write.cell, claim.value or OTHER_VALUE)
-    )
+    return claim.is_increment or not condition.admits_value(write.cell, claim.value or OTHER_VALUE)
 
 
 def _is_tested(claim: StageWrite) -> bool:
@@ -190,8 +326,8 @@ def _inserts_record(flow: DataFlow, entry: Step, step: Step) -> bool:
     )
 
 
-def _is_separate_work(chains: Chains, stage: Stage, entry: Step, step: Step) -> bool:
-    """Tell whether `step` does lasting work for each of two inputs that compete in `entry`."""
+def _is_lasting_work(chains: Chains, stage: Stage, entry: Step, step: Step) -> bool:
+    """Tell whether `step` runs with `entry`, and does work that no later write replaces."""
     relations, flow = chains.relations, stage.analysis.flow
     is_same_target = all(get(step) == get(entry) for get in (get_step_target, get_key))
     if is_same_target or not flow.can_both_run(step, entry) or not _runs_with(flow, entry, step):
@@ -202,12 +338,19 @@ def _is_separate_work(chains: Chains, stage: Stage, entry: Step, step: Step) -> 
         callees = map(chains.get_first_stage, list_transitive_callees(relations, step.target))
         if not any(is_marked_as_work(s) for each in callees for s in each.analysis.flow.steps):
             return False
-    if isinstance(step, Insert) and is_irreversible(relations, stage, step):
-        return True
-    if not (is_send(step) or _inserts_record(flow, entry, step)) and not (
+    return is_irreversible(relations, stage, step) or (
+        is_marked_as_work(step) and (is_send(step) or _inserts_record(flow, entry, step))
+    )
+
+
+def _is_separate_work(chains: Chains, stage: Stage, entry: Step, step: Step) -> bool:
+    """Tell whether `step` does lasting work for each of two inputs that compete in `entry`."""
+    relations = chains.relations
+    if not _is_lasting_work(chains, stage, entry, step):
+        return False
+    if is_irreversible(relations, stage, step) and not (
         isinstance(step, Call) and relations.externals[step.target].idempotency == "by_key"
     ):
-        return is_irreversible(relations, stage, step)
+        return True
     key = get_deduplication_key(relations, step)
-    row_fields = stage.collect_origins(get_key(entry))
-    return is_marked_as_work(step) and not stage.collect_origins(key) <= row_fields
+    return not stage.collect_origins(key) <= stage.collect_origins(get_key(entry))

@@ -42,6 +42,7 @@ from retrycheck.plan.hazards.cell_accesses import (
 )
 from retrycheck.plan.hazards.chains import Chains
 from retrycheck.plan.hazards.crossed_copies import iter_crossed_copies
+from retrycheck.plan.hazards.crossed_settings import iter_crossed_settings
 from retrycheck.plan.hazards.deferred_writes import iter_deferred_writes
 from retrycheck.plan.hazards.early_invalidations import iter_early_invalidations
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
@@ -57,6 +58,7 @@ from retrycheck.plan.hazards.missed_writes import (
     iter_replacements,
 )
 from retrycheck.plan.hazards.outdated_replies import iter_outdated_replies
+from retrycheck.plan.hazards.pending_statuses import iter_pending_statuses
 from retrycheck.plan.hazards.preconditions import Preconditions
 from retrycheck.plan.hazards.projections import (
     Projection,
@@ -67,6 +69,7 @@ from retrycheck.plan.hazards.projections import (
 from retrycheck.plan.hazards.provider_replies import iter_provider_replies
 from retrycheck.plan.hazards.published_copies import iter_reordered_copies, iter_unraised_versions
 from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
+from retrycheck.plan.hazards.reversed_amounts import iter_reversed_amounts
 from retrycheck.plan.hazards.shared_arguments import iter_shared_arguments
 from retrycheck.plan.hazards.shared_flags import iter_shared_flags
 from retrycheck.plan.hazards.skews import iter_missed_inserts, iter_read_skews
@@ -89,6 +92,9 @@ _ANALYSES = (
     iter_crossed_copies,
     iter_unclaimed_calls,
     iter_shared_flags,
+    iter_pending_statuses,
+    iter_crossed_settings,
+    iter_reversed_amounts,
 )
 
 

@@ -26,7 +26,7 @@ def iter_reread_amounts(
                 )
                 writers = {each for each, _ in profile.table_writers.get(table, ())}
                 for writer in sorted(writers - {name, subscriber}) if is_recorded else ():
-                    if _can_change_later(own, analyze_operation(profile, writer), cell):
+                    if can_change_later(own, analyze_operation(profile, writer), cell):
                         reason = (
                             f"It reads {table}.{cell.column} for a call, and {subscriber} reads "
                             f"that again to store it, although {writer} can change it in between. "
@@ -67,7 +67,7 @@ def _iter_paid_cells(
                 yield read.table, publisher.create_cell(read, use.member)
 
 
-def _can_change_later(publisher: AccessAnalysis, writer: AccessAnalysis, cell: Cell) -> bool:
+def can_change_later(publisher: AccessAnalysis, writer: AccessAnalysis, cell: Cell) -> bool:
     """A write that tests what `publisher` writes, such as a status, is taken to stop after it."""
     claimed = [write.cell for write in publisher.accesses.writes]
     return any(

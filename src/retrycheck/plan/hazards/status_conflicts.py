@@ -100,7 +100,7 @@ def interrupts_claim(chains: Chains, first: Stage, conflict: StatusConflict) -> 
         _can_follow(change, earlier)
         for claim in chains.list_writes(first.name)
         if can_overlap(claim.cell, change.cell) and claim.value == status
-        for earlier in _list_admitted_statuses(chains, claim)
+        for earlier in list_admitted_statuses(chains, claim)
     )
 
 
@@ -129,7 +129,7 @@ def is_requeue(chains: Chains, conflict: StatusConflict) -> bool:
     )
 
 
-def _list_admitted_statuses(chains: Chains, write: StageWrite) -> list[Constant]:
+def list_admitted_statuses(chains: Chains, write: StageWrite) -> list[Constant]:
     """Return the literals of the cell, other than that of `write`, with which it takes effect."""
     service = chains.relations.profiles[get_service_name(write.stage.name)].service
     type_ = service.tables[write.step.table].columns.get(write.cell.column)
@@ -147,7 +147,7 @@ def _iter_conflicts(
     chains: Chains, profile: ServiceProfile, transition: StageWrite
 ) -> Iterator[StatusConflict]:
     cell, name = transition.cell, transition.stage.name
-    statuses = _list_admitted_statuses(chains, transition)
+    statuses = list_admitted_statuses(chains, transition)
     own_values = {each.value for each in chains.list_writes(name) if each.cell == cell}
     for rival in list_writers(profile, cell.table) if statuses else ():
         changes = [each for each in chains.list_writes(rival) if can_overlap(each.cell, cell)]

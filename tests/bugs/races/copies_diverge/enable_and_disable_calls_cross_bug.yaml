@@ -1,6 +1,5 @@
 # The calls of a freeze and an unfreeze reach the card network in the opposite order of their commits.
 # expect cards.set_frozen/race_freedom: not_proven
-# expected failure: a by_key external is not known to store the last value that it gets
 externals:
   network: {idempotency: by_key}
 services:

@@ -1,6 +1,5 @@
 # Two orders redeem one voucher, since the miss of its delete is ignored.
 # expect shop.redeem/race_freedom: not_proven
-# expected failure: the same steps are correct for a statistic beside the release of a hold
 services:
   shop:
     tables:

@@ -1,6 +1,5 @@
 # The request stores running after its call, over the done of a fast webhook.
 # expect shop.pay/race_freedom: not_proven
-# expected failure: the faulty design is proven
 topics:
   hooks:
     fields: {event_id: string, order_id: string}

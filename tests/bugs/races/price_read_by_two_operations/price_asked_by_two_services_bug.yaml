@@ -1,5 +1,4 @@
 # The charge and the refund each ask for the price, which changes in between.
-# expected failure: nothing in the model says that the two amounts must be equal
 # expect billing.refund/race_freedom: not_proven
 topics:
   placed:

@@ -1,6 +1,5 @@
 # Two requests both hear that the invoice is unpaid and both charge. A decline concerns the card, not the invoice.
 # expect billing.collect/race_freedom: not_proven
-# expected failure: a provider that can decline is taken to repeat the test of the question
 externals:
   erp:
     idempotency: read_only

@@ -1,6 +1,5 @@
 # Two requests for one seat both publish its sale.
 # expect app.h/race_freedom: not_proven
-# expected failure: a flag that only one input may set has the steps of a dirty flag
 topics:
   out:
     fields: {event_id: string}

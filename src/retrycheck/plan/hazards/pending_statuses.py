@@ -1,0 +1,138 @@
+"""Statuses that are stored after a send, over the status that the reply to it has stored."""
+
+from collections.abc import Iterator, Sequence
+
+from retrycheck.model.declarations import FieldType
+from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.steps import Call, If, Publish, Update, get_expressions, get_step_target
+from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
+from retrycheck.plan.footprints import is_send
+from retrycheck.plan.hazards.cell_accesses import can_overlap, get_assignments
+from retrycheck.plan.hazards.chains import Chains, StageWrite
+from retrycheck.plan.hazards.effects import admits_claims, is_irreversible
+from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
+from retrycheck.plan.hazards.handoffs import list_writers
+from retrycheck.plan.hazards.preconditions import OTHER_VALUE
+from retrycheck.plan.hazards.status_conflicts import admits_status
+from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.profiles import ServiceProfile
+
+
+def iter_pending_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    footprint = profile.footprints[name]
+    sends = [s for s in footprint.steps if isinstance(s, Call | Publish) and is_marked_as_work(s)]
+    tables = {t for t in footprint.written_tables if sends and len(list_writers(profile, t)) > 1}
+    for pending in chains.list_writes(name) if tables else ():
+        stage, step, _, cell = pending
+        if step.table not in tables or not cell.column or not (status := pending.value):
+            continue
+        earlier = [send for send in sends if _is_recorded_later(send, pending)]
+        for reply in _list_later_statuses(chains, profile, pending) if earlier else ():
+            for send in earlier:
+                if _can_overwrite(send, pending, reply) and _can_answer(
+                    chains, send, pending, reply
+                ):
+                    rival = reply.stage.name
+                    reason = (
+                        f"It stores {status.value} in {cell.table}.{cell.column} after it has sent "
+                        f"to {get_step_target(send)}. If {rival} handles the answer first, its "
+                        "status is overwritten. Store the status before the send, or admit only "
+                        "the earlier statuses in the `where` of that write."
+                    )
+                    section = CriticalSection(stage.analysis, send, cell, step)
+                    yield check_section(chains.relations, section, rival, [reply.write], reason)
+
+
+def _is_recorded_later(send: Call | Publish, pending: StageWrite) -> bool:
+    """Tell whether `pending` commits after `send`, and no field or other column chooses it."""
+    analysis, step = pending.stage.analysis, pending.step
+    flow = analysis.flow
+    is_atomic = isinstance(send, Publish) and send.outbox and flow.share_transaction(send, step)
+    if send.index > step.index or is_atomic or not flow.can_both_run(send, step):
+        return False
+    branches = (each for each in flow.list_dependencies(step) if isinstance(each, If))
+    conditions = [each.condition for each in branches if not flow.depends_on(send, each)]
+    columns = {cell.column for cell in analysis.collect_cells(conditions)}
+    return not flow.collect_fields(conditions) and columns <= {EXISTENCE, pending.cell.column}
+
+
+def _list_later_statuses(
+    chains: Chains, profile: ServiceProfile, pending: StageWrite
+) -> list[StageWrite]:
+    """Return the writes of other operations that can follow `pending`, and also precede it."""
+    table = pending.step.table
+    type_ = profile.service.tables[table].columns[pending.cell.column]
+    writes = [
+        write
+        for name in list_writers(profile, table)
+        for write in chains.list_writes(name)
+        if can_overlap(write.cell, pending.cell)
+    ]
+    is_status = type_.kind in ("list", "bool") or isinstance(pending.step, Update)
+    if not is_status or any(map(_is_attribute_edit, writes)):
+        return []
+    return [
+        write
+        for write in writes
+        if write.stage.name != pending.stage.name and not write.stage.analysis.operation.poll
+        if not write.step.bookkeeping and _collect_statuses(write) - {pending.value}
+        if _collect_admitted_statuses(write, type_, pending) - {write.value} > {pending.value}
+    ]
+
+
+def _is_attribute_edit(write: StageWrite) -> bool:
+    """Tell whether `write` copies a column, or is a request's edit of several columns."""
+    analysis, values = write.stage.analysis, get_assignments(write.step)
+    fields = analysis.flow.collect_fields(values.values())
+    return bool(analysis.collect_cells([values[write.cell.column]])) or (
+        not write.value and len(fields) > 1 and not analysis.operation.topic
+    )
+
+
+def _collect_statuses(write: StageWrite) -> set[Constant]:
+    """Return the literals that `write` can store, itself or from a field with a list type."""
+    value = write.write.value
+    if isinstance(value, InputField):
+        return set(map(Constant, write.stage.analysis.operation.input.fields[value.name].literals))
+    return set() if value is None else {value}
+
+
+def _collect_admitted_statuses(
+    write: StageWrite, type_: FieldType, pending: StageWrite
+) -> set[Constant | None]:
+    statuses: Sequence[Constant | None] = [*map(Constant, type_.literals)]
+    statuses = statuses or [OTHER_VALUE, pending.value]
+    return {s for s in statuses if admits_status(write.stage, write.step, write.write.cell, s)}
+
+
+def _can_overwrite(send: Call | Publish, pending: StageWrite, reply: StageWrite) -> bool:
+    """Tell whether `reply` can match after `send`, and no later test then stops `pending`."""
+    stage, step, write, _ = pending
+    tests = stage.analysis.collect_guards(step, send.index), stage.analysis.collect_tests(step)
+    tested, compared = (first | second for first, second in zip(*tests, strict=True))
+    is_admitted = write.cell not in tested or any(
+        admits_status(stage, step, write.cell, status)
+        for status in _collect_statuses(reply) - {pending.value}
+    )
+    return (
+        is_admitted
+        and reply.write.columns.isdisjoint(cell.column for cell in compared)
+        and admits_claims(stage, send, write.cell, reply)
+    )
+
+
+def _can_answer(
+    chains: Chains, send: Call | Publish, pending: StageWrite, reply: StageWrite
+) -> bool:
+    """Any input can answer a send that leaves the model, if that send names the row."""
+    stage, relations, rival = pending.stage, chains.relations, reply.stage.name
+    if not is_send(send):
+        is_leaving = is_irreversible(relations, stage, send)
+    else:
+        followed = frozenset(chains.return_paths.collect_operations(stage.name, rival))
+        stages = chains.list_stages(stage, [send], followed, False) if followed else []
+        if any(each.name == rival and each.is_deferred for each in stages):
+            return True
+        is_leaving = isinstance(send, Publish) and send.topic not in relations.subscribing_services
+    row_fields = stage.collect_origins(pending.step.key)
+    return is_leaving and row_fields <= stage.collect_origins(get_expressions(send))

@@ -1,0 +1,17 @@
+# The charge has the key of the invoice.
+# expect shop.collect/race_freedom: proven
+externals:
+  erp: {idempotency: read_only, outcomes: [unpaid, paid]}
+  psp: {idempotency: by_key, outcomes: [ok, declined], failed_outcomes: declined}
+services:
+  shop:
+    operations:
+      collect:
+        request: {fields: {request_id: string, invoice_id: string, card: string, amount: int}, identity: request_id}
+        steps:
+        - {call: erp, values: {invoice_id: input.invoice_id}, as: invoice}
+        - {if: invoice.outcome == paid, then: {return: ok}}
+        - {call: psp, key: input.invoice_id, values: {invoice_id: input.invoice_id}}
+runtime:
+  operations:
+    shop.collect: {routing: round_robin}
