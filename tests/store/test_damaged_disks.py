@@ -12,6 +12,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
+from retrycheck.service.replicated import integrity
 from retrycheck.service.replicated.database import DatabaseMonitor
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.identity import APPLICATION_DATABASE
@@ -236,6 +237,26 @@ def test_verification_does_not_look_like_a_server(store):
 
         counts = [count_sessions_after_a_pass() for _ in range(4)]
     assert counts[1] == counts[3]
+
+
+def test_table_that_is_replaced_during_each_pass_is_not_damage(store, monkeypatch):
+    leader = store.wait_until_caught_up()
+    statement = "DROP TABLE IF EXISTS notes; CREATE TABLE notes (content text)"
+    query_node(store, leader, statement)
+    verify_file, replacements = integrity._verify_file, []
+
+    def replace_table_and_verify(connection, name):
+        if name == "public.numbers":
+            query_node(store, leader, statement)
+            replacements.append(name)
+        verify_file(connection, name)
+
+    monkeypatch.setattr(integrity, "_verify_file", replace_table_and_verify)
+    sorted_query = f"{integrity._RELATIONS_QUERY} ORDER BY pg_class.oid"
+    monkeypatch.setattr(integrity, "_RELATIONS_QUERY", sorted_query)
+    monitor = DatabaseMonitor(store.members[leader], NodeDirectory(store.get_path(leader)))
+    with contextlib.closing(monitor):
+        assert (asyncio.run(monitor.verify_data()), len(replacements)) == (True, 1)
 
 
 def test_flipped_bit_behind_a_buffer_is_detected(store):

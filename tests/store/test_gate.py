@@ -79,6 +79,7 @@ def test_node_enters_only_the_generation_that_counted_its_current_start():
         {"database": None},
         {"database": create_state(2, 101)},
         {"database": create_state(3, 50)},
+        {"database": create_state(1, 50, received_lsn=101)},
         {"database": create_state(2, 100, is_primary=True)},
         {"database": create_state(2, 100, is_replay_idle=False)},
         {"database": create_state(2, 100, upstreams=frozenset())},
@@ -128,6 +129,31 @@ def test_data_is_never_discarded_for_that_of_an_earlier_timeline():
     leader = create_running_node(0, database=create_state(2, 900, is_primary=True))
     own, third = (create_running_node(i, database=create_state(3, 100 + i)) for i in (1, 2))
     assert not can_discard_data(own, leader, [leader, third])
+
+
+@pytest.mark.parametrize(("third_lsn", "is_allowed"), [(100, False), (120, False), (150, True)])
+def test_refusing_node_discards_its_data_only_if_the_third_has_accepted_the_record(
+    third_lsn, is_allowed
+):
+    leader = create_running_node(0, known_positions={2: Position(2, third_lsn)})
+    own = create_running_node(1, refused_nonce=leader.nonce, refused_end_lsn=150)
+    assert can_discard_data(own, leader, [leader]) == is_allowed
+
+
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"is_caught_up": False},
+        {"database": None},
+        {"database": create_state(1, 900)},
+        {"database": create_state(2, 100, upstreams=frozenset())},
+        {"refused_nonce": "n0"},
+    ],
+)
+def test_standby_follows_only_on_the_timeline_of_the_leader(changes):
+    leader = create_running_node(0, database=create_state(2, 100, is_primary=True))
+    assert gate.is_following(create_running_node(1), leader, "candidate")
+    assert not gate.is_following(create_running_node(1, **changes), leader, "candidate")
 
 
 def test_one_of_two_equal_nodes_may_discard_its_data():

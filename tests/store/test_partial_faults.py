@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import signal
 import sys
 import time
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 import msgspec
 import psutil
 import pytest
+from psycopg import sql
 
 from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
 from retrycheck.service.replicated.resignation import has_successor, is_found_unfit
@@ -18,7 +20,10 @@ from tests.support.replicated_store import (
     INDEXES,
     ReplicatedStore,
     Writer,
+    connect_to_node,
     post_to_etcd,
+    query_node,
+    signal_process_tree,
     wait_for_etcd_leadership,
     wait_for_other_leader,
 )
@@ -120,15 +125,67 @@ def test_deposed_primary_cannot_take_the_key_that_its_successor_has_lost():
         assert writer.find_lost_numbers() == set()
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="both other nodes keep their fences")
-def test_store_gets_a_leader_if_the_candidate_dies_after_it_has_closed_the_timeline():
+def create_store_with_stalling_candidate():
     store = ReplicatedStore()
     store.command = (sys.executable, Path(__file__).with_name("stalled_candidate.py"))
-    with store:
+    return store
+
+
+def depose_leader(store, leader):
+    """Pause `leader`, and return the index of the candidate that stalls after the vote."""
+    store.pause(leader)
+    (marker,) = wait_until(lambda: list(store.path.glob("candidate.*")))
+    return int(marker.suffix[1:])
+
+
+def set_upstream(store, index, conninfo):
+    """Act as a Patroni whose view of the leader key is out of date."""
+    store.find_process(index, "patroni.yaml").suspend()
+    with connect_to_node(store, index) as connection:
+        connection.execute(sql.SQL("ALTER SYSTEM SET primary_conninfo = {}").format(conninfo))
+        connection.execute("SELECT pg_reload_conf()")
+
+
+def test_voter_does_not_follow_the_deposed_primary_again():
+    with create_store_with_stalling_candidate() as store:
         leader = store.wait_until_caught_up()
-        store.pause(leader)
-        (marker,) = wait_until(lambda: list(store.path.glob("candidate.*")))
-        store.kill(int(marker.suffix[1:]))
+        standbys = set(INDEXES) - {leader}
+        conninfos = {i: query_node(store, i, "SHOW primary_conninfo") for i in standbys}
+        (voter,) = standbys - {depose_leader(store, leader)}
+        postmaster = store.find_process(leader, "checkpointer").parent()
+        signal_process_tree(postmaster.pid, signal.SIGCONT)
+        log_length = len(store.read_log(voter))
+        set_upstream(store, voter, conninfos[voter])
+
+        def is_streaming():
+            query = f"SELECT count(*) FROM pg_stat_wal_receiver WHERE sender_port = {leader + 1}"
+            return query_node(store, voter, query)
+
+        message = f"not following {store.members[leader].name}"
+        wait_until(lambda: is_streaming() or message in store.read_log(voter)[log_length:])
+        assert not is_streaming()
+
+
+def test_status_counts_only_the_standbys_that_follow_the_leader():
+    with ReplicatedStore() as store:
+        standby = (store.wait_until_caught_up() + 1) % len(INDEXES)
+        set_upstream(store, standby, "")
+        store.wait_for_statuses(
+            lambda nodes: standby in nodes and not nodes[standby].database.upstreams
+        )
+        result = store.run_action("status", store.get_nodes_option())
+        assert (result.returncode, result.stdout.splitlines()[standby].split()[2]) == (
+            3,
+            b"catching-up",
+        )
+        assert store.run_action("switchover", store.get_nodes_option()).returncode == 4
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="both other nodes keep their fences")
+def test_store_gets_a_leader_if_the_candidate_dies_after_it_has_closed_the_timeline():
+    with create_store_with_stalling_candidate() as store:
+        leader = store.wait_until_caught_up()
+        store.kill(depose_leader(store, leader))
         store.resume(leader)
         store.wait_for_statuses(lambda nodes: leader in nodes and not nodes[leader].is_primary)
         store.wait_for_statuses(lambda nodes: any(s.is_primary for s in nodes.values()), 40)

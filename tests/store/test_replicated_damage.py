@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.storage import projects, tokens
 from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, migrate_schema
@@ -333,7 +334,8 @@ def test_zeros_in_a_catalog_do_not_reach_the_standbys(nodes, store, statement):
     wait_for_rows(nodes, expected_rows)
 
 
-def test_standby_that_refuses_wal_keeps_its_rows_while_the_other_is_down(nodes, store):
+def make_only_standby_refuse_wal(nodes, store):
+    """Return the leader, the standby that refuses, the node that is down, and the intact rows."""
     leader, expected_rows = write_old_token(nodes, store)
     standby, other = sorted(set(INDEXES) - {leader})
     with delay_verification(nodes, leader):
@@ -344,7 +346,27 @@ def test_standby_that_refuses_wal_keeps_its_rows_while_the_other_is_down(nodes, 
         with pytest.raises(StoreUnavailableError):
             store.query("SELECT")
     nodes.wait_for_statuses(lambda found: standby in found and found[standby].refused_nonce)
+    return leader, standby, other, expected_rows
+
+
+def test_standby_that_refuses_wal_keeps_its_rows_while_the_other_is_down(nodes, store):
+    _, _, other, expected_rows = make_only_standby_refuse_wal(nodes, store)
     nodes.start(other)
+    wait_for_rows(nodes, expected_rows)
+
+
+def test_empty_node_does_not_clone_a_leader_whose_wal_is_refused(nodes, store):
+    leader, standby, other, expected_rows = make_only_standby_refuse_wal(nodes, store)
+    nodes.empty_disk(other)
+    nodes.start(other)
+    directory = NodeDirectory(nodes.get_path(other))
+    wait_until(lambda: directory.has_data() or "standby refuses" in nodes.read_log(other))
+    assert not directory.has_data()
+
+    nodes.kill(*INDEXES)
+    nodes.empty_disk(leader)
+    assert nodes.run_action("recover", f"--data-dir={nodes.get_path(standby)}").returncode == 0
+    nodes.start(*INDEXES)
     wait_for_rows(nodes, expected_rows)
 
 

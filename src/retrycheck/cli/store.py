@@ -12,7 +12,7 @@ from retrycheck.cli.operating import convert_errors
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.disk import declare_sole_copy, initialize_store
-from retrycheck.service.replicated.gate import MAJORITY, NodeStatus, can_resign
+from retrycheck.service.replicated.gate import MAJORITY, NodeStatus, is_following
 from retrycheck.service.replicated.identity import (
     STORE_SECRET_VARIABLE,
     build_store_url,
@@ -121,13 +121,17 @@ def _print_status(arguments: argparse.Namespace) -> int:
     """Exit with 0 if all nodes are caught up, 3 if one is not, and 4 if the store is down."""
     members: Members = arguments.nodes
     statuses = asyncio.run(_fetch_statuses(members, read_store_secret(arguments.secret_file)))
-    descriptions = {status.index: _describe_status(status) for status in statuses}
+    serving = _list_serving_nodes(members, statuses)
+    has_leader = any(status.is_primary for status in statuses)
+    descriptions = {
+        status.index: _describe_status(status, has_leader and members[status.index] not in serving)
+        for status in statuses
+    }
     for member in members:
         print(member.index, member.get_address(), descriptions.get(member.index, "unreachable"))
-    serving_count = sum(status.is_caught_up and status.database is not None for status in statuses)
-    if serving_count < MAJORITY or sum(status.is_primary for status in statuses) != 1:
+    if len(serving) < MAJORITY:
         return ExitCode.SERVICE_FAILED
-    return 0 if serving_count == NODE_COUNT else ExitCode.UNKNOWN
+    return 0 if len(serving) == NODE_COUNT else ExitCode.UNKNOWN
 
 
 def _switch_over(arguments: argparse.Namespace) -> int:
@@ -162,10 +166,18 @@ async def _move_leader(members: Members, secret: str) -> Member:
 
 
 def _find_healthy_leader(members: Members, statuses: list[NodeStatus]) -> Member | None:
-    for status in statuses:
-        if can_resign(status, [peer for peer in statuses if peer is not status]):
-            return members[status.index]
-    return None
+    serving = _list_serving_nodes(members, statuses)
+    return serving[0] if len(serving) == NODE_COUNT else None
+
+
+def _list_serving_nodes(members: Members, statuses: list[NodeStatus]) -> list[Member]:
+    """Return the only primary and then the standbys that follow it, or no node."""
+    match [status for status in statuses if status.is_primary]:
+        case [leader]:
+            address = members[leader.index].get_address()
+            standbys = [status for status in statuses if is_following(status, leader, address)]
+            return [members[status.index] for status in (leader, *standbys)]
+    return []
 
 
 async def _fetch_statuses(members: Members, secret: str) -> list[NodeStatus]:
@@ -173,10 +185,11 @@ async def _fetch_statuses(members: Members, secret: str) -> list[NodeStatus]:
         return await client.fetch_statuses(members)
 
 
-def _describe_status(status: NodeStatus) -> str:
+def _describe_status(status: NodeStatus, is_detached: bool) -> str:
+    """`is_detached` is true if there is a primary, and `status` does not serve with it."""
     if status.generation is None:
         role, state = "waiting", status.disk
-    elif status.is_caught_up and status.database is not None:
+    elif status.is_primary or (status.is_caught_up and status.database and not is_detached):
         role, state = "leader" if status.is_primary else "standby", status.database
     else:
         role, state = "catching-up", status.database

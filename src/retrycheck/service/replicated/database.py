@@ -52,6 +52,7 @@ _STATE_QUERY = f"""
         (SELECT sessions FROM pg_stat_database WHERE datname = '{APPLICATION_DATABASE}'),
         (SELECT date_part('epoch', max(state_change)) FROM pg_stat_activity
             WHERE usename = '{APPLICATION_ROLE}' AND application_name <> '{_REPAIR_APPLICATION}'),
+        CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() - '0/0' END,
         current_setting('primary_conninfo'),
         (SELECT format('host=''%s'' port=''%s''', sender_host, sender_port)
             FROM pg_stat_wal_receiver)
@@ -206,7 +207,7 @@ class TableRepairer(_ThreadedConnection):
 def _read_state(connection: Connection) -> DatabaseState:
     # A vote relies on this order: the position is read after the upstreams.
     row = _fetch_row(connection, _STATE_QUERY)
-    is_primary, is_replay_idle, session_count, statement_time, *conninfos = row
+    is_primary, is_replay_idle, session_count, statement_time, received_lsn, *conninfos = row
     system_id, timeline, lsn_text, _ = _fetch_row(connection, "IDENTIFY_SYSTEM")
     high, low = (int(part, 16) for part in lsn_text.split("/"))
     upstreams = [conninfo_to_dict(conninfo) for conninfo in conninfos if conninfo]
@@ -220,6 +221,7 @@ def _read_state(connection: Connection) -> DatabaseState:
             for upstream in upstreams
         ),
         client_counters=(session_count or 0, statement_time or 0),
+        received_lsn=int(received_lsn or 0),
     )
 
 

@@ -40,6 +40,7 @@ class DatabaseState(msgspec.Struct, frozen=True):
     """`upstreams` are the addresses from which a standby receives WAL, or is configured to.
 
     One of `client_counters` grows whenever a server connects or sends a statement.
+    `received_lsn` can be on a later timeline than `position`, until the replay has reached it.
     """
 
     system_id: str
@@ -48,6 +49,7 @@ class DatabaseState(msgspec.Struct, frozen=True):
     is_replay_idle: bool
     upstreams: frozenset[str]
     client_counters: tuple[float, ...] = ()
+    received_lsn: int = 0
 
 
 class Generation(msgspec.Struct, frozen=True):
@@ -79,6 +81,7 @@ class NodeStatus(msgspec.Struct):
     `known_positions` is what this node last saw of each node; see `positions`.
     `epoch` is that of the last generation that the node entered; see `compute_epoch`.
     `refused_nonce` is that of the leader whose WAL would remove rows of this node; see `wal_relay`.
+    A node whose WAL reaches `refused_end_lsn` has accepted that record.
     """
 
     index: int
@@ -99,6 +102,7 @@ class NodeStatus(msgspec.Struct):
     repairable_tables: dict[str, int] = {}
     known_positions: dict[int, Position | None] = {}
     refused_nonce: str | None = None
+    refused_end_lsn: int = 0
 
     @property
     def is_primary(self) -> bool:
@@ -160,12 +164,26 @@ def is_vote_granted(candidate: NodeStatus, candidate_address: str, voter: NodeSt
         # During replay, the position can be short of the WAL on the disk.
         and other.is_replay_idle
         and other.position <= own.position
+        and other.received_lsn <= own.position.lsn
     )
 
 
 def can_vote(peer: NodeStatus, own: NodeStatus) -> bool:
     """Return whether `peer` can take part in an election in the generation of `own`."""
     return peer.is_caught_up and peer.database is not None and peer.generation == own.generation
+
+
+def is_following(standby: NodeStatus, leader: NodeStatus, leader_address: str) -> bool:
+    """A node stays caught up after a failover, even while it has the previous timeline."""
+    return (
+        standby.database is not None
+        and leader.database is not None
+        and can_vote(standby, leader)
+        and not standby.is_primary
+        and standby.database.position.timeline == leader.database.position.timeline
+        and standby.database.upstreams == {leader_address}
+        and standby.refused_nonce is None
+    )
 
 
 def can_resign(own: NodeStatus, peers: Sequence[NodeStatus]) -> bool:

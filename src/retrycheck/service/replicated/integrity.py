@@ -28,7 +28,7 @@ _DAMAGED_CATALOG = re.compile(
 )
 # Without a primary, a standby keeps the locks of an unfinished transaction for ever.
 _RELATIONS_QUERY = """
-    SELECT oid::regclass::text, indrelid::regclass::text
+    SELECT oid::regclass::text, indrelid::regclass::text, relfilenode
     FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
     WHERE relpersistence = 'p' AND (relkind IN ('r', 't')
         OR relkind = 'i' AND indisvalid AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree'))
@@ -126,7 +126,7 @@ def verify_data(conninfo: str, connections: dict[str, Connection]) -> Verificati
     `connections` keeps one connection to each database between calls, because a standby takes a
     new session for a server that looks for the leader. The caller closes them.
     """
-    # A concurrent change of the schema can fail one attempt.
+    # A concurrent write or truncation can fail one attempt.
     for _ in range(2):
         try:
             return Verification(True, _verify_databases(conninfo, connections))
@@ -184,7 +184,8 @@ def _verify_relations(connection: Connection) -> dict[str, int]:
     has_timestamps = connection.execute("SHOW track_commit_timestamp").fetchone() == ("on",)
     copies = {row[0]: {row[1]: row[2]} for row in connection.execute(_REPAIRABLE_INDEXES_QUERY)}
     repairable_tables: dict[str, int] = {}
-    for name, table in connection.execute(_RELATIONS_QUERY).fetchall():
+
+    def verify_relation(name: str, table: str | None) -> None:
         if has_extensions:
             _verify_file(connection, name)
         if table is None:
@@ -193,16 +194,34 @@ def _verify_relations(connection: Connection) -> dict[str, int]:
             if has_extensions and has_timestamps:
                 _verify_commits(connection, name)
         elif has_extensions:
-            try:
-                connection.execute("SELECT bt_index_check(%s::text::regclass, true)", [name])
-            except psycopg.InternalError as error:
-                if name not in copies or not is_damage(error) or _INVALID_PAGE.search(str(error)):
-                    raise
-                _LOGGER.warning("the leader must build the index %s again: %s", name, error)
-                repairable_tables |= copies[name]
-            parameters = {"index": name, "table": table}
-            if row := connection.execute(_LOST_PAGE_QUERY, parameters).fetchone():
-                raise _DamageError(f"block {row[0]} of {table} is empty, but {name} refers to it")
+            repairable_tables.update(_verify_index(connection, name, table, copies.get(name, {})))
+
+    for relation in connection.execute(_RELATIONS_QUERY).fetchall():
+        try:
+            verify_relation(*relation[:2])
+        except (_DamageError, psycopg.Error) as error:
+            if isinstance(error, psycopg.Error) and not is_damage(error):
+                raise
+            # A repair, a migration or `VACUUM FULL` may have dropped or replaced its file.
+            if relation in connection.execute(_RELATIONS_QUERY).fetchall():
+                raise
+    return repairable_tables
+
+
+def _verify_index(
+    connection: Connection, name: str, table: str, copy_oids: dict[str, int]
+) -> dict[str, int]:
+    """Return `copy_oids` if the index needs a repair. They are empty if none can build it."""
+    repairable_tables = {}
+    try:
+        connection.execute("SELECT bt_index_check(%s::text::regclass, true)", [name])
+    except psycopg.InternalError as error:
+        if not copy_oids or not is_damage(error) or _INVALID_PAGE.search(str(error)):
+            raise
+        _LOGGER.warning("the leader must build the index %s again: %s", name, error)
+        repairable_tables = copy_oids
+    if row := connection.execute(_LOST_PAGE_QUERY, {"index": name, "table": table}).fetchone():
+        raise _DamageError(f"block {row[0]} of {table} is empty, but {name} refers to it")
     return repairable_tables
 
 

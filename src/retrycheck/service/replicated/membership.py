@@ -114,7 +114,6 @@ class Membership:
         self._repair_requests: set[int] | None = None
         self._repair_event = asyncio.Event()
         self._probe = probe
-        self._relay = WalRelay(settings)
         self._log = log
         # The `crash_count` of `log` at the start of a promotion, until this node leads.
         self._earlier_crash_count: int | None = None
@@ -123,6 +122,7 @@ class Membership:
         self._stall_timeout_seconds = stall_timeout_seconds
         self._peers = StatusClient(session, settings.members)
         self._etcd = EtcdClient(session, settings.member)
+        self._relay = WalRelay(settings, self._etcd)
         self._status = NodeStatus(
             index=settings.member.index,
             members=format_members(settings.members),
@@ -137,6 +137,7 @@ class Membership:
         self._base_timeline = self._status.lineage.base_timeline if inspection.state else None
         self._latest_status = self._status
         self._last_leader_name: str | None = None
+        self._waiting_reason = ""
         self._has_etcd_quorum = False
         self._has_removed_member = False
         self._has_started = False
@@ -261,8 +262,7 @@ class Membership:
             await asyncio.sleep(_POLL_SECONDS)
 
     async def read_status(self) -> NodeStatus:
-        database = await self._monitor.read_state() if self.patroni else None
-        database = database and self._relay.resolve_upstreams(database)
+        database = await self._relay.read_state(self._monitor.read_state) if self.patroni else None
         sync_seconds = self._probe.get_sync_seconds()
         self._latest_status = msgspec.structs.replace(
             self._status, database=database, sync_seconds=sync_seconds
@@ -337,7 +337,7 @@ class Membership:
                 await self._etcd.delete_fence(self._settings.member, own.database.position.timeline)
 
     async def _enter_generation(self) -> subprocess.Popen[bytes]:
-        status, previous_reason = self._status, ""
+        status = self._status
         has_data = self._settings.directory.has_data()
         is_unusable = has_data and (status.disk is None or status.is_damaged)
         unusable_timer = _ConditionTimer()
@@ -350,15 +350,18 @@ class Membership:
             except gate.GateClosedError as error:
                 if joined := await self._try_to_join(peers):
                     return await self._start_etcd(joined, peers, is_joining=True)
-                if str(error) != previous_reason:
-                    previous_reason = str(error)
-                    _LOGGER.warning("waiting: %s", error)
+                self._report_waiting(str(error))
                 await asyncio.sleep(_POLL_SECONDS)
             else:
                 _LOGGER.info("node %d has the newest disk", generation.bootstrap_index)
                 status.is_bootstrapping = generation.bootstrap_index == status.index
                 return await self._start_etcd(generation, peers, is_joining=False)
         raise RestartNeededError("the data was unusable, which may have changed")
+
+    def _report_waiting(self, reason: str) -> None:
+        if reason != self._waiting_reason:
+            self._waiting_reason = reason
+            _LOGGER.warning("waiting: %s", reason)
 
     async def _start_etcd(
         self, generation: gate.Generation, peers: list[NodeStatus], is_joining: bool
@@ -423,7 +426,7 @@ class Membership:
         await self._compare_refusals(own, leader, peers)
         await self._replace_damaged_data(own, leader, peers)
         if leader is not None and leader is not own:
-            await self._follow_leader(own, leader)
+            await self._follow_leader(own, leader, peers)
         await self._detect_stall(own, leader, peers)
         # etcd's leadership is on the leader, so a fault of the leader can make the key unreadable.
         name = self._last_leader_name = leader_name or self._last_leader_name
@@ -463,10 +466,18 @@ class Membership:
             self._status.is_bootstrapping, self._status.is_caught_up = False, True
             _LOGGER.info("this node is the leader of a new generation")
 
-    async def _follow_leader(self, own: NodeStatus, leader: NodeStatus) -> None:
+    async def _follow_leader(
+        self, own: NodeStatus, leader: NodeStatus, peers: list[NodeStatus]
+    ) -> None:
         assert leader.database is not None
         if self.patroni is None:
             self._check_ancestry(leader)
+            if own.disk is None and not positions.can_clone_leader(leader, peers):
+                self._report_waiting(
+                    f"the other standby refuses the WAL of node {leader.index}, and may have the "
+                    "only intact data; stop it and run `retrycheck store recover` there"
+                )
+                return
             if self._base_timeline and own.lineage.generation != own.generation:
                 # `pg_rewind` would take two timelines with one number for the same.
                 if self.discardable_event.is_set():
@@ -511,9 +522,11 @@ class Membership:
         self, own: NodeStatus, leader: NodeStatus | None, peers: list[NodeStatus]
     ) -> None:
         """One standby alone can refuse WAL because of its own damage."""
-        self._status.refused_nonce = None
-        if leader and (refusal := self._relay.refusal) and refusal.sender_index == leader.index:
-            self._status.refused_nonce = leader.nonce
+        refusal = self._relay.refusal
+        if refusal is None or (leader and leader.index != refusal.sender_index):
+            self._status.refused_nonce = None
+        elif leader:
+            self._status.refused_nonce, self._status.refused_end_lsn = leader.nonce, refusal.end_lsn
         refusal_count = sum(peer.refused_nonce == own.nonce for peer in peers)
         if refusal_count >= gate.MAJORITY and not own.is_damaged:
             _LOGGER.error("the data is damaged: both standbys have rows that this node has lost")

@@ -3,6 +3,9 @@
 A confirmed commit must stay on two disks. A node therefore waits until the third node, which is
 neither itself nor the leader, has a later position, and so every confirmed commit that it has.
 It never takes the data of an earlier timeline, whoever holds the leader key.
+
+A node that refuses the leader's WAL may have the only intact rows. It keeps them unless the third
+node, which checks the same record against its own rows, has accepted it.
 """
 
 import sys
@@ -24,8 +27,23 @@ def can_discard_data(own: NodeStatus, leader: NodeStatus, peers: Sequence[NodeSt
         return False
     (index,) = set(range(NODE_COUNT)) - {own.index, leader.index}
     position = record_positions(leader, peers).get(index)
+    if position is None or (own.refused_nonce and position.lsn < own.refused_end_lsn):
+        return False
     # Of two nodes with equal positions, only one may go first.
-    return position is not None and (position, index) > (own_position, own.index)
+    return (position, index) > (own_position, own.index)
+
+
+def can_clone_leader(leader: NodeStatus, peers: Sequence[NodeStatus]) -> bool:
+    """Return False while a standby refuses a record that no second node is known to have.
+
+    A clone would get that record without a check, and then confirm commits that follow it.
+    """
+    return not any(
+        peer.refused_nonce == leader.nonce
+        and peer.database.position.timeline == leader.database.position.timeline
+        for peer in peers
+        if peer.database and leader.database
+    )
 
 
 def _get_position(status: NodeStatus) -> Position | None:

@@ -4,6 +4,10 @@ PostgreSQL takes a page of zeros, or one beyond the end of a truncated file, for
 of the leader's first insert there would empty the intact page of each standby, even after a
 rollback. A standby that never receives that record keeps its rows and confirms no later commit, so
 it can lead without any loss.
+
+A standby confirms commits only through this relay, so the relay also keeps its vote valid, however
+far Patroni or the WAL receiver lags: a stream is among the `upstreams` from before its first byte,
+and starts only if its sender then holds the leader key.
 """
 
 import asyncio
@@ -15,12 +19,13 @@ import secrets
 import socket
 import ssl
 import struct
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
 
 import msgspec
 
 from retrycheck.cluster.addresses import join_address
+from retrycheck.service.replicated.etcd import EtcdClient, EtcdUnavailableError
 from retrycheck.service.replicated.gate import DatabaseState
 from retrycheck.service.replicated.identity import create_tls_context
 from retrycheck.service.replicated.members import Member
@@ -42,8 +47,11 @@ _LOGGER = logging.getLogger(__name__)
 
 
 class Refusal(NamedTuple):
+    """The record at `lsn` ends no later than `end_lsn`."""
+
     sender_index: int
     lsn: int
+    end_lsn: int
 
 
 class _Chunk:
@@ -64,8 +72,11 @@ class _Chunk:
 class WalRelay:
     """`upstreams` has, by node name, the libpq parameters of an abstract Unix socket."""
 
-    def __init__(self, settings: NodeSettings) -> None:
+    def __init__(self, settings: NodeSettings, etcd: EtcdClient) -> None:
         self._settings = settings
+        self._etcd = etcd
+        # One entry for each open stream.
+        self._senders: list[Member] = []
         self._host = f"@retrycheck-{secrets.token_hex(8)}"
         self._tasks: set[asyncio.Task[None]] = set()
         self.upstreams = {p.name: {"host": self._host, "port": p.index + 1} for p in settings.peers}
@@ -86,12 +97,21 @@ class WalRelay:
                 for task in self._tasks:
                     task.cancel()
 
-    def resolve_upstreams(self, state: DatabaseState) -> DatabaseState:
-        """Replace each socket of this relay in `state` with the address of its node."""
+    async def read_state(
+        self, read_local_state: Callable[[], Awaitable[DatabaseState | None]]
+    ) -> DatabaseState | None:
+        """Return the local state, with the addresses of nodes for the sockets of this relay.
+
+        PostgreSQL does not list a WAL receiver that is still connecting. A vote relies on this
+        order: the position is read after the senders.
+        """
+        senders = {sender.get_address() for sender in self._senders}
+        if (state := await read_local_state()) is None:
+            return None
         peers = self._settings.peers
         addresses = {join_address(self._host, p.index + 1): p.get_address() for p in peers}
         upstreams = frozenset(addresses.get(upstream, upstream) for upstream in state.upstreams)
-        return msgspec.structs.replace(state, upstreams=upstreams)
+        return msgspec.structs.replace(state, upstreams=upstreams | senders)
 
     def _accept_connection(
         self, peer: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
@@ -117,10 +137,15 @@ class WalRelay:
             checker = resources.enter_context(contextlib.closing(RemovalChecker(self._settings)))
             try:
                 peer_reader, peer_writer = await self._connect_to_peer(peer, resources)
+                self._senders.append(peer)
+                resources.callback(self._senders.remove, peer)
+                if await self._etcd.get_leader_name() != peer.name:
+                    _LOGGER.info("not following %s, which lacks the leader key", peer.name)
+                    raise ConnectionAbortedError
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(_forward_replies(reader, peer_writer))
                     await self._forward_wal(peer, peer_reader, writer, checker)
-            except* (OSError, EOFError) as errors:
+            except* (OSError, EOFError, EtcdUnavailableError) as errors:
                 # The standby logs its lost connection, and connects again.
                 _LOGGER.debug("the WAL stream of %s has ended: %s", peer.name, errors.exceptions)
 
@@ -155,20 +180,24 @@ class WalRelay:
                 await _send_message(writer, kind, body)
                 continue
             chunk = _Chunk(body, writer)
+            end_lsn = chunk.lsn + len(chunk.content)
             for removal in finder.find_removals(chunk.lsn, chunk.content):
+                if self.refusal and self.refusal.lsn == removal.lsn:
+                    # A second check could pass, if it finds the table unreadable.
+                    self.refusal = self.refusal._replace(sender_index=peer.index)
+                    raise ConnectionAbortedError
                 send_earlier_wal = functools.partial(chunk.send_until, removal.lsn)
                 table = await checker.find_affected_table(removal, send_earlier_wal)
                 if table is not None:
-                    self._record_refusal(Refusal(peer.index, removal.lsn), table)
+                    self._record_refusal(Refusal(peer.index, removal.lsn, end_lsn), table)
                     raise ConnectionAbortedError
-            await chunk.send_until(chunk.lsn + len(chunk.content))
+            await chunk.send_until(end_lsn)
             if self.refusal and finder.get_last_record_lsn(chunk.lsn) >= self.refusal.lsn:
                 self.refusal = None
 
     def _record_refusal(self, refusal: Refusal, table: str) -> None:
-        if refusal != self.refusal:
-            message = "refusing the WAL of node %d: the record at LSN %X/%X would remove rows of %s"
-            _LOGGER.error(message, refusal.sender_index, *divmod(refusal.lsn, 2**32), table)
+        message = "refusing the WAL of node %d: the record at LSN %X/%X would remove rows of %s"
+        _LOGGER.error(message, refusal.sender_index, *divmod(refusal.lsn, 2**32), table)
         self.refusal = refusal
 
 
