@@ -1,8 +1,11 @@
 """A run and its stand-in base skip the same slow check, which must hide no regression."""
 
+import re
+
 import pytest
 
 from retrycheck.plan.results import create_unknown
+from tests.support.bug_cases import BUG_DIRECTORY
 from tests.support.reports import get_exit_code, render_files
 from tests.support.runs import InlineExecutor
 
@@ -28,9 +31,13 @@ runtime:
 
 
 class SkippingExecutor(InlineExecutor):
+    def __init__(self, operation="slow.charge", cause="deadline"):
+        super().__init__()
+        self._operation, self._cause = operation, cause
+
     async def run_check(self, task_key, task):
-        if task.slice.goal.operation == "slow.charge":
-            return create_unknown("deadline", "It was skipped.")
+        if task.slice.goal.operation == self._operation:
+            return create_unknown(self._cause, "It was skipped.")
         return await super().run_check(task_key, task)
 
 
@@ -51,3 +58,22 @@ def render_text(text):
 )
 def test_edit_of_what_a_skipped_check_reads_or_needs_is_no_pass(old, new, expected_code):
     assert get_exit_code(render_text(TEXT.replace(old, new)), render_text(TEXT)) == expected_code
+
+
+@pytest.mark.parametrize(
+    ("name", "skipped_operation"),
+    [
+        ("low_bounds_renewing_sender", "shop.place"),
+        ("sender_outlasts_window_behind_low_bounds", "billing.charge"),
+    ],
+)
+@pytest.mark.parametrize("cause", ["deadline", "limit"])
+def test_double_charge_that_only_an_unchanged_skipped_check_shows_is_no_pass(
+    name, skipped_operation, cause
+):
+    def render_model(suffix):
+        path = BUG_DIRECTORY / "gate/edit_behind_skipped_check" / f"{name}_{suffix}.yaml"
+        content = re.sub(rb"bounds: \{.*?\}, ", b"", path.read_bytes())
+        return render_files({"model.yaml": content}, SkippingExecutor(skipped_operation, cause))
+
+    assert get_exit_code(render_model("edit"), render_model("base")) in (3, 4)

@@ -10,6 +10,7 @@ from retrycheck.model.steps import Call, Publish
 from retrycheck.plan.blockers import Blocker
 from retrycheck.plan.callee_premises import create_callee_premises
 from retrycheck.plan.checks import Check, Outcome, Outcomes
+from retrycheck.plan.hidden_premises import collect_hidden_premises
 from retrycheck.plan.premises import Premise, get_repeat_premise, get_sending_step
 from retrycheck.plan.results import create_unknown
 from retrycheck.schema.facts import Fact
@@ -75,6 +76,8 @@ class Member:
         if outcome and not failed_premises.isdisjoint(outcome.premises - outcome.required_premises):
             searched = outcomes.get_outcome(self.check.get_search_check())
             outcome = searched and self._replace_rule_proof(outcome, searched)
+        elif outcome and (premises := collect_hidden_premises(outcome)):
+            outcome = outcome.add_premises(premises)
         return self._callees.extend_outcome(outcome, outcomes) if self._callees else outcome
 
     def _replace_rule_proof(self, proof: Outcome, searched: Outcome) -> Outcome:

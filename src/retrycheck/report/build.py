@@ -19,7 +19,11 @@ from retrycheck.plan.results import create_unknown
 from retrycheck.plan.verdicts import ServiceVerdicts
 from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.chunks import ITEM_SEPARATOR
-from retrycheck.report.exposed_steps import iter_exempt_sends, map_exposed_steps
+from retrycheck.report.exposed_steps import (
+    collect_unchecked_sends,
+    iter_exempt_sends,
+    map_exposed_steps,
+)
 from retrycheck.report.findings import build_blocking_checks
 from retrycheck.report.hazard_steps import HazardRole, group_hazard_roles, iter_hazard_roles
 from retrycheck.report.header import END_OF_REPORT
@@ -126,6 +130,12 @@ class ReportBuilder:
         exposed_steps = {
             "exposed_steps": map_exposed_steps(totals.duplicates, (), plan.index, locations),
             "exempt_steps": map_exposed_steps((), totals.exempt_sends, plan.index, locations),
+            "unchecked_steps": map_exposed_steps(
+                totals.accepted_duplicates,
+                collect_unchecked_sends(totals.open_ids, plan.index),
+                plan.index,
+                locations,
+            ),
         }
         return _assemble_report(
             loaded, options, self._totals, sections, middle_chunk, summaries, exposed_steps

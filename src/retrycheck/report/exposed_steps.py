@@ -3,7 +3,8 @@
 A `duplicate-work` on a topic, a callee or a polled table gives the receiver two inputs that
 differ in their identities or values. No check of the receiver relates them, and the sender has its
 finding with or without a receiver. A comparison must so tell from the model what it repeats.
-The same holds for a send that a mark or an opt-out exempts from that finding.
+The same holds for a send that a mark or an opt-out exempts from that finding, and for one whose
+finding is accepted or whose check is incomplete.
 """
 
 from collections import Counter, defaultdict
@@ -34,6 +35,7 @@ from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import get_declaration_key
 from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.report.step_signatures import iter_written_steps, list_signatures
+from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.findings import ExposedSteps, FindingStep
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.requirements import get_service_name
@@ -42,14 +44,32 @@ from retrycheck.schema.steps import NamedDigest
 
 def iter_exempt_sends(profile: ServiceProfile) -> Iterator[StepReference]:
     """Yield the steps that create an input, and whose repeats no requirement checks."""
-    operations = profile.service.operations
-    polled_tables = {operation.poll.table for operation in operations.values() if operation.poll}
-    for name, operation in operations.items():
-        for step in profile.footprints[name].steps:
-            if (is_send(step) or (isinstance(step, Insert) and step.table in polled_tables)) and (
-                "idempotency" in operation.opt_outs or not is_marked_as_work(step)
-            ):
+    for name, operation in profile.service.operations.items():
+        for step in _iter_sends(profile, name):
+            if "idempotency" in operation.opt_outs or not is_marked_as_work(step):
                 yield StepReference(name, step.index)
+
+
+def collect_unchecked_sends(open_ids: Iterable[str], index: ModelIndex) -> set[StepReference]:
+    """Return the steps that create an input, if `open_ids` has their operation's idempotency."""
+    names = (
+        each.removesuffix("/idempotency") for each in open_ids if each.endswith("/idempotency")
+    )
+    return {
+        StepReference(name, step.index)
+        for name in names
+        for step in _iter_sends(index.profiles[get_service_name(name)], name)
+    }
+
+
+def _iter_sends(profile: ServiceProfile, name: str) -> Iterator[Step]:
+    operations = profile.service.operations.values()
+    for step in profile.footprints[name].steps:
+        if is_send(step) or (
+            isinstance(step, Insert)
+            and any(o.poll and o.poll.table == step.table for o in operations)
+        ):
+            yield step
 
 
 def map_exposed_steps(
@@ -81,7 +101,7 @@ def map_exposed_steps(
         flow = DataFlow(sender)
         fields = {n for n, v in values.items() if _can_vary(flow, v, sender_fields or set())}
         fields.update(_iter_branching_fields(sender, step, flow, index))
-        if sender_fields is None and (not fields or _merges_inputs(sender)):
+        if (sender_fields is None and not fields) or (not sender_fields and _merges_inputs(sender)):
             fields.update(identity)
         # The receivers of a forwarder with a stable identity depend on its `keeps_identity`.
         is_absorbed = sender_fields is not None and fields.isdisjoint(identity)
@@ -195,6 +215,13 @@ def _iter_repeated_steps(
         yield step
 
 
+def iter_delivery_digests(facts: Mapping[FactPath, FactValue], name: str) -> Iterator[NamedDigest]:
+    """Yield a digest of each repeat of an input of the operation `name` that `facts` exclude."""
+    for event, is_possible in resolve_delivery(facts, name, "may")._asdict().items():
+        if not is_possible and event != "drop":
+            yield NamedDigest(compute_short_digest(event))
+
+
 def _describe_steps(
     receiver: Operation,
     steps: list[Step],
@@ -219,7 +246,6 @@ def _describe_steps(
         each.index: each
         for each in list_signatures(receiver, flow.steps, lambda step: step.index in indexes)
     }
-    delivery = resolve_delivery(index.model.facts, receiver.name, "may")
     subject_counts = Counter(signature.subject for signature in signatures.values())
     for step in (each for each in steps if each.index in signatures):
         signature = signatures[step.index]
@@ -246,11 +272,8 @@ def _describe_steps(
             nodes = flow.iter_nodes(get_expressions(step))
             literals = {repr(n) for n in nodes if isinstance(n, Constant) and n != Constant(None)}
             named.add(NamedDigest(compute_short_digest(sorted(literals))))
-            named.update(
-                NamedDigest(compute_short_digest(event))
-                for event, is_possible in delivery._asdict().items()
-                if not is_possible and event != "drop"
-            )
+            named.add(definition_finder.digest_bindings(step))
+            named.update(iter_delivery_digests(index.model.facts, receiver.name))
         protections = tuple(sorted(named, key=astuple))
         location = locations.steps[step.index]
         described.append(

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Mapping
 
 from msgspec.structs import astuple, replace
 
-from retrycheck.model.declarations import Operation, Table
+from retrycheck.model.declarations import External, Operation, Table
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.facts import DELIVERIES, get_definition
 from retrycheck.model.locations import OperationLocations
@@ -31,7 +31,7 @@ from retrycheck.plan.facts import is_replay_path
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
-from retrycheck.report.protections import ProtectionFinder
+from retrycheck.report.protections import STABLE_VALUES_DIGEST, ProtectionFinder
 from retrycheck.report.references import get_input_key
 from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.report.step_relations import RelationFinder
@@ -96,18 +96,28 @@ class FindingStepLister:
                 guard_tables.update(() if is_cited else tables)
                 digests = {protection.digest for protection in protections} | self._fact_digests
                 named = {protection.named for protection in protections if protection.named}
-                named.update(list(self._iter_guard_digests(tables, named)))
-                named.update(self._iter_key_facts())
                 tested_tables = set[str]().union(*(p.tables for p in protections if p.named))
-                named.update(self._iter_relations(step, finding, tested_tables, cited_indexes))
-                definitions = self._iter_definitions(step, finding, tested_tables, cited_indexes)
+                relations = set(self._iter_relations(step, finding, tested_tables, cited_indexes))
+                finder = self._get_definition_finder(operation)
+                definitions = set(finder.iter_write_keys(tested_tables, cited_indexes))
+                # The cited step violates already, so it may get other values, but no weaker guard.
+                guards = named | relations | {NamedDigest(each.digest) for each in protections}
+                named.update(list(self._iter_guard_digests(tables, named)))
+                named.update(self._iter_key_facts(), relations)
+                if finding.kind == "duplicate-work":
+                    guards.update(named, map(NamedDigest, digests))
+                definitions.update(
+                    guards - {NamedDigest(STABLE_VALUES_DIGEST)}
+                    if is_cited
+                    else self._iter_definitions(step, finding, tested_tables, cited_indexes)
+                )
                 steps[location] = FindingStep(
                     location,
                     tuple(sorted(digests)),
                     is_cited,
                     tuple(sorted(named, key=astuple)),
                     step.index,
-                    () if is_cited else tuple(sorted(set(definitions), key=astuple)),
+                    tuple(sorted(definitions, key=astuple)),
                 )
         for member, step in (
             self._iter_guard_writes(guard_tables, finding) if len(steps) > 1 else ()
@@ -245,19 +255,24 @@ class FindingStepLister:
             return False
         if not isinstance(step, Write | Publish | Call):
             return True
-        is_deduplicated = finding.kind == "duplicate-work" and self._is_deduplicated(step)
-        return is_cited or not (step.bookkeeping or is_deduplicated)
-
-    def _is_deduplicated(self, step: Step) -> bool:
-        """Return whether every attempt sends the same key to a provider that keeps it."""
-        if not isinstance(step, Call) or not step.key or step.calls_operation:
-            return False
-        external = self._slice.externals[step.target]
-        fields = {*self._slice.goal.key} - collect_nullable_fields(self._slice.operation)
-        return (external.idempotency, external.retention) == ("by_key", None) and all(
-            isinstance(part, Constant) or (isinstance(part, InputField) and part.name in fields)
-            for part in step.key
+        slice_ = self._slice
+        is_exempt = finding.kind == "duplicate-work" and is_deduplicated(
+            step, slice_.operation, slice_.goal.key, slice_.externals
         )
+        return is_cited or not (step.bookkeeping or is_exempt)
+
+
+def is_deduplicated(
+    step: Step, operation: Operation, key: tuple[str, ...], externals: Mapping[str, External]
+) -> bool:
+    """Return whether all inputs with one `key` send the same key to a provider that keeps it."""
+    if not isinstance(step, Call) or not step.key or step.calls_operation:
+        return False
+    external, fields = externals[step.target], {*key} - collect_nullable_fields(operation)
+    return (external.idempotency, external.retention) == ("by_key", None) and all(
+        isinstance(part, Constant) or (isinstance(part, InputField) and part.name in fields)
+        for part in step.key
+    )
 
 
 def _list_guard_members(table: Table) -> list[str]:

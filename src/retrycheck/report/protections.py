@@ -48,6 +48,9 @@ class Protection(NamedTuple):
     named: NamedDigest | None = None
 
 
+STABLE_VALUES_DIGEST = compute_short_digest("stable values")
+
+
 class _Definition(NamedTuple):
     """What defines a binding."""
 

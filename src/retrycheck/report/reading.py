@@ -34,6 +34,7 @@ class _Outline(ReportHeader, frozen=True, kw_only=True):
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
     exposed_steps: ExposedSteps = {}
     exempt_steps: ExposedSteps = {}
+    unchecked_steps: ExposedSteps = {}
 
 
 class ObligationVerdict(msgspec.Struct):
@@ -57,6 +58,7 @@ class LazyReport:
         self.unmatched_acceptances = outline.unmatched_acceptances
         self.exposed_steps = outline.exposed_steps
         self.exempt_steps = outline.exempt_steps
+        self.unchecked_steps = outline.unchecked_steps
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
         self._services: dict[str, ServiceSummary] = {}

@@ -9,11 +9,12 @@ from collections.abc import Collection, Iterator, Mapping
 from msgspec.structs import astuple
 
 from retrycheck.model.declarations import External, Operation, Table
-from retrycheck.model.expressions import Constant, Expired, Expression, iter_nodes
+from retrycheck.model.expressions import Binding, Constant, Expired, Expression, iter_nodes
 from retrycheck.model.steps import (
     Fail,
     If,
     Insert,
+    Let,
     Lock,
     PrefixRead,
     Read,
@@ -57,17 +58,23 @@ class DefinitionFinder:
 
     def list_all_digests(self, step: Step) -> tuple[NamedDigest, ...]:
         """Describe `step` with its protections, its guards, and its handlers of faults."""
-        protections = self._protections.collect_protections(step)
-        tables = self.collect_read_tables(step).union(*(each.tables for each in protections))
         digests = {
-            *(each.named or NamedDigest(each.digest) for each in protections),
+            *self.iter_guard_digests(step),
             *self.iter_step_digests(step),
-            *self.iter_declaration_digests(step, tables),
-            *self.iter_write_digests(tables, (), can_gain_columns=True),
             *self._relations.iter_handler_digests(step),
-            *self._relations.iter_write_digests(step, tables, ()),
         }
         return tuple(sorted(digests, key=astuple))
+
+    def iter_guard_digests(
+        self, step: Step, ignored_indexes: Collection[int] = ()
+    ) -> Iterator[NamedDigest]:
+        """Describe the protections of `step`, and the declarations and writes that they need."""
+        protections = self._protections.collect_protections(step)
+        tables = self.collect_read_tables(step).union(*(each.tables for each in protections))
+        yield from (each.named or NamedDigest(each.digest) for each in protections)
+        yield from self.iter_declaration_digests(step, tables)
+        yield from self.iter_write_digests(tables, ignored_indexes, can_gain_columns=True)
+        yield from self._relations.iter_write_digests(step, tables, ignored_indexes)
 
     def digest_context(self, tables: Collection[str]) -> NamedDigest:
         """Count the locks, the calls of `expired()`, and the reads of `tables`.
@@ -82,6 +89,19 @@ class DefinitionFinder:
             sum(isinstance(step, Read | PrefixRead) and step.table in tables for step in steps),
         )
         return NamedDigest(compute_short_digest(counts))
+
+    def digest_bindings(self, step: Step) -> NamedDigest:
+        """Digest the value of each `let` that `step` reads, with the conditions of that `let`."""
+        nodes = self._flow.iter_nodes(get_expressions(step))
+        names = {node.name for node in nodes if isinstance(node, Binding)}
+        definitions = (
+            (erase_identifiers(value), [each.digest for each in self._paths[let.index].conditions])
+            for let in self._flow.steps
+            if isinstance(let, Let)
+            for name, value in let.bindings
+            if name in names
+        )
+        return NamedDigest(compute_short_digest(("bindings", sorted(definitions))))
 
     def iter_step_digests(self, step: Step) -> Iterator[NamedDigest]:
         """Yield the digests of `step`, of the types that it reads, and of its dependencies."""
@@ -108,17 +128,28 @@ class DefinitionFinder:
     ) -> Iterator[NamedDigest]:
         """Yield the digests of each write to `tables`, with the conditions under which it runs."""
         input_key = get_input_key(self._service, self._operation)
-        for step in iter_written_steps(self._flow.steps):
-            if (
-                isinstance(step, Write)
-                and step.table in tables
-                and step.index not in ignored_indexes
-            ):
-                counts = [] if can_gain_columns else [_count_expressions(step)]
-                for part in (*self._parts[step.index], *counts):
-                    named = join_digests([part, *self._paths[step.index].conditions])
-                    references = tuple((key or input_key, name) for key, name in named.references)
-                    yield NamedDigest(named.digest, references)
+        for step in self._iter_writes(tables, ignored_indexes):
+            counts = [] if can_gain_columns else [_count_expressions(step)]
+            for part in (*self._parts[step.index], *counts):
+                named = join_digests([part, *self._paths[step.index].conditions])
+                references = tuple((key or input_key, name) for key, name in named.references)
+                yield NamedDigest(named.digest, references)
+
+    def iter_write_keys(
+        self, tables: Collection[str], ignored_indexes: Collection[int]
+    ) -> Iterator[NamedDigest]:
+        """Yield the protections of each write to `tables`, with its conditions, but no value."""
+        for step in self._iter_writes(tables, ignored_indexes):
+            parts = [self._parts[step.index][0], *self._paths[step.index].conditions]
+            for protection in self._protections.collect_protections(step):
+                if protection.named:
+                    yield join_digests([protection.named, *parts])
+
+    def _iter_writes(
+        self, tables: Collection[str], ignored_indexes: Collection[int]
+    ) -> Iterator[Step]:
+        steps = (s for s in iter_written_steps(self._flow.steps) if s.index not in ignored_indexes)
+        return (step for step in steps if isinstance(step, Write) and step.table in tables)
 
     def iter_exit_digests(self) -> Iterator[NamedDigest]:
         """Yield a digest of each `fail` and each rejection, which can excuse the lack of work."""

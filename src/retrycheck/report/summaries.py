@@ -16,6 +16,7 @@ from retrycheck.report.acceptances import list_accept_entries
 from retrycheck.report.digests import compute_short_digest
 from retrycheck.report.hazard_steps import HazardRole, list_hazard_digests
 from retrycheck.report.marks import iter_marks
+from retrycheck.report.opted_out_steps import list_opted_out_steps
 from retrycheck.report.step_summaries import StepSummary, get_step_summary
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.locations import Location
@@ -126,6 +127,7 @@ def _summarize_operation(
         null_tested_columns=tuple(sorted(columns & profile.null_tested_columns)),
         non_null_columns=tuple(sorted(columns - profile.null_tested_columns)),
         merging_key=_get_merging_key(operation, steps.summary),
+        opted_out_steps=list_opted_out_steps(plan, operation, locations),
     )
 
 

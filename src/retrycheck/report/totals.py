@@ -22,6 +22,7 @@ class Totals:
     for one of `open_ids` may cover a finding that the check did not reach. `findings` holds the
     identifier of each obligation that has some, with their keys. `duplicates` holds the step of
     each `duplicate-work` that is not accepted, and `exempt_sends` the steps that cannot have one.
+    `accepted_duplicates` holds the steps of the accepted ones.
     """
 
     verdicts: Counter[tuple[Verdict, EffectiveVerdict]] = field(default_factory=Counter)
@@ -33,6 +34,7 @@ class Totals:
     findings: Counter[tuple[str, tuple[FindingKey, ...]]] = field(default_factory=Counter)
     blockers: Counter[Blocker] = field(default_factory=Counter)
     duplicates: Counter[StepReference] = field(default_factory=Counter)
+    accepted_duplicates: Counter[StepReference] = field(default_factory=Counter)
     exempt_sends: Counter[StepReference] = field(default_factory=Counter)
     hazard_roles: Counter[HazardRole] = field(default_factory=Counter)
 
@@ -91,11 +93,18 @@ def count_totals(
             if item.findings
         ),
         blockers=Counter(blockers),
-        duplicates=Counter(
-            step
-            for item in obligations
-            for finding in item.findings
-            if finding.kind == "duplicate-work" and finding.acceptance is None
-            if (step := finding.segments[0].violation.step)
-        ),
+        duplicates=_count_duplicates(obligations, is_accepted=False),
+        accepted_duplicates=_count_duplicates(obligations, is_accepted=True),
+    )
+
+
+def _count_duplicates(
+    obligations: Iterable[ObligationReport], *, is_accepted: bool
+) -> Counter[StepReference]:
+    return Counter(
+        step
+        for item in obligations
+        for finding in item.findings
+        if finding.kind == "duplicate-work" and (finding.acceptance is not None) == is_accepted
+        if (step := finding.segments[0].violation.step)
     )

@@ -52,7 +52,8 @@ class FindingStep(Record, frozen=True):
     `protections` holds digests of what may prevent that, such as its key and the conditions before
     it. `named_protections` adds the fields, columns and literals on which they rest. The finding's
     execution shows a violation of the step that `is_cited`. `index` is that of its signature.
-    `definitions` covers all of the step and of what it depends on.
+    `definitions` covers all of the step and of what it depends on, or for a cited step only
+    what it must keep: its protections, and the writes to its guards.
     """
 
     location: Location

@@ -126,3 +126,4 @@ class Report(Record, frozen=True):
     earlier_model_hash: str | None = None
     exposed_steps: ExposedSteps = {}
     exempt_steps: ExposedSteps = {}
+    unchecked_steps: ExposedSteps = {}

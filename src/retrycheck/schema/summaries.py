@@ -7,7 +7,7 @@ A *declaration key* is `operation <service>.<name>`, `request <service>.<name>`,
 from typing import Any
 
 from retrycheck.schema.facts import Fact
-from retrycheck.schema.findings import AcceptEntry, BlockingCheck
+from retrycheck.schema.findings import AcceptEntry, BlockingCheck, FindingStep
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.steps import NamedDigest, StepSignature
@@ -62,7 +62,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     external once for each call to it but the first. `statement_counts` has the numbers of reads and
     of writes or sends for each of `targets`.
     `result_members` pairs each member of a result with a digest
-    of the `return` steps that set it.
+    of the `return` steps that set it. `opted_out_steps` has the steps with work that may repeat,
+    if the operation opts out of idempotency.
     """
 
     uses: tuple[str, ...]
@@ -90,6 +91,7 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     repeated_externals: tuple[str, ...] = ()
     statement_counts: tuple[tuple[int, int], ...] = ()
     result_members: tuple[tuple[str, NamedDigest], ...] = ()
+    opted_out_steps: tuple[FindingStep, ...] | None = None
 
 
 class ServiceSummary(Record, frozen=True):

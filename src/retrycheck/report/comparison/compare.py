@@ -12,6 +12,7 @@ import msgspec
 from msgspec.structs import replace
 
 from retrycheck.report.comparison.causes import CauseFinder
+from retrycheck.report.comparison.exempt_paths import iter_exempt_paths
 from retrycheck.report.comparison.facts import list_fact_changes
 from retrycheck.report.comparison.hidden_steps import (
     collect_moved_findings,
@@ -227,7 +228,9 @@ class _Comparer:
 
     def _iter_operation_changes(self) -> Iterator[Change]:
         exposed = defaultdict[str, list[tuple[str, Location | None]]](list)
-        for name, text, location in iter_exposed_work(self._base, self._report, self._renames):
+        for name, text, location in iter_exposed_work(
+            self._base, self._report, self._renames, self._causes.is_edited
+        ):
             exposed[name].append((text, location))
         for name, text in self._iter_pending_dependencies():
             exposed[name].append((text, None))
@@ -235,6 +238,7 @@ class _Comparer:
             has_new_step = has_new_hazard_step(self._base, self._report, self._renames, name)
             if has_new_step and self._is_step_edited(name):
                 exposed[name].append((_HAZARD_CAUSE, None))
+        exempt_paths = dict(iter_exempt_paths(self._report, self._renames))
         for name in dict.fromkeys((*self._renames.new, *exposed)):
             old_name, operation = (
                 self._renames.operations.get(name, name),
@@ -246,6 +250,8 @@ class _Comparer:
                 yield Change(name, "renamed", False, None, None, causes, location)
             weakenings = list(self._weakenings.iter_operation_weakenings(name)) if operation else []
             weakenings += exposed[name]
+            if name in exempt_paths and not weakenings:
+                weakenings.append((exempt_paths[name], None))
             if weakenings and self._is_read_by_selection(f"operation {name}"):
                 texts = [text for text, _ in weakenings]
                 yield _create_weakening(name, texts, weakenings[0][1] or location)

@@ -40,7 +40,7 @@ def iter_lowered_work(
     new = renames.new[name]
     if (old := renames.old.get(renames.operations.get(name, ""))) and old.shape == new.shape:
         return
-    if not _is_below_default(level := _get_level(report, name), name, new):
+    if not is_below_default(level := _get_level(report, name), name, new):
         return
     old_counts, counts = _count_work(renames, name)
     for other, old_name in renames.operations.items():
@@ -83,7 +83,7 @@ def iter_delegated_work(report: LazyReport, renames: Renames, name: str) -> Iter
         for old_key, (_, count) in zip(old.targets, old.statement_counts, strict=False)
         if change[key := renames.new_keys.get(old_key, old_key)] > 0
         and count
-        > sum(m.kind == "bookkeeping" and _is_step_mark_on(m, old_name, old_key) for m in old.marks)
+        > sum(m.kind == "bookkeeping" and is_step_mark_on(m, old_name, old_key) for m in old.marks)
     ]
     if not (lost_keys and -change):
         return
@@ -107,7 +107,7 @@ def _count_work_change(renames: Renames, name: str) -> Counter[str]:
     return old_counts
 
 
-def _map_operations(report: LazyReport) -> dict[str, OperationSummary]:
+def map_operations(report: LazyReport) -> dict[str, OperationSummary]:
     services = report.list_services(report.encoded_services)
     return {name: each for service in services for name, each in service.operations.items()}
 
@@ -118,16 +118,16 @@ def _list_written_keys(operation: OperationSummary) -> list[str]:
     return [key for key in operation.targets[1:] if key not in counts or counts[key][1]]
 
 
-def _get_channel_key(input_key: str) -> str:
+def get_channel_key(input_key: str) -> str:
     return input_key.replace("request ", "operation ", 1)
 
 
 def _map_receivers(report: LazyReport, target_keys: Iterable[str]) -> dict[str, str]:
     """Map each direct or transitive receiver of `target_keys` to the key of its input."""
     receivers = defaultdict[str, dict[str, OperationSummary]](dict)
-    for name, operation in _map_operations(report).items():
+    for name, operation in map_operations(report).items():
         for key in operation.targets[:1]:
-            receivers[_get_channel_key(key)][name] = operation
+            receivers[get_channel_key(key)][name] = operation
     keys, input_keys = list(target_keys), dict[str, str]()
     for key in keys:
         for name, receiver in receivers.pop(key, {}).items():
@@ -142,14 +142,14 @@ def _collect_lossy_senders(report: LazyReport, *target_keys: str) -> set[tuple[s
     The target is empty if the level of the operation excuses the loss of a whole input.
     """
     senders = defaultdict[str, dict[str, OperationSummary]](dict)
-    for name, operation in _map_operations(report).items():
+    for name, operation in map_operations(report).items():
         for key in _list_written_keys(operation):
             senders[key][name] = operation
     keys, pairs = list(target_keys), set[tuple[str, str]]()
-    for key in map(_get_channel_key, keys):
+    for key in map(get_channel_key, keys):
         for name, sender in senders.pop(key, {}).items():
             keys += sender.targets[:1]
-            if _is_below_default(_get_level(report, name), name, sender):
+            if is_below_default(_get_level(report, name), name, sender):
                 pairs.add((name, ""))
             if _can_skip_target(report, name, sender, key):
                 pairs.add((name, key))
@@ -164,19 +164,19 @@ def _can_skip_target(report: LazyReport, name: str, sender: OperationSummary, ke
         or bool(obligation.findings if obligation else report.header.options.select)
         or any(entry.requirement == "recoverability" for entry in sender.acceptances)
         or any(
-            mark.kind in ("abandoned", "reconciles") or _is_step_mark_on(mark, name, key)
+            mark.kind in ("abandoned", "reconciles") or is_step_mark_on(mark, name, key)
             for mark in sender.marks
         )
     )
 
 
-def _is_step_mark_on(mark: Mark, name: str, key: str) -> bool:
+def is_step_mark_on(mark: Mark, name: str, key: str) -> bool:
     if key == f"table {get_service_name(name)}.{mark.target}":
         return not mark.subject.startswith("table ")
     return mark.target == key.partition(" ")[2]
 
 
-def _is_below_default(level: str | None, name: str, operation: OperationSummary) -> bool:
+def is_below_default(level: str | None, name: str, operation: OperationSummary) -> bool:
     is_request = not {f"request {name}", f"operation {name}"}.isdisjoint(operation.targets[:1])
     return level not in (None, "guaranteed") and not (level == "resumable" and is_request)
 

@@ -1,7 +1,7 @@
 """Finds the steps that an edit adds or exposes behind a finding that the base already has."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from msgspec.structs import replace
 
@@ -16,6 +16,7 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import NamedDigest, StepSignature
 
 _EXEMPT_SEND_CAUSE = "a repeat under a new identity, which `bookkeeping` or an opt-out excuses,"
+_UNCHECKED_SEND_CAUSE = "a repeat under a new identity, which is accepted or not fully checked,"
 
 
 def iter_hidden_steps(
@@ -67,11 +68,11 @@ def iter_new_assumptions(
 
 
 def iter_exposed_work(
-    base: LazyReport, report: LazyReport, renames: Renames
+    base: LazyReport, report: LazyReport, renames: Renames, is_edited: Callable[[str], bool]
 ) -> Iterator[tuple[str, str, Location]]:
     """Yield the operation, a phrase and the position of each step that a known duplicate repeats.
 
-    The steps that it already repeated in `base` are left out.
+    The steps that it already repeated in `base` are left out. `is_edited` takes an operation.
     """
     is_same_release = base.header.checker_version == report.header.checker_version
     is_same_model = report.header.has_model_of(base.header)
@@ -82,16 +83,35 @@ def iter_exposed_work(
         for key, receivers in report.exposed_steps.items()
         if key in old_keys or not (is_same_release or is_same_model)
     }
+    # A new `accept` or incomplete check is a change of its own. An earlier release lists neither.
+    old_keys = {renames.new_keys.get(key, key) for key in base.unchecked_steps}
+    unchecked_steps = {
+        key: {
+            name: steps
+            for name, steps in receivers.items()
+            if key in old_keys or (not is_same_release and is_edited(name))
+        }
+        for key, receivers in ({} if is_same_model else report.unchecked_steps).items()
+    }
     for old_inputs, inputs, cause in (
         (base.exposed_steps, exposed_steps, "a sender's known duplicate-work"),
         (base.exempt_steps, {} if is_same_model else report.exempt_steps, _EXEMPT_SEND_CAUSE),
+        (base.unchecked_steps, unchecked_steps, _UNCHECKED_SEND_CAUSE),
     ):
         for key, name, location in _iter_reached_steps(old_inputs, inputs, renames):
+            if inputs is unchecked_steps and _has_open_check(report, name):
+                continue
             text = (
                 f"the step at {location.file}:{location.line} is new or less protected, and "
                 f"{cause} reaches it through {key}"
             )
             yield name, text, location
+
+
+def _has_open_check(report: LazyReport, name: str) -> bool:
+    """Return whether any edit of the operation `name` fails the gate by its idempotency."""
+    obligation = report.find_obligations(name).get(f"{name}/idempotency")
+    return obligation is not None and obligation.check_cause is not None
 
 
 def _iter_reached_steps(
@@ -109,6 +129,22 @@ def _iter_reached_steps(
             relaxed = [replace(s, protections=values) if s.index is None else s for s in steps]
             for step in _list_uncovered_steps(old_steps, relaxed):
                 yield key, name, step.location
+
+
+def iter_opted_out_steps(renames: Renames, name: str) -> Iterator[str]:
+    """Yield a phrase for each step that may newly repeat under an opt-out that the base has."""
+    old_name = renames.operations[name]
+    old, new = renames.old[old_name], renames.new[name]
+    # An earlier release has no `opted_out_steps`, so any edit of the steps counts.
+    if "idempotency" in old.opt_outs and (
+        old.opted_out_steps is not None or old.shape != new.shape
+    ):
+        old_steps = [_rename_step(old_name, step, renames) for step in old.opted_out_steps or ()]
+        for step in _list_uncovered_steps(old_steps, new.opted_out_steps or ()):
+            yield (
+                f"the step at {step.location.file}:{step.location.line} is new or less protected, "
+                "and the opt-out of idempotency would hide a duplicate that it causes"
+            )
 
 
 def has_new_hazard_step(base: LazyReport, report: LazyReport, renames: Renames, name: str) -> bool:
@@ -207,12 +243,14 @@ def _rename_step(old_name: str, step: FindingStep, renames: Renames) -> FindingS
 
 
 def _covers_step(old: FindingStep, step: FindingStep) -> bool:
-    """The cited step violates already, so it covers any step."""
-    return old.is_cited or _collect_protections(old) <= _collect_protections(step)
+    """The cited step violates already, so only its `definitions` must stay."""
+    required = frozenset(old.definitions) if old.is_cited else _collect_protections(old)
+    return required <= _collect_protections(step)
 
 
-def _collect_protections(step: FindingStep) -> frozenset[object]:
-    return frozenset((*step.protections, *step.named_protections, *step.definitions))
+def _collect_protections(step: FindingStep) -> frozenset[NamedDigest]:
+    digests = map(NamedDigest, step.protections)
+    return frozenset((*digests, *step.named_protections, *step.definitions))
 
 
 def _iter_exposed_steps(

@@ -20,6 +20,7 @@ from retrycheck.report.comparison.fields import Members, list_predecessors
 from retrycheck.report.comparison.hidden_steps import (
     iter_hidden_steps,
     iter_new_assumptions,
+    iter_opted_out_steps,
 )
 from retrycheck.report.comparison.renames import (
     STEP_NAMESPACES,
@@ -135,7 +136,8 @@ class WeakeningFinder:
         texts += self._iter_replaced_fields(old, new)
         if old_name:
             texts += dict.fromkeys(self._iter_hidden_blocking_steps(old_name, name))
-            texts += iter_exempt_work(self._report, self._renames, name)
+            exempt_work = list(iter_exempt_work(self._report, self._renames, name))
+            texts += exempt_work or iter_opted_out_steps(self._renames, name)
             texts += iter_delegated_work(self._report, self._renames, name)
         texts += iter_lowered_work(self._base, self._report, self._renames, name)
         texts += iter_rerouted_work(self._report, self._renames, name)

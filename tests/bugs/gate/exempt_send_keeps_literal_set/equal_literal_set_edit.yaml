@@ -1,5 +1,4 @@
 # expect exit: 3
-# expected failure: Only the set of the sent literals is compared.
 topics:
   orders: {fields: {id: string}, identity: id}
   accepted: {fields: {id: string}, identity: id}

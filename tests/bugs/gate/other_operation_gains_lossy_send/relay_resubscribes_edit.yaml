@@ -1,5 +1,4 @@
 # expect exit: 3
-# expected failure: Only the new sends of the operation that loses the step are followed.
 topics:
   orders: {fields: {id: string}, identity: id}
   accepted: {fields: {id: string}, identity: id}

@@ -1,5 +1,4 @@
 # expect exit: 3
-# expected failure: The work of the former receiver is not followed.
 topics:
   orders: {fields: {id: string}, identity: id}
   accepted: {fields: {id: string}, identity: id}

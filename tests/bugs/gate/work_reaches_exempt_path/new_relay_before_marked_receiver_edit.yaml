@@ -1,0 +1,21 @@
+# expect exit: 0
+topics:
+  orders: {fields: {id: string, amount: int}, identity: id}
+  staged: {fields: {id: string, amount: int}, identity: id}
+externals:
+  psp2: {idempotency: by_key}
+  mail: {idempotency: by_key}
+services:
+  notices:
+    operations:
+      send: {request: {fields: {id: string, amount: int}, identity: id}, steps: [{call: mail, key: input.id}, {call: psp2, key: input.id, bookkeeping: true}]}
+  shop:
+    operations:
+      place: {subscribe: orders, steps: [{publish: staged, values: {id: input.id, amount: input.amount}}]}
+  relay:
+    operations:
+      forward: {subscribe: staged, steps: [{call: notices.send, values: {id: input.id, amount: input.amount}}]}
+runtime:
+  operations:
+    shop.place: {delivery: at_least_once}
+    relay.forward: {delivery: at_least_once}

@@ -1,0 +1,14 @@
+topics:
+  orders: {fields: {id: string, amount: int}, identity: id}
+externals:
+  psp: {idempotency: by_key}
+services:
+  gateway:
+    operations:
+      pay: {request: {fields: {id: string, amount: int}, identity: id}, steps: [{call: psp, key: fresh(), bookkeeping: true}]}
+  billing:
+    operations:
+      charge: {subscribe: orders, steps: [{call: psp, key: input.id}]}
+runtime:
+  operations:
+    billing.charge: {delivery: at_least_once}
