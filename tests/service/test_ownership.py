@@ -300,3 +300,80 @@ def test_invalid_token_of_the_publisher_excuses_no_foreign_edit(sqlite_deploymen
     mail.publish("mail", MAIL)
     run = mail.submit("mail", OPT_OUT.replace("billing", "dispatch").replace("charge", "book"))
     assert "publish:PROJECT/*" in (mail.wait_for_error(run["id"]) or "")
+
+
+def add_fields(text, count, prefix="note"):
+    fields = "".join(f"{prefix}{index}: {{optional: int}}, " for index in range(count))
+    return text.replace("fields: {", "fields: {" + fields, 1)
+
+
+@pytest.mark.parametrize(
+    ("head_count", "count", "text", "other_text", "is_expected"),
+    [
+        (0, 1, SUBSCRIBING_MAIL, PUBLISHING_MAIL, True),
+        (0, 1, MAIL, PUBLISHING_MAIL, True),
+        (1, 1, SUBSCRIBING_MAIL, PUBLISHING_MAIL, False),
+        (0, 1, SUBSCRIBING_MAIL, SUBSCRIBING_MAIL, False),
+        (0, 499, PUBLISHING_MAIL, PUBLISHING_MAIL, False),
+        (0, 997, PUBLISHING_MAIL, PUBLISHING_MAIL, True),
+        (0, 997, MAIL, SUBSCRIBING_MAIL, True),
+        (499, 500, MAIL, SUBSCRIBING_MAIL, True),
+    ],
+)
+def test_copy_of_a_topic_leaves_names_and_room_to_its_publisher(
+    head_count, count, text, other_text, is_expected
+):
+    head_texts, texts = ([add_fields(ORDERS, each), text] for each in (head_count, count))
+    other_texts = [ORDERS, other_text.replace("mail", "shop")]
+    assert is_refused(head_texts, texts, other_texts) == is_expected
+
+
+def test_subscriber_does_not_lengthen_the_lists_of_other_components():
+    topic = ORDERS.replace("fields: {", "fields: {lines: {list_of: string}, ")
+    texts = [SUBSCRIBING_MAIL.replace("steps:", "bounds: {items: 16}, steps:")]
+    assert is_refused([MAIL], texts, [topic, BILLING])
+    assert not is_refused(texts, texts, [topic, BILLING])
+    assert not is_refused([MAIL], texts, [ORDERS, BILLING])
+    assert not is_refused([MAIL], [*texts, topic], [BILLING])
+
+
+def test_copy_does_not_freeze_a_declaration_that_spans_two_files():
+    texts = [ORDERS, BILLING, "topics: {orders: {fields: {note: {optional: int}}}}"]
+    assert not is_refused(texts, [f"# moved\n{text}" for text in texts], [ORDERS])
+    assert is_refused(texts, [text.replace("int", "string") for text in texts], [ORDERS])
+    assert is_refused(texts[:2], texts, [ORDERS])
+
+
+def test_copy_with_many_fields_blocks_no_other_component(cluster):
+    project = Project(Api(cluster.url, cluster.token))
+    orders, mail = (create_restricted_project(cluster, project, n) for n in ("orders", "mail"))
+    assert "error" not in orders.publish("orders", f"{TOPIC}{PUBLISHER}# {project.name}")
+    assert "this token may not add" in mail.publish("mail", add_fields(TOPIC, 997))["error"]
+    text = add_fields(TOPIC, 3, "extra") + PUBLISHER
+    assert orders.wait_for_error(orders.submit("orders", text)["id"]) is None
+    assert "error" not in orders.publish("orders", text)
+
+
+def test_component_does_not_use_up_the_manifest_of_its_project(cluster):
+    project = Project(Api(cluster.url, cluster.token))
+    orders, mail = (create_restricted_project(cluster, project, n) for n in ("orders", "mail"))
+
+    def create_files(count):
+        # JSON doubles each quotation mark, so a file takes over 2,000 bytes of the manifest.
+        return {'"' * 1000 + f"{index:05}.yaml": "" for index in range(count)}
+
+    text = f"{TOPIC}{PUBLISHER}# {project.name}"
+    assert "error" not in orders.publish("orders", text)
+    assert "may use only half" in mail.publish("mail", "", files=create_files(15_900))["error"]
+    assert "error" not in orders.publish("orders", "", files=create_files(400) | {"a.yaml": text})
+    assert project.list_pending_components() == ["mail"]
+
+
+@pytest.mark.xfail(strict=True, reason="A head does not record which copy came first.")
+def test_copy_of_an_external_does_not_block_its_first_declarer(cluster):
+    project = Project(Api(cluster.url, cluster.token))
+    dispatch, mail = (create_restricted_project(cluster, project, n) for n in ("dispatch", "mail"))
+    text = f"{TOPIC}{SUBSCRIBER}# {project.name}"
+    dispatch.publish("dispatch", text)
+    mail.publish("mail", "externals: {carrier: {idempotency: by_key}}")
+    assert "error" not in dispatch.publish("dispatch", text.replace("by_key", "none"))

@@ -15,9 +15,14 @@ from weakref import WeakValueDictionary
 
 from retrycheck.client.names import get_component_prefix
 from retrycheck.client.protocol import Publication, PublicationStatus
-from retrycheck.model.errors import Diagnostic, InvalidModelError
+from retrycheck.model.errors import Diagnostic, InvalidModelError, build_limit_error
 from retrycheck.service.coordinator import Coordinator
-from retrycheck.service.errors import NotFoundError, RequestError, UnavailableError
+from retrycheck.service.errors import (
+    LimitExceededError,
+    NotFoundError,
+    RequestError,
+    UnavailableError,
+)
 from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.messages import ValidateModel
 from retrycheck.service.planner.pool import PlannerPool
@@ -142,7 +147,13 @@ class PublicationService:
             )
 
         async def find_errors(names: Collection[str]) -> list[Diagnostic]:
-            errors = await validate_model(frozenset(names))
+            try:
+                errors = await validate_model(frozenset(names))
+            except LimitExceededError as error:
+                if {*names} == {component}:
+                    raise
+                # The files of a pending component must not get another's publication refused.
+                return list(build_limit_error(error.reply.message).diagnostics)
             # A later release can reject a head. Its components must then be able to repair it.
             known_errors = await validate_model(frozenset()) if errors else []
             known_keys = set(map(_get_error_key, known_errors))

@@ -16,13 +16,26 @@ from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime
 from retrycheck.model.errors import Diagnostic
 from retrycheck.model.facts import get_definition
-from retrycheck.model.limits import DEFAULT_ITEM_COUNT
-from retrycheck.model.linking.interfaces import ServiceInterface, get_export_key, get_text
-from retrycheck.model.syntax.nodes import Node, decode_fragment, get_entries
+from retrycheck.model.limits import DEFAULT_ITEM_COUNT, MAX_ITEM_COUNT
+from retrycheck.model.linking.interfaces import (
+    Export,
+    ServiceInterface,
+    get_export_key,
+    get_text,
+    iter_item_counts,
+)
+from retrycheck.model.syntax.nodes import (
+    Node,
+    ScalarNode,
+    SequenceNode,
+    decode_fragment,
+    get_entries,
+)
 from retrycheck.model.syntax.parsing import Part
 from retrycheck.model.syntax.reader import NodeReader
 from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.requirements import Bounds, get_service_name
+from retrycheck.service.planner.quotas import exceeds_quota
 
 _OWNING_LEAVES = {
     "topics": ["identity"],
@@ -55,7 +68,11 @@ def list_foreign_edits(
     own, others = _split_parts(prefix, parts)
     usage, other_usage, head_usage = _Usage(own), _Usage(others), _Usage(head_parts)
     return [
-        *_list_extensions(own, set(map(_get_subject, others))),
+        *_list_extensions(
+            own, {*map(_get_subject, others)} - _collect_kept_splits(own, head_parts)
+        ),
+        *_iter_foreign_fields(usage, other_usage, head_usage),
+        *_iter_raised_item_counts(usage, other_usage, head_usage),
         *_iter_foreign_services(usage, other_usage, head_usage),
         *_iter_foreign_facts(usage, other_usage, head_usage, _ALL_SECTIONS, _SHARED_SECTIONS),
         *_iter_implied_orders(usage, other_usage, head_usage),
@@ -100,7 +117,8 @@ class _Usage:
     """What some components declare and use.
 
     `facts` has their presets expanded, and `subjects` also covers a preset that implies
-    nothing. `topic_sources` is as `ServiceInterface.sources`.
+    nothing. `topic_sources` is as `ServiceInterface.sources`. `topics` has the parts of each topic,
+    and `item_counts` the highest `bounds.items` of its subscribers, with the part that sets it.
     """
 
     def __init__(self, parts: Iterable[Part]) -> None:
@@ -109,6 +127,8 @@ class _Usage:
         self.facts: dict[FactPath, FactValue] = {}
         self.topic_sources: dict[str, set[str]] = {}
         self.bounds: dict[str, tuple[int, Node]] = {}
+        self.topics: dict[str, list[Part]] = {}
+        self.item_counts: dict[str, tuple[int, Part]] = {}
         self.exports, self.subjects = set[tuple[str, str]](), set[tuple[str, str]]()
         self.references, self.pools = set[str](), set[str]()
         for part in parts:
@@ -145,12 +165,20 @@ class _Usage:
         is_ordered = self.facts.get(("outboxes", outbox, "ordering")) == "preserved"
         return outbox if is_ordered and not others else None
 
+    def map_fields(self, topic: str) -> dict[str, Node]:
+        """Return the fields that these components give `topic`."""
+        nodes = (get_entries(decode_fragment(part.fragment)) for part in self.topics.get(topic, ()))
+        return {n: node for each in nodes for n, node in get_entries(each.get("fields")).items()}
+
     def _add_part(self, part: Part) -> None:
         if isinstance(compiled := part.compiled, ServiceInterface):
             self.services.setdefault(part.fragment.name, []).append(part)
             self.references.update(compiled.references)
             for topic, outboxes in compiled.sources.items():
                 self.topic_sources.setdefault(topic, set()).update(outboxes)
+            for topic, count in iter_item_counts([compiled]):
+                if count > self.item_counts.get(topic, (0, part))[0]:
+                    self.item_counts[topic] = count, part
         elif isinstance(compiled, CompiledRuntime):
             self.runtimes.append(compiled)
             self.pools.update(compiled.used_pools)
@@ -159,6 +187,8 @@ class _Usage:
                 self.subjects.update(path[:2] for path in (*group.declared, *group.presets))
         elif part.fragment.section in ("topics", "externals"):
             self.exports.add(_get_subject(part))
+            if part.fragment.section == "topics":
+                self.topics.setdefault(part.fragment.name, []).append(part)
         elif part.fragment.section == "bounds":
             node = decode_fragment(part.fragment)
             values, item_count = compile_bounds(NodeReader(), node)
@@ -192,6 +222,46 @@ def _iter_service_members(parts: Iterable[Part]) -> Iterator[tuple[str, Node]]:
         yield from (
             (path, node) for s, path, node in _iter_declarations(part) if _is_whole(s, node)
         )
+
+
+def _iter_foreign_fields(own: _Usage, others: _Usage, head: _Usage) -> Iterator[Diagnostic]:
+    """A topic has the fields of all copies, so each one takes a name and room from the others."""
+    for topic in sorted(own.topics.keys() & others.topics.keys()):
+        fields, other_names = own.map_fields(topic), others.map_fields(topic).keys()
+        names, head_names = fields.keys() - other_names, head.map_fields(topic).keys() - other_names
+        if topic in others.topic_sources and topic not in own.topic_sources:
+            reason, remedy = "another component publishes it", "let its publisher add it first"
+        elif exceeds_quota(len(names), len(head_names), len(other_names), MAX_ITEM_COUNT):
+            reason, remedy = "its copy would take over half of the free fields", "declare fewer"
+        else:
+            continue
+        if name := min(names - head_names, default=None):
+            message = f"this token may not add `{name}` to the topic `{topic}`, because {reason}"
+            location = fields[name].get_key_location()
+            yield Diagnostic("invalid-value", message, f"{remedy}, {_SCOPE_HINT}", location)
+
+
+def _iter_raised_item_counts(own: _Usage, others: _Usage, head: _Usage) -> Iterator[Diagnostic]:
+    """The lists of a topic have the highest `bounds.items` of its subscribers, in every step."""
+    for topic, (count, part) in sorted(own.item_counts.items()):
+        counts = [
+            each.item_counts[topic][0] for each in (others, head) if topic in each.item_counts
+        ]
+        counts += (each.bounds["items"][0] for each in (own, others) if "items" in each.bounds)
+        exports = (each.compiled for each in others.topics.get(topic, ()))
+        if (
+            count > max([DEFAULT_ITEM_COUNT, *counts])
+            and others.reads_facts("topics", topic)
+            and any(
+                isinstance(each, Export) and each.topic and each.topic.lists for each in exports
+            )
+        ):
+            message = (
+                f"this raises `bounds.items` for each component that uses `{topic}`, and this "
+                "token may not do so"
+            )
+            hint = f"use the `bounds.items` of the other subscribers, {_SCOPE_HINT}"
+            yield Diagnostic("invalid-value", message, hint, part.location)
 
 
 def _iter_foreign_facts(
@@ -284,6 +354,27 @@ def _keeps_stake(section: str, name: str, own: _Usage, head: _Usage) -> bool:
     if section == "topics" and name in head.topic_sources:
         return name in own.topic_sources
     return own.reads_facts(section, name) or (section, name) in own.exports
+
+
+def _collect_kept_splits(own: Sequence[Part], head_parts: Sequence[Part]) -> set[tuple[str, str]]:
+    """Return the topics and externals that span several files of a component, as in the head."""
+    extensions: list[dict[tuple[str, str], list[object]]] = [{}, {}]
+    complete_subjects = set[tuple[str, str]]()
+    for parts, contents in zip((own, head_parts), extensions, strict=True):
+        for part in (each for each in parts if each.fragment.section in ("topics", "externals")):
+            if not _is_whole(part.fragment.section, node := decode_fragment(part.fragment)):
+                contents.setdefault(_get_subject(part), []).append(_erase_positions(node))
+            elif parts is head_parts:
+                complete_subjects.add(_get_subject(part))
+    return {key for key in complete_subjects if extensions[0].get(key) == extensions[1].get(key)}
+
+
+def _erase_positions(node: Node) -> object:
+    if isinstance(node, ScalarNode):
+        return node.text, node.style
+    if isinstance(node, SequenceNode):
+        return list(map(_erase_positions, node.items))
+    return {key: _erase_positions(child) for key, child in node.entries.items()}
 
 
 def _list_extensions(

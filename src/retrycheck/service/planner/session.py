@@ -15,7 +15,7 @@ from retrycheck.client.names import get_component_prefix
 from retrycheck.forks import map_in_forks
 from retrycheck.model.errors import Diagnostic, InvalidModelError
 from retrycheck.model.loader import LoadedModel, ModelLoader
-from retrycheck.model.syntax.parsing import Part, parse_file
+from retrycheck.model.syntax.parsing import ParsedFile, Part, parse_file
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.report.build import render_fault_report
@@ -36,6 +36,7 @@ from retrycheck.service.planner.messages import (
 )
 from retrycheck.service.planner.ownership import list_foreign_edits, list_imposed_edits
 from retrycheck.service.planner.proxies import RemoteCache, RemoteFiles, RemoteReports
+from retrycheck.service.planner.quotas import iter_exceeded_quotas
 from retrycheck.service.storage.blobs import DIGEST_BYTES
 from retrycheck.service.storage.leases import Outcome
 from retrycheck.service.storage.transactions import DamagedDataError
@@ -141,14 +142,14 @@ class PlannerSession:
         prefix = get_component_prefix(run.ownership.component)
         restricted = set(map(get_component_prefix, run.ownership.restricted_components))
         read_files = self._memory.files.read_files
-        parts = self._list_parts(await read_files(self.channel, run.manifest, run.frames), "")
-        diagnostics = list_imposed_edits(prefix, parts, restricted)
+        files = self._parse_files(await read_files(self.channel, run.manifest, run.frames), "")
+        diagnostics = list_imposed_edits(prefix, _list_parts(files), restricted)
         if prefix in restricted:
             # With a damaged head, the component is judged as a first one, as in a publication.
             head_files = {}
             with contextlib.suppress(DamagedDataError):
                 head_files = await read_files(self.channel, run.head_manifest, run.frames)
-            diagnostics += list_foreign_edits(prefix, parts, self._list_parts(head_files, prefix))
+            diagnostics += _list_scope_errors(prefix, files, self._parse_files(head_files, prefix))
         if diagnostics:
             raise InvalidModelError(diagnostics)
 
@@ -188,7 +189,7 @@ class PlannerSession:
             diagnostics += error.diagnostics
         if not request.restricted_prefixes:
             return diagnostics
-        parts = self._list_parts(files, "")
+        parsed = self._parse_files(files, "")
         try:
             head_files = await memory.files.read_files(
                 self.channel, request.head_manifest, request.frames
@@ -197,17 +198,29 @@ class PlannerSession:
             # The publication may repair the head. It is judged as a first one.
             head_files = {}
         for prefix in request.restricted_prefixes:
-            diagnostics += list_foreign_edits(prefix, parts, self._list_parts(head_files, prefix))
+            diagnostics += _list_scope_errors(prefix, parsed, self._parse_files(head_files, prefix))
         return diagnostics
 
-    def _list_parts(self, files: dict[str, bytes], prefix: str) -> list[Part]:
+    def _parse_files(self, files: dict[str, bytes], prefix: str) -> dict[str, ParsedFile]:
         memo = self._memory.loader.caches.files
         sources = (source for source in sorted(files.items()) if source[0].startswith(prefix))
-        return [part for each in sources for part in (memo.get(each) or parse_file(*each)).parts]
+        return {each[0]: memo.get(each) or parse_file(*each) for each in sources}
 
     async def _load_model(self, manifest: bytes, frames: dict[bytes, bytes]) -> LoadedModel:
         files = await self._memory.files.read_files(self.channel, manifest, frames)
         return self._memory.loader.load(files)
+
+
+def _list_parts(files: dict[str, ParsedFile]) -> list[Part]:
+    return [part for file in files.values() for part in file.parts]
+
+
+def _list_scope_errors(
+    prefix: str, files: dict[str, ParsedFile], head_files: dict[str, ParsedFile]
+) -> list[Diagnostic]:
+    """Return what the component `prefix` may do only with the scope of its project."""
+    edits = list_foreign_edits(prefix, _list_parts(files), _list_parts(head_files))
+    return [*edits, *iter_exceeded_quotas(prefix, files, head_files)]
 
 
 def _start_garbage_collection() -> None:

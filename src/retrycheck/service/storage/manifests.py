@@ -24,7 +24,6 @@ from retrycheck.service.storage.blobs import Blob, BlobState, compress_blobs, sp
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.transactions import DamagedDataError, Mode, Transaction
 
-_MAX_MANIFEST_BYTES = 32 * 2**20
 _REMEMBERED_FILE_COUNT = 2 * MAX_FILE_COUNT
 # More content than this is compressed on a thread, and stored outside the batching writer.
 _MAX_INLINE_BYTES = 2**19
@@ -134,15 +133,18 @@ class ManifestIndex:
 
     def build_files(self, files: Mapping[str, StoredFile], source: VerifiedFiles) -> VerifiedFiles:
         """Return the manifest of `files`, each of which is pinned or belongs to `source`."""
-        pages, new_contents = {}, []
+        pages, new_contents, byte_count = {}, [], 0
         for listing in iter_pages({name: file.digest.hex() for name, file in files.items()}):
             content = encode_page(listing)
+            byte_count += len(content)
             digest = hashlib.sha256(content).digest()
             if (page := self._pages.get(digest)) is None:
                 _check_names([name for name, _ in listing])
                 page = _create_page({name: files[name] for name, _ in listing})
                 new_contents.append((digest, content))
             pages[digest] = page
+        # `read_files` would refuse a larger one, once its pages are no longer in memory.
+        check_limit("the size of the manifest in bytes", byte_count, limits.MAX_MANIFEST_BYTES)
         _check_pages(list(pages.values()))
         new_blobs = [*source.new_blobs, *compress_blobs(new_contents)]
         return VerifiedFiles(b"".join(pages), pages, new_blobs, source.unpinned_digests)
@@ -178,7 +180,7 @@ class ManifestIndex:
         sizes = [state.size for state in states.values()]
         limit = limits.MAX_MANIFEST_PAGE_BYTES
         check_limit("the size of a manifest page in bytes", max(sizes, default=0), limit)
-        check_limit("the size of the manifest in bytes", sum(sizes), _MAX_MANIFEST_BYTES)
+        check_limit("the size of the manifest in bytes", sum(sizes), limits.MAX_MANIFEST_BYTES)
         stored_digests = states.keys() - contents.keys()
         try:
             frames = await blobs.read_frames(self._database, stored_digests)
