@@ -15,6 +15,10 @@ class ModelFilesError(Exception):
     """The files of a model cannot be read. The message names the path and the cause."""
 
 
+class NoModelFileError(ModelFilesError):
+    """A directory has no file with a suffix of a model."""
+
+
 def read_model_files(path: str | os.PathLike[str]) -> dict[str, bytes]:
     """Return the contents of the model at `path`, by relative name with `/` separators.
 
@@ -30,7 +34,7 @@ def read_model_files(path: str | os.PathLike[str]) -> dict[str, bytes]:
     except OSError as error:
         raise ModelFilesError(f"cannot read {error.filename or root}: {error.strerror}") from error
     if not files:
-        raise ModelFilesError(f"{root} contains no .yaml, .yml or .json file")
+        raise NoModelFileError(f"{root} contains no .yaml, .yml or .json file")
     return dict(sorted(files.items()))
 
 

@@ -224,6 +224,42 @@ def test_gitlab_label_approves_only_its_commit(repository, jobs):
         repository.check_job(jobs["gitlab"], expected_code, "", **APPROVAL, **variables)
 
 
+@pytest.mark.parametrize(
+    "script",
+    [*(job[0] for job in REPOSITORY_JOBS.values()), LOCAL_SCRIPT],
+    ids=["github", "gitlab", "local"],
+)
+def test_base_has_the_models_of_its_submodules(repository, cluster, tmp_path, script):
+    variables = {"GIT_ALLOW_PROTOCOL": "file"}
+    shared = Repository(tmp_path / "shared", cluster)
+    shared.commit_model(create_model("proven", "proven"))
+    shared.commit_model(create_model("proven"))
+    commit = "git add models && git commit --no-gpg-sign -m Edit"
+    for command in (
+        f"git submodule add {shared.path} models/shared && git -C models/shared checkout HEAD^",
+        "git -C models/shared checkout -",
+    ):
+        assert repository.run_script(f"{command} && {commit}", **variables).returncode == 0
+    result = repository.run_script(script, **variables)
+    assert (result.returncode, "service0001.charge" in result.stdout) == (3, True), result.stderr
+
+
+def test_each_job_checks_out_submodules():
+    workflows = (GITHUB["jobs"]["retrycheck"], GITHUB_PUBLICATION["jobs"]["publish"])
+    strategies = [job["steps"][0]["with"]["submodules"] for job in workflows]
+    for job in (GITLAB["retrycheck"], GITLAB_PROJECT[".retrycheck"]):
+        strategies.append(job["variables"]["GIT_SUBMODULE_STRATEGY"])
+    assert set(strategies) == {"recursive"}
+
+
+@pytest.mark.parametrize("job", REPOSITORY_JOBS.values(), ids=REPOSITORY_JOBS)
+def test_history_without_a_valid_base_needs_a_review(repository, job):
+    repository.commit_model(INVALID_MODEL)
+    repository.commit_model(create_model("proven"))
+    repository.check_job(job, 3, "is invalid")
+    repository.check_job(job, 0, "is invalid", **APPROVAL)
+
+
 def test_job_without_a_service(repository):
     repository.commit_model(create_model("disproven", "proven"))
     repository.commit_model(create_model("disproven", "disproven"))

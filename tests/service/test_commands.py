@@ -143,10 +143,11 @@ def test_invalid_model_gets_the_diagnostics_of_check(cluster, tmp_path, text):
     result = cluster.run_command("submit", path)
     assert (result.returncode, result.stdout) == (2, b"")
     assert result.stderr.endswith(expected)
-    # An invalid base does not block the change that repairs it.
-    result = cluster.run_command("submit", PROVEN_MODEL, "--base", path)
-    assert (result.returncode, b"is invalid" in result.stderr) == (0, True)
-    assert expected in result.stderr
+    # The change that repairs an invalid base can also weaken it.
+    for options, expected_code in (([], 3), (["--allow-weakened"], 0)):
+        result = cluster.run_command("submit", PROVEN_MODEL, "--base", path, *options)
+        assert (result.returncode, b"is invalid" in result.stderr) == (expected_code, True)
+        assert expected in result.stderr
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from retrycheck.cli.destinations import protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.client.names import is_run_id
-from retrycheck.files import ModelFilesError, convert_to_utf8
+from retrycheck.files import ModelFilesError, NoModelFileError, convert_to_utf8
 from retrycheck.paths import ModelSource, read_model_source
 
 _START_OF_REPORT = b'{"format":1,"model_hash":'
@@ -23,11 +23,12 @@ _MISSING_BASE_HINT = (
 
 
 class Base(NamedTuple):
-    """At most one member is set."""
+    """At most one member is set. `error` says why the files of a model cannot be a base."""
 
     source: ModelSource | None = None
     report_json: bytes | None = None
     run_id: str | None = None
+    error: Exception | None = None
 
 
 def read_base(arguments: argparse.Namespace, *, accepts_run: bool) -> Base:
@@ -53,7 +54,9 @@ def read_base(arguments: argparse.Namespace, *, accepts_run: bool) -> Base:
     except ModelFilesError as error:
         if isinstance(error.__cause__, OSError):
             raise CommandError(f"the base is unreadable: {error}", ExitCode.INVALID) from error
-        print(f"The base is invalid, so every finding counts: {error}", file=sys.stderr)
+        if len(paths) > 1 or not isinstance(error, NoModelFileError):
+            return Base(error=error)
+        print(f"The base has no model, so every finding counts: {error}", file=sys.stderr)
         return Base()
     protect_sources(arguments, [source])
     return Base(source=source)

@@ -32,7 +32,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     source, writer = read_source(arguments.models), ReportWriter(arguments)
     protect_sources(arguments, [source])
     base = read_base(arguments, accepts_run=False)
-    base_error = None
+    base_error = base.error
     if base.source is not None:
         try:
             return writer.write_report(*_check_sources(arguments, [source, base.source]))

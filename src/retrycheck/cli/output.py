@@ -63,9 +63,11 @@ class ReportWriter:
             )
 
     def note_invalid_base(self, base: str, errors: object) -> None:
-        """An edit that repairs the base must be able to pass, so that is no error of this run."""
+        """The edit may repair the base, but also weaken it, so it needs `--allow-weakened`."""
+        self._settings = self._settings._replace(has_invalid_base=True)
         self.add_notice(
-            f"the base {base} is invalid, so the model is judged without a base:\n{errors}"
+            f"the base {base} is invalid, so the model is judged without a base; that cannot show "
+            f"a weakening, so it passes only with --allow-weakened:\n{errors}"
         )
 
     def write_report(self, report_json: bytes, base_json: bytes | None = None) -> ExitCode:
@@ -192,6 +194,5 @@ def _get_exit_code(view: "ReportView") -> ExitCode:
 def _get_verdict_code(header: ReportHeader, settings: ViewSettings) -> ExitCode:
     if header.counts["disproven"]:
         return ExitCode.DISPROVEN
-    # The verdicts hold for the head, and not for the latest files of a pending component.
-    is_outdated = settings.pending_components and not settings.allow_weakened
-    return ExitCode.UNKNOWN if header.counts["unknown"] or is_outdated else ExitCode.PROVEN
+    is_failure = header.counts["unknown"] or settings.needs_review
+    return ExitCode.UNKNOWN if is_failure else ExitCode.PROVEN

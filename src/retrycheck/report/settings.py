@@ -22,6 +22,12 @@ class ViewSettings(NamedTuple):
     notices: tuple[str, ...] = ()
     allow_weakened: bool = False
     pending_components: Mapping[str, PendingNames | None] = {}
+    has_invalid_base: bool = False
+
+    @property
+    def needs_review(self) -> bool:
+        """Whether a report without a comparison fails, even if all of it is proven."""
+        return bool(self.pending_components or self.has_invalid_base) and not self.allow_weakened
 
     def is_own_file(self, location: Location) -> bool:
         return bool(location.file) and location.file.startswith(self.file_prefix)
