@@ -24,6 +24,4 @@
 An independent review and an independent test, both by a model, found five more kinds.
 
 - **Fixed:** a lossy relay in a cycle counted as an old receiver, and with `--select` a relay without a checked obligation counted as safe.
-- **Open, with no fix tried yet:** `sender_switches_to_marked_receiver`, `other_operation_gains_lossy_send` and `exempt_send_keeps_literal_set`.
-  Each rule so far starts from one edited operation. Comparing, for each input of the model, the targets that it reaches on checked paths
-  should cover the first two.
+- The other three are fixed in `bug-gate-exempt-paths-and-skipped-checks.md`.

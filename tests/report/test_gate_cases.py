@@ -119,3 +119,10 @@ def test_relay_outside_the_selection_may_lose_a_message():
     arguments = ("existing_loss_edit.yaml", "--base=existing_loss_base.yaml", "--select=dispatch.*")
     result = run_command("check", *arguments, "--jobs=1", cwd=directory)
     assert (result.returncode, "work moved from" in result.stdout) == (3, True)
+
+
+@pytest.mark.parametrize("prefix", ["", "hazard_"])
+def test_selected_sender_fails_for_a_step_that_its_finding_reaches(prefix):
+    directory = BUG_DIRECTORY / "gate/select_hides_exposed_step"
+    arguments = (f"{prefix}edit.yaml", f"--base={prefix}base.yaml", "--select=shop.*")
+    assert run_command("check", *arguments, "--jobs=1", cwd=directory).returncode == 3

@@ -77,3 +77,13 @@ def test_double_charge_that_only_an_unchanged_skipped_check_shows_is_no_pass(
         return render_files({"model.yaml": content}, SkippingExecutor(skipped_operation, cause))
 
     assert get_exit_code(render_model("edit"), render_model("base")) in (3, 4)
+
+
+def test_duplicate_that_the_base_skipped_exposes_the_edit_of_a_receiver():
+    base, edit = (
+        {"model.yaml": (BUG_DIRECTORY / "gate/select_hides_exposed_step" / name).read_bytes()}
+        for name in ("base.yaml", "edit.yaml")
+    )
+    base_json = render_files(base, SkippingExecutor("shop.place"))
+    assert get_exit_code(render_files(edit), base_json) == 3
+    assert get_exit_code(render_files(base), base_json) == 0

@@ -17,6 +17,7 @@ from retrycheck.report.comparison.facts import list_fact_changes
 from retrycheck.report.comparison.hidden_steps import (
     collect_moved_findings,
     has_new_hazard_step,
+    iter_exempt_repeats,
     iter_exposed_work,
 )
 from retrycheck.report.comparison.issues import (
@@ -228,16 +229,22 @@ class _Comparer:
 
     def _iter_operation_changes(self) -> Iterator[Change]:
         exposed = defaultdict[str, list[tuple[str, Location | None]]](list)
+        reports = self._base, self._report, self._renames
+        is_base_complete = not any(old.check_cause for old in self._old.values())
         for name, text, location in iter_exposed_work(
-            self._base, self._report, self._renames, self._causes.is_edited
+            *reports, self._causes.is_edited, is_base_complete
         ):
             exposed[name].append((text, location))
-        for name, text in self._iter_pending_dependencies():
-            exposed[name].append((text, None))
         for name in self._renames.new:
             has_new_step = has_new_hazard_step(self._base, self._report, self._renames, name)
             if has_new_step and self._is_step_edited(name):
                 exposed[name].append((_HAZARD_CAUSE, None))
+        # These follow from selected obligations, whichever operation has the step.
+        affected_names = set(exposed)
+        for name, text, location in iter_exempt_repeats(*reports):
+            exposed[name].append((text, location))
+        for name, text in self._iter_pending_dependencies():
+            exposed[name].append((text, None))
         exempt_paths = dict(iter_exempt_paths(self._report, self._renames))
         for name in dict.fromkeys((*self._renames.new, *exposed)):
             old_name, operation = (
@@ -252,7 +259,9 @@ class _Comparer:
             weakenings += exposed[name]
             if name in exempt_paths and not weakenings:
                 weakenings.append((exempt_paths[name], None))
-            if weakenings and self._is_read_by_selection(f"operation {name}"):
+            if weakenings and (
+                name in affected_names or self._is_read_by_selection(f"operation {name}")
+            ):
                 texts = [text for text, _ in weakenings]
                 yield _create_weakening(name, texts, weakenings[0][1] or location)
 

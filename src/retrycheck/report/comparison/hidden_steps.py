@@ -68,44 +68,49 @@ def iter_new_assumptions(
 
 
 def iter_exposed_work(
-    base: LazyReport, report: LazyReport, renames: Renames, is_edited: Callable[[str], bool]
+    base: LazyReport,
+    report: LazyReport,
+    renames: Renames,
+    is_edited: Callable[[str], bool],
+    is_base_complete: bool,
 ) -> Iterator[tuple[str, str, Location]]:
     """Yield the operation, a phrase and the position of each step that a known duplicate repeats.
 
     The steps that it already repeated in `base` are left out. `is_edited` takes an operation.
+    Without `is_base_complete`, `base` may lack a duplicate that its model has.
     """
     is_same_release = base.header.checker_version == report.header.checker_version
-    is_same_model = report.header.has_model_of(base.header)
-    # The duplicate of a new input is a new finding. The report of an earlier release cannot tell.
-    old_keys = {renames.new_keys.get(key, key) for key in base.exposed_steps}
-    exposed_steps = {
-        key: receivers
-        for key, receivers in report.exposed_steps.items()
-        if key in old_keys or not (is_same_release or is_same_model)
-    }
-    # A new `accept` or incomplete check is a change of its own. An earlier release lists neither.
-    old_keys = {renames.new_keys.get(key, key) for key in base.unchecked_steps}
-    unchecked_steps = {
-        key: {
-            name: steps
-            for name, steps in receivers.items()
-            if key in old_keys or (not is_same_release and is_edited(name))
-        }
-        for key, receivers in ({} if is_same_model else report.unchecked_steps).items()
-    }
+    if report.header.has_model_of(base.header):
+        return
     for old_inputs, inputs, cause in (
-        (base.exposed_steps, exposed_steps, "a sender's known duplicate-work"),
-        (base.exempt_steps, {} if is_same_model else report.exempt_steps, _EXEMPT_SEND_CAUSE),
-        (base.unchecked_steps, unchecked_steps, _UNCHECKED_SEND_CAUSE),
+        (base.exposed_steps, report.exposed_steps, "a sender's known duplicate-work"),
+        (base.unchecked_steps, report.unchecked_steps, _UNCHECKED_SEND_CAUSE),
     ):
+        old_keys = {renames.new_keys.get(key, key) for key in old_inputs}
         for key, name, location in _iter_reached_steps(old_inputs, inputs, renames):
-            if inputs is unchecked_steps and _has_open_check(report, name):
+            is_unchecked = cause == _UNCHECKED_SEND_CAUSE
+            # The duplicate of another input is a change of its own, if the base can tell.
+            is_unlisted = key not in old_keys and (is_same_release or is_unchecked)
+            if is_unlisted and ((is_same_release and is_base_complete) or not is_edited(name)):
                 continue
-            text = (
-                f"the step at {location.file}:{location.line} is new or less protected, and "
-                f"{cause} reaches it through {key}"
-            )
-            yield name, text, location
+            if not (is_unchecked and _has_open_check(report, name)):
+                yield name, _describe_exposure(key, location, cause), location
+
+
+def iter_exempt_repeats(
+    base: LazyReport, report: LazyReport, renames: Renames
+) -> Iterator[tuple[str, str, Location]]:
+    """Like `iter_exposed_work`, for the repeats that a mark or an opt-out excuses."""
+    inputs = {} if report.header.has_model_of(base.header) else report.exempt_steps
+    for key, name, location in _iter_reached_steps(base.exempt_steps, inputs, renames):
+        yield name, _describe_exposure(key, location, _EXEMPT_SEND_CAUSE), location
+
+
+def _describe_exposure(key: str, location: Location, cause: str) -> str:
+    return (
+        f"the step at {location.file}:{location.line} is new or less protected, and {cause} "
+        f"reaches it through {key}"
+    )
 
 
 def _has_open_check(report: LazyReport, name: str) -> bool:

@@ -5,7 +5,7 @@ hides no finding and no weakening. One that is not recognized counts as removed 
 """
 
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
 
 from msgspec.structs import replace
@@ -227,8 +227,23 @@ class Renames:
                 if old_key != key and self._can_replace(old_key, key):
                     self.predecessors.setdefault(key, old_key)
                     self.replaced_keys[key].add(old_key)
-                    if self.predecessors[key] == old_key and not self._report.declares(old_key):
+                    is_gone = self.predecessors[key] == old_key and not self._report.declares(
+                        old_key
+                    )
+                    if is_gone and not self._has_new_relay(old_key, key):
                         self.new_keys.setdefault(old_key, key)
+
+    def _has_new_relay(self, old_key: str, key: str) -> bool:
+        """Return whether the topic `key` is behind a new one, which may be the former `old_key`."""
+        return key.startswith("topic ") and any(
+            key in each.targets[1:]
+            and each.targets[0].startswith("topic ")
+            and not self._base.declares(each.targets[0])
+            and not (
+                name in self.operations and old_key in self.old[self.operations[name]].targets[1:]
+            )
+            for name, each in self.new.items()
+        )
 
     def _pair_replaced_targets(self, old: OperationSummary, new: OperationSummary) -> None:
         """Pair what an edited operation drops with what it adds, the harmless pairs first."""
@@ -250,7 +265,7 @@ class Renames:
         # What is left over may have been merged into any new declaration.
         for key in new.targets[1:]:
             self.replaced_keys[key].update(k for k in dropped if self._can_replace(k, key))
-        for old_key, key in _iter_moved_statements(old, new):
+        for old_key, key in _iter_moved_statements(old, new, self.predecessors):
             if self._can_replace(old_key, key) and self._are_similar_tables(old_key, key):
                 self.replaced_keys[key].add(old_key)
 
@@ -300,13 +315,14 @@ class Renames:
 
 
 def _iter_moved_statements(
-    old: OperationSummary, new: OperationSummary
+    old: OperationSummary, new: OperationSummary, predecessors: Mapping[str, str]
 ) -> Iterator[tuple[str, str]]:
     """Pair each table that keeps only some of its reads or writes with each that has those."""
     counts = dict(zip(new.targets, new.statement_counts, strict=False))
+    kept_counts = {predecessors.get(key): each for key, each in counts.items()} | counts
     for old_key, old_counts in zip(old.targets, old.statement_counts, strict=False):
         for kind, old_count in enumerate(old_counts):
-            if counts.get(old_key, old_counts)[kind] < old_count:
+            if kept_counts.get(old_key, old_counts)[kind] < old_count:
                 yield from ((old_key, key) for key, each in counts.items() if each[kind])
 
 

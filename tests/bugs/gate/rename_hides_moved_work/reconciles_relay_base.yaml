@@ -1,0 +1,17 @@
+topics:
+  orders: {fields: {id: string}, identity: id}
+  accepted: {fields: {id: string}, identity: id}
+externals:
+  carrier: {idempotency: by_key}
+  risk: {idempotency: by_key}
+services:
+  relay:
+    operations:
+      forward: {subscribe: orders, steps: [{call: risk, key: input.id, reconciles: true, on_timeout: [{return: skipped}]}, {publish: accepted, values: {id: input.id}}]}
+  dispatch:
+    operations:
+      ship: {subscribe: orders, steps: {call: carrier, key: input.id}}
+runtime:
+  operations:
+    relay.forward: {delivery: at_least_once}
+    dispatch.ship: {delivery: at_least_once}
