@@ -8,6 +8,7 @@ from retrycheck.model.steps import (
     Call,
     Delete,
     Fail,
+    Insert,
     Lookup,
     PrefixRead,
     Read,
@@ -31,7 +32,7 @@ _AwaitingStep = Read | PrefixRead | Update | Delete | Lookup
 
 def can_be_early(relations: Relations, callee: str) -> bool:
     """Tell whether requests of `callee` are tested. Its own fact overrides those of its callers."""
-    facts = _find_excluding_facts(relations, callee)
+    facts = find_excluding_facts(relations, callee)
     return facts is None or (bool(facts) and _get_fact_path(callee) in relations.facts)
 
 
@@ -41,12 +42,12 @@ def iter_early_exclusions(relations: Relations, name: str) -> Iterator[Hazard]:
     if not footprint.is_request or _get_fact_path(name) in relations.facts:
         return
     if any(isinstance(step, _AwaitingStep) for step in footprint.steps) and (
-        facts := _find_excluding_facts(relations, name)
+        facts := find_excluding_facts(relations, name)
     ):
         yield Hazard(name, "arrives_in_order", name, "", consumed_facts=sort_facts(facts))
 
 
-def _find_excluding_facts(relations: Relations, callee: str) -> set[Fact] | None:
+def find_excluding_facts(relations: Relations, callee: str) -> set[Fact] | None:
     """Return the facts that end the chains of calls from subscribers and compensations to `callee`.
 
     Return `None` if a chain has no such fact.
@@ -55,14 +56,30 @@ def _find_excluding_facts(relations: Relations, callee: str) -> set[Fact] | None
     for name in names:
         if relations.compensating_services.get(name):
             return None
-        for caller in _iter_callers(relations, name):
+        for caller in (*_iter_callers(relations, name), *_iter_enqueuers(relations, name)):
             if relations.facts.get(path := _get_fact_path(caller.name)) == "excluded":
                 facts.add(Fact(path, "excluded"))
-            elif caller.topic:
+            elif caller.topic or _overtakes_message(relations, caller.name, callee):
                 return None
             elif caller.name not in names:
                 names.append(caller.name)
     return facts
+
+
+def _overtakes_message(relations: Relations, caller: str, callee: str) -> bool:
+    """Tell whether `caller` acts on a row whose writer sends the data of `callee` by a message."""
+    profile, owner = (relations.profiles[get_service_name(each)] for each in (caller, callee))
+    poll, tables = profile.service.operations[caller].poll, profile.footprints[caller].tested_tables
+    return any(
+        not owner.footprints[subscriber].written_tables.isdisjoint(
+            owner.footprints[callee].accessed_tables
+        )
+        for table in ({poll.table} if poll else tables)
+        for writer, _ in profile.table_writers.get(table, ())
+        if writer != caller
+        for topic in profile.footprints[writer].sends
+        for subscriber in (owner.subscribers.get(topic.name, ()) if topic.is_topic else ())
+    )
 
 
 def _get_fact_path(operation: str) -> FactPath:
@@ -90,6 +107,16 @@ def _iter_callers(relations: Relations, callee: str) -> Iterator[Operation]:
     for service in sorted(relations.sending_services.get(channel, ())):
         profile = relations.profiles[service]
         yield from (profile.service.operations[name] for name in profile.senders[channel])
+
+
+def _iter_enqueuers(relations: Relations, name: str) -> Iterator[Operation]:
+    """If `name` is a poller, yield each operation that only stores its input as a job for it."""
+    profile = relations.profiles[get_service_name(name)]
+    poll = profile.service.operations[name].poll
+    for writer in sorted({w for w, _ in profile.table_writers.get(poll.table, ())} if poll else ()):
+        work = list(filter(is_marked_as_work, profile.footprints[writer].steps))
+        if poll and all(isinstance(step, Insert) and step.table == poll.table for step in work):
+            yield from [profile.service.operations[writer]] * (writer != name)
 
 
 def _follow_status(flow: DataFlow, call: Call, status: str) -> set[int]:

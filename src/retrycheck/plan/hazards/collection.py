@@ -15,18 +15,24 @@ from retrycheck.plan.hazards.dropped_retries import iter_dropped_retries
 from retrycheck.plan.hazards.early_calls import iter_early_calls
 from retrycheck.plan.hazards.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.plan.hazards.fault_answers import FaultAnswers
+from retrycheck.plan.hazards.guarded_amounts import iter_guarded_amounts
 from retrycheck.plan.hazards.late_copies import iter_late_copies
+from retrycheck.plan.hazards.loop_sends import iter_loop_sends
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
-from retrycheck.plan.hazards.overtaken_messages import iter_blind_statuses
+from retrycheck.plan.hazards.overtaken_messages import check_early_inputs, iter_blind_statuses
+from retrycheck.plan.hazards.recurring_payments import iter_recurring_payments
 from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
+from retrycheck.plan.hazards.repeated_credits import iter_repeated_credits
 from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
 from retrycheck.plan.hazards.reread_amounts import iter_reread_amounts
 from retrycheck.plan.hazards.resends import Resends
 from retrycheck.plan.hazards.shared_keys import iter_shared_keys
+from retrycheck.plan.hazards.sibling_payments import SiblingPayments
 from retrycheck.plan.hazards.skipped_stages import iter_skipped_stages
 from retrycheck.plan.hazards.tombstones import iter_expiring_tombstones
 from retrycheck.plan.hazards.uncommitted_rows import UncommittedRows
+from retrycheck.plan.hazards.unwritten_rows import iter_unwritten_rows
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.hazards.version_guards import iter_version_guards
 from retrycheck.plan.index import Relations
@@ -53,6 +59,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
     remote_marks = RemoteMarks(relations, finder)
     resends = Resends(relations, profile)
     fault_answers = FaultAnswers(relations)
+    sibling_payments = SiblingPayments(relations)
 
     def has_lagging_read(operation: str) -> bool:
         steps = finder.get_profile(operation).footprints[operation].steps
@@ -73,8 +80,13 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         if footprint.callees and footprint.input_channel.is_topic:
             early_inputs = relations.facts.get(("operations", name, "early_inputs"))
             yield from uncommitted_rows.iter_early_queries(name, early_inputs)
+        for hazard in uncommitted_rows.iter_early_jobs(name):
+            yield check_early_inputs(relations, name, hazard)
         yield from remote_marks.iter_hazards(name)
+        yield from iter_unwritten_rows(profile, name)
+        yield from iter_recurring_payments(relations, profile, name)
         yield from iter_version_guards(relations, profile, name)
+        yield from iter_guarded_amounts(relations, profile, name)
         yield from iter_blind_compensations(relations, profile, name)
         yield from iter_expiring_tombstones(relations.facts, profile, name)
         yield from iter_skipped_stages(relations, profile, name)
@@ -88,6 +100,9 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_early_calls(relations, profile, name)
         yield from iter_late_copies(relations, finder, name)
         yield from iter_double_routes(relations, profile, name)
+        yield from sibling_payments.iter_hazards(profile, name)
+        yield from iter_repeated_credits(relations, profile, name)
+        yield from iter_loop_sends(relations, profile, name)
         yield from _iter_partial_identities(relations, profile, name)
         yield from iter_shared_lookups(relations, name)
         if len(footprint.externals) > 1:

@@ -1,14 +1,15 @@
-"""Compensating callees that change a shared row whether or not the forward call was applied."""
+"""Compensating receivers that change a shared row whether or not the forward call was applied."""
 
 import itertools
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from retrycheck.model.expressions import BindingMember
-from retrycheck.model.steps import Call, Read, Write, iter_steps
+from retrycheck.model.steps import Call, Publish, Read, Write, get_step_target, iter_steps
 from retrycheck.plan.data_flows import DataFlow
-from retrycheck.plan.footprints import can_reach_end
+from retrycheck.plan.footprints import can_reach_end, is_send
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, CellWrite, can_overlap
+from retrycheck.plan.hazards.repeated_jobs import list_subscribers
 from retrycheck.plan.hazards.reread_amounts import analyze_operation
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
@@ -53,10 +54,14 @@ def _collect_origins(callee: _Callee, fields: Iterable[str]) -> set[str]:
     return {origin for field in fields for origin in callee.origins.get(field, ())}
 
 
-def _list_callees(relations: Relations, caller: DataFlow, start: Call) -> list[_Callee]:
-    """Return the callee of `start`, and each operation that it calls at any depth."""
+def _list_receivers(relations: Relations, send: Publish | Call) -> list[str]:
+    return [send.target] if isinstance(send, Call) else list_subscribers(relations, send.topic)
+
+
+def _list_callees(relations: Relations, caller: DataFlow, start: Publish | Call) -> list[_Callee]:
+    """Return the receivers of `start`, and each operation that they call at any depth."""
     origins = {field: {*caller.collect_fields([value])} for field, value in start.values.items()}
-    callees = [_Callee(start.target, origins)]
+    callees = [_Callee(name, origins) for name in _list_receivers(relations, start)]
     for callee in callees:
         service = get_service_name(callee.target)
         flow = relations.profiles[service].get_data_flow(callee.target)
@@ -103,21 +108,21 @@ def _iter_callee_pairs(
                 yield forward, compensation
 
 
-def _iter_call_pairs(profile: ServiceProfile, name: str) -> Iterator[tuple[Call, Call]]:
-    """Yield each call of an operation, and another that undoes it after a timeout."""
+def _iter_call_pairs(profile: ServiceProfile, name: str) -> Iterator[tuple[Call, Publish | Call]]:
+    """Yield each call of an operation, and a send that undoes it after a timeout."""
     steps = profile.footprints[name].steps
-    for step in (each for each in steps if isinstance(each, Call) and each.calls_operation):
+    for step in filter(is_send, steps):
         for forward in map(steps.__getitem__, step.compensates):
             if (
                 isinstance(forward, Call)
                 and forward.calls_operation
-                and forward.target != step.target
+                and forward.target != get_step_target(step)
                 and _can_follow_timeout(profile.get_data_flow(name), forward, step)
             ):
                 yield forward, step
 
 
-def _can_follow_timeout(flow: DataFlow, forward: Call, compensation: Call) -> bool:
+def _can_follow_timeout(flow: DataFlow, forward: Call, compensation: Publish | Call) -> bool:
     if forward.on_timeout is None:
         return False
     if compensation in iter_steps(forward.on_timeout):

@@ -4,9 +4,18 @@ import functools
 import itertools
 from collections.abc import Hashable, Iterable, Iterator
 
-from retrycheck.model.expressions import Binding, BindingMember, Expression
-from retrycheck.model.steps import Call, Publish, Update, Write, get_step_target, map_iterations
-from retrycheck.plan.data_flows import is_marked_as_work
+from retrycheck.model.expressions import Binding, BindingMember, Expression, Fresh
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Publish,
+    Step,
+    Update,
+    Write,
+    get_step_target,
+    map_iterations,
+)
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import is_send
 from retrycheck.plan.hazards.attempts import Attempt, Site, has_many_subscribers, iter_reached_sites
 from retrycheck.plan.hazards.cell_accesses import get_assignments
@@ -60,7 +69,7 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
     if not pairs:
         return
     attempt = Attempt(relations, name)
-    get_work = functools.cache(lambda site: _map_relayed_work([site]))
+    get_work = functools.cache(lambda site: map_relayed_work([site]))
     after_failure = _list_failure_sites(attempt)
     for pair in pairs:
         first, second = (Site(attempt, step) for step in pair)
@@ -93,7 +102,7 @@ def _iter_local_routes(
         if not is_send(send.step) or send.step.compensates or send.is_broadcast():
             continue
         cause = f"It does its work and also sends its input to {get_step_target(send.step)}"
-        for repeat in iter_repeats(originals, _map_relayed_work([send]), is_same_work):
+        for repeat in iter_repeats(originals, map_relayed_work([send]), is_same_work):
             first, second = repeat.first.site, repeat.second.site
             can_repeat = flow.can_both_run(first.step, send.step) and _is_acyclic(second)
             if repeat.first.column and can_repeat:
@@ -111,7 +120,7 @@ def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterat
 
     def map_failure_work(subscriber: str) -> dict[Hashable, list[Work]]:
         sites = _list_failure_sites(Attempt(relations, subscriber))
-        return _map_relayed_work(site for site in sites if not site.is_broadcast())
+        return map_relayed_work(site for site in sites if not site.is_broadcast())
 
     repeats = map_failure_work(name)
     for sibling in list_subscribers(relations, topic) if repeats else ():
@@ -121,7 +130,7 @@ def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterat
             yield from iter_repeat_hazards(name, cause, repeat)
 
 
-def _map_relayed_work(starts: Iterable[Site]) -> dict[Hashable, list[Work]]:
+def map_relayed_work(starts: Iterable[Site]) -> dict[Hashable, list[Work]]:
     return map_work(iter_reached_sites(starts, _is_relay))
 
 
@@ -132,10 +141,19 @@ def _is_relay(site: Site) -> bool:
         return True
     poll, marks = attempt.operation.poll, list_marks(attempt.flow, step)
     return site in _list_failure_sites(attempt) or all(
-        is_send(each) or each in marks or (poll and poll.table == get_step_target(each))
+        is_send(each)
+        or each in marks
+        or _maps_identifier(attempt.flow, each)
+        or (poll and poll.table == get_step_target(each))
         for _, each in attempt.list_sites()
         if is_marked_as_work(each)
     )
+
+
+def _maps_identifier(flow: DataFlow, step: Step) -> bool:
+    """Tell whether `step` inserts nothing but generated values."""
+    values = step.values.values() if isinstance(step, Insert) else ()
+    return {type(flow.resolve_binding(value)) for value in values} == {Fresh}
 
 
 def _list_failure_sites(attempt: Attempt) -> list[Site]:

@@ -1,4 +1,4 @@
-"""Retries by a message that a row of the timed-out attempt makes its receiver skip."""
+"""Retries by a message that a row of the faulted attempt makes its receiver skip."""
 
 from collections.abc import Iterator
 
@@ -18,21 +18,26 @@ def iter_dropped_retries(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
     for step in profile.footprints[name].steps:
-        if isinstance(step, Call) and step.reconciles and step.on_timeout is not None:
-            yield from _check_retries(Attempt(relations, name), step)
+        if isinstance(step, Call) and step.reconciles:
+            faults = ["timeout"] * (step.on_timeout is not None)
+            if not step.calls_operation:
+                faults += relations.externals[step.target].transient_outcomes
+            for fault in faults:
+                yield from _check_retries(Attempt(relations, name), step, fault)
 
 
-def _check_retries(attempt: Attempt, call: Call) -> Iterator[Hazard]:
-    """Yield a hazard if the timeout of `call` leads to repeats of it, and all are skipped."""
+def _check_retries(attempt: Attempt, call: Call, fault: str) -> Iterator[Hazard]:
+    """Yield a hazard if `fault` of `call` leads to repeats of it, and all are skipped."""
     flow, outcome = attempt.flow, BindingMember(call.binding or "", "outcome")
-    handler = {step.index for step in iter_steps(call.on_timeout or ())}
-    after_timeout, *after_replies = (
+    handler_steps = (call.on_timeout or ()) if fault == "timeout" else ()
+    handler = {step.index for step in iter_steps(handler_steps)}
+    after_fault, *after_replies = (
         collect_reached_steps(flow, {outcome: value}, call)
-        for value in ("timeout", *get_outcomes(attempt.relations, call))
+        for value in (fault, *get_outcomes(attempt.relations, call))
     )
-    if not can_reach_end(call.on_timeout or ()):
-        after_timeout = handler
-    indexes = handler | (after_timeout - after_timeout.intersection(*after_replies))
+    if not can_reach_end(handler_steps):
+        after_fault = handler
+    indexes = handler | (after_fault - after_fault.intersection(*after_replies))
     starts = [s for s in attempt.list_sites() if s.step.index in indexes and not s.is_broadcast()]
     retries = [
         site
@@ -43,15 +48,15 @@ def _check_retries(attempt: Attempt, call: Call) -> Iterator[Hazard]:
         site
         for site in attempt.list_sites()
         if isinstance(site.step, Write)
-        if site.step.index in after_timeout
+        if site.step.index in after_fault
         or (site.step.index < call.index and flow.can_both_run(site.step, call))
     ]
     rows = [_find_blocking_row(retry, writes) for retry in retries]
     if rows and rows[0] and all(rows):
         receiver = retries[0].attempt.name
         reason = (
-            f"After a timeout of {call.target}, it leaves a row of {rows[0].table} on which "
-            f"{receiver} skips the retry of that call. Do not leave that row after a timeout, or "
+            f"If {call.target} yields {fault}, it leaves a row of {rows[0].table} on which "
+            f"{receiver} skips the retry of that call. Do not leave that row in this case, or "
             f"give {receiver} an inbox of its own."
         )
         yield Hazard(attempt.name, "owns_marks", call.target, reason)

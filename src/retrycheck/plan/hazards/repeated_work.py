@@ -37,7 +37,7 @@ _RETRY_NAME = re.compile(r"(^|_)(attempts?|retry|retries|resend|resent|fallback|
 # A literal in the key of the second call that names other work than a repeat of the first.
 _OTHER_WORK_NAME = re.compile("void|cancel|refund|revers|release|undo|expir|remind|alert|capture")
 # Names of the arguments of an increment, which no key column can have.
-_AMOUNT, _OPERATOR = "the amount", "the operator"
+AMOUNT, _OPERATOR = "the amount", "the operator"
 
 
 class Work(NamedTuple):
@@ -126,7 +126,7 @@ def _iter_additions(site: Site, write: Write) -> Iterator[Work]:
         if isinstance(total, Binary) and is_increment(flow, column, total):
             amount = total.left if is_column(total.right, column) else total.right
             values = site.resolve_values((*write.key, amount, Constant(total.operator)))
-            arguments = dict(zip((*table.key, _AMOUNT, _OPERATOR), values, strict=True))
+            arguments = dict(zip((*table.key, AMOUNT, _OPERATOR), values, strict=True))
             yield from [] if is_retry_name(column) else [Work(site, arguments, column)]
     if isinstance(write, Insert) and (
         Fresh in map(type, flow.iter_nodes(write.key)) or not table.unique
@@ -251,17 +251,26 @@ def can_be_same_work(original: Work, repeat: Work) -> bool:
             and all(_can_be_equal(name, own[name], other[name]) for name in own if original.column)
             and not have_different_literals(*map(_map_used_fields, (original, repeat)))
         )
-    literals = [_collect_key_literals(each.site.step) for each in (original, repeat)]
-    has_same_values = own == other and len(map_literals(own)) < len(own)
-    return (own.keys() <= other.keys() or other.keys() <= own.keys()) and not (
-        (literals[0] - literals[1] and literals[1] - literals[0] and not has_same_values)
-        or any(map(_OTHER_WORK_NAME.search, map(str.lower, literals[1] - literals[0])))
+    has_same_names = own.keys() <= other.keys() or other.keys() <= own.keys()
+    return has_same_names and not names_other_work(original, repeat)
+
+
+def names_other_work(original: Work, repeat: Work) -> bool:
+    """Tell whether only `repeat` has a word such as `refund` in its key or its target."""
+    own, other = (
+        {get_step_target(each.site.step), *_collect_key_literals(each.site.step)}
+        for each in (original, repeat)
     )
+    return any(map(is_other_work_name, other - own))
+
+
+def is_other_work_name(name: str) -> bool:
+    return bool(_OTHER_WORK_NAME.search(name.lower()))
 
 
 def _can_be_equal(name: str, first: TracedValue, second: TracedValue) -> bool:
     types = {type(first), type(second)}
-    return first == second or OpaqueValue in types or (name == _AMOUNT and types != {InputField})
+    return first == second or OpaqueValue in types or (name == AMOUNT and types != {InputField})
 
 
 def _map_used_fields(work: Work) -> dict[str, TracedValue]:
@@ -285,12 +294,21 @@ def is_same_work(original: Work, repeat: Work) -> bool:
         and not any(map(_is_counter, (original, repeat)))
         and not any(
             have_different_literals(first.map_values(), second.map_values())
-            or (is_send(first.step) and collect_payload(first) != collect_payload(second))
+            or (is_send(first.step) and _have_different_payloads(first, second))
             for first in paths[0]
             for second in paths[1]
             if get_step_target(first.step) == get_step_target(second.step)
         )
     )
+
+
+def _have_different_payloads(first: Site, second: Site) -> bool:
+    """If one of two sends on a channel generates its identity, that of the other is no data."""
+    assert is_send(first.step)
+    identity = first.attempt.relations.get_message(get_output_channel(first.step)).identity
+    sent = [each.map_values().get(name) for each in (first, second) for name in identity]
+    ignored = set(sent) if any(each and is_generated(each) for each in sent) else set()
+    return collect_payload(first) - ignored != collect_payload(second) - ignored
 
 
 def _collect_key_literals(step: Step) -> set[str]:
@@ -301,7 +319,7 @@ def _collect_key_literals(step: Step) -> set[str]:
 def _is_counter(work: Work) -> bool:
     """Tell whether `work` counts steps or versions: it adds 1 to a column that an `==` tests."""
     flow = work.site.attempt.flow
-    return work.arguments.get(_AMOUNT) == Constant(1) and (
+    return work.arguments.get(AMOUNT) == Constant(1) and (
         "version" in work.column.lower()
         or any(
             isinstance(test, Binary)

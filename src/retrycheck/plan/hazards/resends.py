@@ -24,6 +24,7 @@ from retrycheck.plan.footprints import (
 )
 from retrycheck.plan.hazards.attempts import Attempt, Row, Site, iter_reached_sites, list_tests
 from retrycheck.plan.hazards.cell_accesses import get_assignments
+from retrycheck.plan.hazards.payments import iter_provider_switches
 from retrycheck.plan.hazards.repeated_work import (
     Repeat,
     Work,
@@ -83,7 +84,10 @@ class Resends:
         for send in _list_sends(attempt):
             if send.step.index in indexes and not _calls_external(send) and self._map_work(send):
                 originals = self._map_work(Site(attempt, call))
-                for repeat in iter_repeats(originals, self._map_work(send), _can_replace_work):
+                for repeat in (
+                    *iter_repeats(originals, self._map_work(send), _can_replace_work),
+                    *iter_provider_switches(originals, self._map_work(send)),
+                ):
                     yield from iter_repeat_hazards(attempt.name, cause, repeat)
 
     def _iter_row_resends(self, name: str, step: Write) -> Iterator[Hazard]:
@@ -196,7 +200,8 @@ class Resends:
                     continue
                 originals = self._map_work(first) if (repeats := self._map_work(second)) else {}
                 is_same = can_be_same_work if successor.is_timed else is_same_work
-                for repeat in iter_repeats(originals, repeats, is_same):
+                switches = iter_provider_switches(originals, repeats) if successor.is_timed else ()
+                for repeat in (*iter_repeats(originals, repeats, is_same), *switches):
                     if (
                         all(key.retention for key in repeat.shared_keys)
                         and not _passes_row(repeat.first, row)
@@ -336,7 +341,14 @@ def iter_repeat_hazards(
     site, keys = repeat.second.site, repeat.shared_keys
     target = get_step_target(site.step)
     start = f"{cause}, and {site.attempt.name} repeats the work on {target}"
-    if not keys:
+    if not keys and (first_target := get_step_target(repeat.first.site.step)) != target:
+        reason = (
+            f"{start}, which does not know the key of {first_target}. Send it to {first_target} "
+            f"again under that key, or void it there first. If the call of {target} is other work, "
+            "such as a refund or an alert, say so by a literal in its `values`."
+        )
+        yield Hazard(name, "shares_job_key", target, reason)
+    elif not keys:
         reason = (
             f"{start} under another key. Let both reach it with one provider key, or one row of "
             "an inbox. If the two are different work, give them different literals in `values`, "

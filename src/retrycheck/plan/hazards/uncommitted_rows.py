@@ -5,7 +5,7 @@ from ever committing it.
 """
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -182,6 +182,48 @@ class UncommittedRows:
                 ):
                     yield create_hazard(read, write.operation, "uses a value that is still unset")
 
+    def iter_early_jobs(self, name: str) -> Iterator[Hazard]:
+        """Yield each poller that can end a job of the subscriber `name` before an awaited write."""
+        profile = self._finder.get_profile(name)
+        own = profile.footprints[name]
+        for poller, operation in profile.service.operations.items():
+            poll = operation.poll
+            if not (own.input_channel.is_topic and poll and poll.table in own.written_tables):
+                continue
+            tables = profile.footprints[poller].accessed_tables - own.written_tables
+            for writer, write in _iter_table_writes(profile, tables):
+                if any(
+                    reaction.route.operation == poller
+                    and self._loses_early_job(name, write, reaction)
+                    for change in self._iter_changes(CalledStep(write, writer, write, {}))
+                    if change.column is None or change.value not in (None, UNLISTED_VALUE)
+                    for reaction in self._list_reactions(writer, change)
+                ):
+                    reason = (
+                        f"{poller} can end its job before {writer} has written the row of "
+                        f"{write.table}, and then skips its work. Let the poller `fail` until that "
+                        "write shows, or declare `early_inputs: excluded`."
+                    )
+                    yield Hazard(name, "asks_in_order", write.table, reason)
+
+    def _loses_early_job(self, name: str, write: Write, reaction: _Reaction) -> bool:
+        """Tell whether `reaction` follows a job of `name`, and does nothing about being early."""
+        finder, poller = self._finder, reaction.route.operation
+        flow = finder.get_profile(poller).get_data_flow(poller)
+        step = flow.steps[reaction.route.step_index]
+        is_own_write = any(each is write for each in flow.steps) and flow.can_both_run(write, step)
+        is_handled = any(
+            is_marked_as_work(each) or getattr(each, "abandoned", False)
+            for each in flow.steps
+            if each.index in reaction.early - reaction.late
+        )
+        if is_own_write or is_handled or not self._loses_work(reaction):
+            return False
+        read = CalledStep(step, poller, step, {})
+        sends = (send for send in finder.list_sends_to(poller) if send.operation == name)
+        routes = filter(None, (finder.extend_route(reaction.route, send) for send in sends))
+        return any(not self._follows_write(route, read, set()) for route in routes)
+
     def _list_awaited_writes(
         self, read: CalledStep, own_operations: set[str]
     ) -> list[tuple[str, Insert | Update]]:
@@ -191,13 +233,8 @@ class UncommittedRows:
             map(is_marked_as_work, profile.footprints[read.operation].steps)
         ):
             return []
-        writers = {name for name, _ in profile.table_writers.get(read.step.table, ())}
-        return [
-            (writer, step)
-            for writer in sorted(writers - own_operations)
-            for step in profile.footprints[writer].steps
-            if isinstance(step, Insert | Update) and step.table == read.step.table
-        ]
+        writes = _iter_table_writes(profile, [read.step.table])
+        return [(writer, step) for writer, step in writes if writer not in own_operations]
 
     def _iter_first_values(
         self, read: CalledStep, own_operations: set[str]
@@ -514,6 +551,16 @@ class UncommittedRows:
                 "call, or send the callee what it needs."
             )
             yield Hazard(name, "commits_first", call.target, reason)
+
+
+def _iter_table_writes(
+    profile: ServiceProfile, tables: Iterable[str]
+) -> Iterator[tuple[str, Insert | Update]]:
+    for table in sorted(tables):
+        for writer in sorted({name for name, _ in profile.table_writers.get(table, ())}):
+            for step in profile.footprints[writer].steps:
+                if isinstance(step, Insert | Update) and step.table == table:
+                    yield writer, step
 
 
 def _follow_step(

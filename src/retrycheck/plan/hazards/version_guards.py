@@ -48,7 +48,7 @@ _TOMBSTONE_NAME = re.compile(r"^(is_?)?(deleted|removed)_?(at|on|by.*|reason)?$"
 _TOPIC_POSITION = re.compile(r".*(offset|position|index|lsn)", re.IGNORECASE)
 
 
-class _VersionGuard(NamedTuple):
+class VersionGuard(NamedTuple):
     """`write` stores `field` in `column`. `guarded_writes` run only if that field is newer."""
 
     flow: DataFlow
@@ -56,6 +56,9 @@ class _VersionGuard(NamedTuple):
     column: str
     field: str
     guarded_writes: list[Write]
+
+    def describe_skip(self) -> str:
+        return f"A newer {self.write.table}.{self.column} makes it skip a late input"
 
     def map_assignments(self) -> dict[tuple[str, str], Expression]:
         """Return what `guarded_writes` assign apart from the version, by table and column."""
@@ -71,20 +74,13 @@ def iter_version_guards(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
     operation = profile.service.operations[name]
-    for guard in () if operation.poll else _iter_guards(profile, name):
-        if _reports_skip(relations, operation, guard):
-            continue
-        skip = f"A newer {guard.write.table}.{guard.column} makes it skip a late input"
+    for guard in iter_silent_guards(relations, profile, name):
         for target in map(get_step_target, _iter_unreplaced_work(relations, operation, guard)):
-            reason = (
-                f"{skip}, whose work on {target} the newer one does not replace. Guard that work "
-                "by an inbox row instead, or `fail` unless the version is the next one."
-            )
-            yield _create_hazard(relations, profile, name, guard, target, reason)
+            yield create_skip_hazard(relations, profile, name, guard, target)
         for peer, (table, column) in _iter_partial_updates(profile, guard):
             reason = (
-                f"{skip}, although an input of {peer} raises that version without setting "
-                f"{table}.{column}. Keep a version for each part, or send the whole row."
+                f"{guard.describe_skip()}, although an input of {peer} raises that version without "
+                f"setting {table}.{column}. Keep a version for each part, or send the whole row."
             )
             if peer == name:
                 yield _create_hazard(relations, profile, name, guard, table, reason)
@@ -92,13 +88,33 @@ def iter_version_guards(
                 yield Hazard(name, "owns_marks", table, reason)
 
 
-def _reports_skip(relations: Relations, operation: Operation, guard: _VersionGuard) -> bool:
+def iter_silent_guards(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[VersionGuard]:
+    """Yield the guards of the operation `name` whose skip no sender learns of."""
+    operation = profile.service.operations[name]
+    guards = () if operation.poll else _iter_guards(profile, name)
+    return (guard for guard in guards if not _reports_skip(relations, operation, guard))
+
+
+def create_skip_hazard(
+    relations: Relations, profile: ServiceProfile, name: str, guard: VersionGuard, target: str
+) -> Hazard:
+    reason = (
+        f"{guard.describe_skip()}, whose work on {target} the newer one does not replace. Guard "
+        "that work by an inbox row instead, or `fail` unless the version is the next one. If an "
+        "amount in it is part of the newest state, store it in the guarded row."
+    )
+    return _create_hazard(relations, profile, name, guard, target, reason)
+
+
+def _reports_skip(relations: Relations, operation: Operation, guard: VersionGuard) -> bool:
     """Tell whether the guard decides the status of a request, which no caller then ignores."""
     channel = get_input_channel(operation)
     if channel.is_topic or not any(
         isinstance(step, Return)
         and step.status != "ok"
-        and _needs_newer_version(guard.flow, step, guard.column, InputField(guard.field))
+        and needs_newer_version(guard.flow, step, guard.column, InputField(guard.field))
         for step in guard.flow.steps
     ):
         return False
@@ -122,7 +138,7 @@ def _separates_statuses(flow: DataFlow, call: Call, statuses: tuple[str, ...]) -
     return len({frozenset(each - without_effect) for each in reached}) > 1
 
 
-def _iter_guards(profile: ServiceProfile, name: str) -> Iterator[_VersionGuard]:
+def _iter_guards(profile: ServiceProfile, name: str) -> Iterator[VersionGuard]:
     writes = [s for s in profile.footprints[name].steps if isinstance(s, Insert | Update)]
     computed_fields = profile.footprints[name].field_uses.computed
     for write in writes:
@@ -134,18 +150,18 @@ def _iter_guards(profile: ServiceProfile, name: str) -> Iterator[_VersionGuard]:
             field = flow.resolve_value(stored)
             if not isinstance(field, InputField) or field.name not in computed_fields:
                 continue
-            if _needs_newer_version(flow, write, column, field):
+            if needs_newer_version(flow, write, column, field):
                 guarded_writes: list[Write] = [
                     step
                     for step in writes
                     if not step.bookkeeping
                     and flow.can_both_run(step, write)
-                    and _needs_newer_version(flow, step, column, field)
+                    and needs_newer_version(flow, step, column, field)
                 ]
-                yield _VersionGuard(flow, write, column, field.name, guarded_writes)
+                yield VersionGuard(flow, write, column, field.name, guarded_writes)
 
 
-def _needs_newer_version(flow: DataFlow, work: Step, column: str, field: InputField) -> bool:
+def needs_newer_version(flow: DataFlow, work: Step, column: str, field: InputField) -> bool:
     """Tell whether `work` depends on the order of `column` and `field`, and on no test of a gap.
 
     Such a test computes with one of the two, or equates `column` with another field.
@@ -186,7 +202,7 @@ def is_column(expression: Expression, column: str) -> bool:
 
 
 def _iter_unreplaced_work(
-    relations: Relations, operation: Operation, guard: _VersionGuard
+    relations: Relations, operation: Operation, guard: VersionGuard
 ) -> Iterator[Step]:
     """Yield the increments, and the work under a key that a newer input need not have.
 
@@ -239,12 +255,12 @@ def _iter_unreplaced_work(
             key = step.key
         if not flow.collect_fields(key) <= (
             row_fields if is_send(step) else key_fields
-        ) and _needs_newer_version(flow, step, guard.column, InputField(guard.field)):
+        ) and needs_newer_version(flow, step, guard.column, InputField(guard.field)):
             yield step
 
 
 def _iter_unstored_amounts(
-    relations: Relations, operation: Operation, guard: _VersionGuard
+    relations: Relations, operation: Operation, guard: VersionGuard
 ) -> Iterator[Publish | Call]:
     """Yield the guarded sends of each input that have an `int` field, and no stored one."""
     flow = guard.flow
@@ -257,11 +273,11 @@ def _iter_unstored_amounts(
             continue
         identity = relations.get_message(get_output_channel(step)).identity
         is_per_input = flow.collect_fields(step.values[name] for name in identity) - row_fields
-        if is_per_input and _needs_newer_version(flow, step, guard.column, InputField(guard.field)):
+        if is_per_input and needs_newer_version(flow, step, guard.column, InputField(guard.field)):
             yield step
 
 
-def _chooses_status(guard: _VersionGuard, key_fields: set[str]) -> bool:
+def _chooses_status(guard: VersionGuard, key_fields: set[str]) -> bool:
     """Tell whether two branches store different literals in one column of the guard's entity."""
     writes = [s for s in guard.guarded_writes if guard.flow.collect_fields(s.key) <= key_fields]
     return any(
@@ -302,7 +318,7 @@ def is_increment(flow: DataFlow, column: str, value: Expression) -> bool:
 
 
 def _iter_partial_updates(
-    profile: ServiceProfile, guard: _VersionGuard
+    profile: ServiceProfile, guard: VersionGuard
 ) -> Iterator[tuple[str, tuple[str, str]]]:
     """Yield each operation that sets other columns under the version, with a column that it omits.
 
@@ -327,7 +343,7 @@ def _create_hazard(
     relations: Relations,
     profile: ServiceProfile,
     name: str,
-    guard: _VersionGuard,
+    guard: VersionGuard,
     target: str,
     reason: str,
 ) -> Hazard:

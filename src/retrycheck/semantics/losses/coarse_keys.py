@@ -25,6 +25,7 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
+from retrycheck.plan.amounts import has_amount, is_money_name
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import compute_footprint, get_key, is_send
 from retrycheck.plan.hazards.version_guards import is_column, list_guards
@@ -39,7 +40,6 @@ from retrycheck.semantics.properties.findings import Executable
 _MESSAGE_NUMBER = re.compile(
     r"attempt|retr(y|ies)|version|revision|offset|partition", re.IGNORECASE
 )
-_MONEY = re.compile(r"amount|total|price|fee|cents|cost", re.IGNORECASE)
 
 _Keyed = Insert | Update | Call
 
@@ -178,7 +178,7 @@ def _classify_work(slice_: Slice, flow: DataFlow, keyed: _Keyed, key_fields: set
     is_partial_identity = len(omitted) < len(message.identity)
     if isinstance(keyed, Call):
         sent = (message.fields[name].kind for name in flow.collect_fields(keyed.values.values()))
-        is_money = ("int" in sent and not is_send(keyed)) or any(map(_MONEY.search, keyed.values))
+        is_money = ("int" in sent and not is_send(keyed)) or any(map(is_money_name, keyed.values))
         is_payment = _has_amount(slice_, flow, keyed) and (
             bool(entity_fields and (is_partial_identity or is_money))
             or any(_adds_to_key(flow, step, key_fields) for step in work)
@@ -229,6 +229,9 @@ def _is_owed(
         return True
     if entity_fields and sums and (mark.bookkeeping or added & stored):
         return True
+    # Two messages can report one event, but a client that sends two requests expects two effects.
+    if added and mark.bookkeeping and not stored and slice_.operation.kind == "request":
+        return True
     named = flow.collect_fields(_get_identity(slice_, step))
     creates_entity = not (isinstance(step, Update | Delete) or get_updates(step))
     has_other_key = named.difference(key_fields, slice_.operation.input.identity)
@@ -276,18 +279,4 @@ def _list_sums(flow: DataFlow, step: Executable) -> list[Expression]:
 
 
 def _has_amount(slice_: Slice, flow: DataFlow, step: Executable) -> bool:
-    """Tell whether `step` has an `int` field among its values, or is a call with any integer."""
-
-    def is_amount(node: Expression) -> bool:
-        if isinstance(node, InputField):
-            return slice_.operation.input.fields[node.name].kind == "int"
-        if not isinstance(step, Call):
-            return False
-        if isinstance(node, BindingMember):
-            read = flow.find_definition(node.binding)
-            columns = slice_.tables[read.table].columns if isinstance(read, Read) else {}
-            is_int_column = node.member in columns and columns[node.member].kind == "int"
-            return is_int_column or isinstance(read, PrefixRead)
-        return isinstance(node, Constant) and type(node.value) is int
-
-    return any(map(is_amount, flow.iter_nodes(getattr(step, "values", {}).values())))
+    return has_amount(slice_.operation, slice_.tables, flow, step)

@@ -21,11 +21,12 @@ from retrycheck.model.steps import (
     Write,
     get_blocks,
     get_expressions,
+    get_step_target,
     iter_steps,
 )
 from retrycheck.model.targets import get_qualified_target
 from retrycheck.plan.continuations import map_effect_times
-from retrycheck.plan.data_flows import EXISTENCE, DataFlow
+from retrycheck.plan.data_flows import EXISTENCE, DataFlow, Use
 from retrycheck.plan.footprints import get_key, get_output_channel, is_send
 from retrycheck.plan.merged_sends import get_message
 from retrycheck.plan.slices import Slice
@@ -62,7 +63,7 @@ def skips_only_shared_work(slice_: Slice, read: Read) -> bool:
     if read.table in slice_.foreign_written_tables or not _only_selects_work(slice_, read, writes):
         return False
     own, conditions = _Access(operation, read), list_conditions(operation)
-    prior_writes = _list_prior_writes(own)
+    prior_writes = [each for each in _list_prior_writes(own) if _is_equal_in_each_input(each, read)]
     writes = [each for each in writes if each not in prior_writes]
     for known, write in product(iter_valuations(conditions, lambda _: True), writes):
         for rows in _iter_changes(slice_, read, write, known):
@@ -124,6 +125,17 @@ def _only_selects_work(slice_: Slice, read: Read, writes: list[_Access]) -> bool
     return not any(isinstance(step, Delete) for _, step in writes)
 
 
+def _is_equal_in_each_input(write: _Access, read: Read) -> bool:
+    """Tell whether `write` assigns only literals to the tested columns of `read`."""
+    flow = DataFlow(write.operation)
+    uses = flow.collect_uses(list_conditions(write.operation))
+    return all(
+        isinstance(flow.resolve_binding(value), Constant)
+        for name, value in get_updates(write.step).items()
+        if Use(read.index, name) in uses
+    )
+
+
 def _map_stored_values(write: _Access, read: Read, values: dict[str, Expression]) -> Valuation:
     """Return what `read` binds once `write` has stored `values`. Only literals become known."""
     row: dict[Expression, Expression] = {Exists(read.binding or ""): TRUE}
@@ -163,13 +175,33 @@ def _describe_work(slice_: Slice, access: _Access, step: Step) -> object:
     positions = [row.index(e) if isinstance(e, InputField) and e in row else e for e in parts]
     if not key or not all(isinstance(each, int | Constant) for each in positions):
         return object()
-    literals = {
-        name: value
-        if isinstance(value := simplify_expression(operation, e, {}), Constant)
-        else None
-        for name, e in (getattr(step, "values", {}) | get_updates(step)).items()
+    values = {
+        name: _describe_value(access, step, simplify_expression(operation, value, {}))
+        for name, value in (getattr(step, "values", {}) | get_updates(step)).items()
     }
-    return type(step), get_qualified_target(step), positions, literals
+    return type(step), get_qualified_target(step), positions, values
+
+
+def _describe_value(access: _Access, step: Step, value: Expression) -> object:
+    """Return the source of a `value` that `step` stores or sends.
+
+    Two calls or messages under one key that differ in a value are findings of their own.
+    """
+    if isinstance(value, Constant):
+        return value
+    if not isinstance(step, Write):
+        return None
+    operation, flow = access.operation, DataFlow(access.operation)
+    row = [simplify_expression(operation, part, {}) for part in access.step.key]
+    if value in row:
+        return row.index(value)
+    if isinstance(value, BindingMember) and (source := flow.find_definition(value.binding)):
+        return get_step_target(source), value.member
+    for _, write in _list_prior_writes(access):
+        for column, stored in (getattr(write, "values", {}) | get_updates(write)).items():
+            if write is not step and simplify_expression(operation, stored, {}) == value:
+                return write.table, column
+    return operation.name, value
 
 
 def _iter_dominators(block: tuple[Step, ...], target: Step) -> Iterator[Step]:
@@ -191,7 +223,13 @@ def _follows_work(slice_: Slice, write: _Access, read: _Access, work: Step) -> b
         if write.step in block:
             later = block[block.index(write.step) :]
             steps += takewhile(lambda step: times[step.index] == times[write.step.index], later)
-    certain = (step for step in steps if getattr(step, "where", None) is None)
+    undone = {
+        index
+        for step in list_working_steps(slice_, write.operation)
+        if DataFlow(write.operation).can_both_run(step, write.step)
+        for index in step.compensates
+    }
+    certain = (s for s in steps if getattr(s, "where", None) is None and s.index not in undone)
     expected = _describe_work(slice_, read, work)
     return any(_describe_work(slice_, write, step) == expected for step in (*certain, write.step))
 
@@ -215,6 +253,18 @@ def _list_prior_writes(read: _Access) -> list[_Access]:
     ]
 
 
+def _leaves_mark(slice_: Slice, write: _Access) -> bool:
+    """Tell whether the row has the assignments of `write` from its commit on."""
+    step, table = write.step, slice_.tables[write.step.table]
+    if table.retention is not None or any(
+        isinstance(each.step, Delete) for each in _iter_writes(slice_, step.table)
+    ):
+        return False
+    if isinstance(step, Insert):
+        return get_updates(step).items() <= step.values.items()
+    return table.initial == "present"
+
+
 def _is_join(slice_: Slice, read: _Access, write: _Access) -> bool:
     """Tell whether a peer follows `write` with the work that this enables for `read`.
 
@@ -222,13 +272,16 @@ def _is_join(slice_: Slice, read: _Access, write: _Access) -> bool:
     """
     peer, expected = write.operation, _describe_joined_work(slice_, read)
     flow = DataFlow(peer)
+    if "recoverability" in peer.opt_outs:
+        return False
     for other in (s for s in flow.steps if isinstance(s, Read) and peer is not read.operation):
         is_current = other.key == write.step.key and other.index > write.step.index
         is_equal = _describe_joined_work(slice_, _Access(peer, other)) == expected
         if other.lagging or not (is_current and is_equal):
             continue
         known: dict[Expression, Expression] = {}
-        for mark in (e for e in (*_list_prior_writes(read), write) if e.step.table == other.table):
+        own_marks = [each for each in _list_prior_writes(read) if _leaves_mark(slice_, each)]
+        for mark in (each for each in (*own_marks, write) if each.step.table == other.table):
             known |= _map_stored_values(mark, other, get_updates(mark.step))
         work = [s for s in list_working_steps(slice_, peer) if flow.depends_on(s, other)]
         conditions = {each for step in work for each in flow.list_conditions(step)}

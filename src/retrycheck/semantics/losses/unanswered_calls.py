@@ -1,13 +1,25 @@
 """Steps that act on a call without knowing its outcome, which the baseline or a mark excuses."""
 
+import re
+from collections import defaultdict
 from collections.abc import Iterator
 from itertools import product
 
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import BindingMember, Constant, Expression, InputField, RowColumn
+from retrycheck.model.expressions import (
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    InputField,
+    RowColumn,
+)
 from retrycheck.model.steps import (
     Call,
+    Let,
     Lookup,
+    Read,
     Return,
     Step,
     Update,
@@ -15,6 +27,7 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
+from retrycheck.plan.amounts import has_amount
 from retrycheck.plan.continuations import map_effect_times
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import compute_footprint
@@ -22,40 +35,65 @@ from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import get_provider, list_working_steps
 from retrycheck.semantics.losses.paths import (
+    FALSE,
+    NULL,
+    TRUE,
     Valuation,
     decide_condition,
+    iter_valuations,
     iter_visits,
+    list_conditions,
     simplify_expression,
 )
 from retrycheck.semantics.properties.checks import get_monitor_kind
 from retrycheck.semantics.properties.findings import Executable, get_step_target
+
+_CACHE_NAME = re.compile("cache|dedup|duplicate", re.IGNORECASE)
 
 
 def describe_unanswered_call(slice_: Slice) -> str | None:
     """Return why `slice_` must not be proven, if one of the patterns of this module applies."""
     finders = {
         "idempotency": (_iter_resends,),
-        "recoverability": (_iter_bypassed_checks, _iter_abandoned_calls),
+        "recoverability": (_iter_bypassed_checks, _iter_bypassed_reads, _iter_abandoned_calls),
     }.get(get_monitor_kind(slice_.goal), ())
     return next((reason for find_reasons in finders for reason in find_reasons(slice_)), None)
 
 
 def _list_later_work(slice_: Slice, call: Call, outcome: str) -> list[Executable]:
     """Return the work that an attempt can reach after `call` has yielded `outcome`."""
-    operation, handler = slice_.operation, call.on_timeout or ()
     known: Valuation = {BindingMember(call.binding or "", "outcome"): Constant(outcome)}
-    first_steps = list(iter_steps(handler[:1])) if outcome == "timeout" else []
+    handler = (call.on_timeout or ()) if outcome == "timeout" else ()
+    return _list_work_after(slice_, call, handler, known)
+
+
+def _list_work_after(
+    slice_: Slice, start: Step, handler: tuple[Step, ...], known: Valuation
+) -> list[Executable]:
+    """Follow `handler`, or else `start`, and each literal that only one reached `let` binds."""
+    operation, first_steps = slice_.operation, list(iter_steps(handler[:1]))
 
     def advance_state(is_later: bool, step: Step) -> bool:
-        return is_later or (step in first_steps if first_steps else step is call)
+        return is_later or (step in first_steps if first_steps else step is start)
 
     visits = iter_visits(operation, known, False, advance_state)
-    reached = {step.index for step, is_later in visits if is_later or step in first_steps}
+    reached = {step.index: step for step, is_later in visits if is_later or step in first_steps}
+    values: dict[Expression, set[Expression]] = defaultdict(set)
+    for let in (step for step in iter_steps(operation.steps) if isinstance(step, Let)):
+        for name, value in let.bindings if let.index in reached or let.index < start.index else ():
+            values[Binding(name)].add(simplify_expression(operation, value, known))
+    literals = {
+        binding: literal
+        for binding, (literal, *others) in values.items()
+        if isinstance(literal, Constant) and not others and binding not in known
+    }
+    if literals:
+        return _list_work_after(slice_, start, handler, {**known, **literals})
     return [step for step in list_working_steps(slice_, operation) if step.index in reached]
 
 
 def _iter_resends(slice_: Slice) -> Iterator[str]:
-    """After a timeout, the same request goes to the same target under another key."""
+    """After a timeout, the same values go out under another key, or an amount to another target."""
     operation = slice_.operation
     for call in compute_footprint(operation).steps:
         if not (isinstance(call, Call) and call.reconciles and call.on_timeout is not None):
@@ -64,7 +102,7 @@ def _iter_resends(slice_: Slice) -> Iterator[str]:
         is_undone = any(call.index in step.compensates for step in work)
         if is_undone or call not in list_working_steps(slice_, operation):
             continue
-        for other in (s for s in work if isinstance(s, Call) and s.target == call.target):
+        for other in (s for s in work if isinstance(s, Call)):
             (key, values), (other_key, other_values) = (
                 _split_request(slice_, each) for each in (call, other)
             )
@@ -72,7 +110,9 @@ def _iter_resends(slice_: Slice) -> Iterator[str]:
                 isinstance(step, Call | Lookup) and step.index > call.index
                 for step in flow.list_dependencies(other)
             )
-            is_repeat = bool(key) and key == other_key
+            if other.target != call.target and not has_amount(operation, slice_.tables, flow, call):
+                continue
+            is_repeat = bool(key) and (call.target, key) == (other.target, other_key)
             is_repeat &= get_provider(slice_, call).idempotency != "none"
             if values == other_values and not (is_repeat or is_informed or other.compensates):
                 outcomes = get_provider(slice_, call).outcomes
@@ -117,13 +157,54 @@ def _iter_bypassed_checks(slice_: Slice) -> Iterator[str]:
                     )
 
 
+def _iter_bypassed_reads(slice_: Slice) -> Iterator[str]:
+    """An error of a read leads to work that some row forbids. An own table filters duplicates."""
+    operation = slice_.operation
+    footprint = compute_footprint(operation)
+    for read in footprint.steps:
+        if not isinstance(read, Read) or read.on_error is None or read.binding is None:
+            continue
+        if read.bookkeeping or read.table in footprint.written_tables:
+            continue
+        members = [BindingMember(read.binding, n) for n in slice_.tables[read.table].columns]
+        exists = Exists(read.binding)
+        missing: Valuation = {exists: FALSE, **dict.fromkeys(members, NULL)}
+        rows = iter_valuations(list_conditions(operation), members.__contains__)
+        targets = [
+            set(map(get_step_target, _list_work_after(slice_, read, (), known)))
+            for known in (missing, *({exists: TRUE, **row} for row in rows))
+        ]
+        prevented = set[str]().union(*targets) if set() in targets else set()
+        for step in _list_work_after(slice_, read, read.on_error, missing):
+            if (target := get_step_target(step)) in prevented:
+                yield (
+                    f"After an error of its read of {read.table}, it does work on {target} that a "
+                    "row there can prevent. Let the attempt `fail` on that error, or mark the read "
+                    "`bookkeeping` if that default is intended."
+                )
+
+
 def _filters_duplicates(slice_: Slice, query: Call, step: Step) -> bool:
-    """Tell whether `query` asks for nothing but the key by which the target of `step` repeats."""
+    """Tell whether `query` asks a cache for nothing but the key by which `step` repeats."""
     if not isinstance(step, Call) or get_provider(slice_, step).idempotency == "none":
         return False
     flow = DataFlow(slice_.operation)
     asked = flow.collect_fields(get_expressions(query))
-    return asked == flow.collect_fields(_split_request(slice_, step)[0])
+    has_same_key = asked == flow.collect_fields(_split_request(slice_, step)[0])
+    return has_same_key and _asks_cache(slice_, flow, query)
+
+
+def _asks_cache(slice_: Slice, flow: DataFlow, query: Call) -> bool:
+    """Tell whether the target of `query` is named like a cache, or the operation fills it."""
+    if get_provider(slice_, query).on_duplicate or _CACHE_NAME.search(query.target):
+        return True
+    return any(
+        isinstance(step, Call)
+        and step.bookkeeping
+        and step.key == query.key != ()
+        and get_provider(slice_, step).idempotency != "read_only"
+        for step in flow.steps[query.index + 1 :]
+    )
 
 
 def _iter_abandoned_calls(slice_: Slice) -> Iterator[str]:

@@ -159,9 +159,10 @@ def _collect_unseen_updates(slice_: Slice, other: Operation) -> set[int]:
 
 
 def convert_sending_pollers(slice_: Slice) -> Slice | None:
-    """Return `slice_` with a request for each poller whose write a reply can overtake, if any.
+    """Return `slice_` with a request for each poller whose write an input can overtake, if any.
 
-    The updates that precede such a poller's first send do nothing, since no reply precedes them.
+    That is a write after a send, or an insert. The updates that precede such a poller's first send
+    do nothing, since no reply precedes them.
     """
     tables = {cell.table for cell in CellPlanner(slice_).uses[slice_.operation.name].tested_cells}
 
@@ -171,8 +172,11 @@ def convert_sending_pollers(slice_: Slice) -> Slice | None:
         steps, times = list(iter_steps(peer.steps)), map_effect_times(peer)
         sends = (times[step.index] for step in steps if isinstance(step, Call | Publish))
         start = min(sends, default=math.inf)
+        is_independent = peer.name not in slice_.continuations
         if not any(
-            isinstance(s, Write) and s.table in tables and times[s.index] > start for s in steps
+            times[step.index] > start or (is_independent and isinstance(step, Insert))
+            for step in steps
+            if isinstance(step, Write) and step.table in tables
         ):
             return peer
 

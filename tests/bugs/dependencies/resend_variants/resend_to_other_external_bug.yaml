@@ -1,5 +1,4 @@
 # After a timeout, a sweeper pays through a second bank, although the first can have paid.
-# expected failure: its steps equal those of a refund or an alert through another external
 # expect shop.start/idempotency: not_proven
 topics:
   commands:

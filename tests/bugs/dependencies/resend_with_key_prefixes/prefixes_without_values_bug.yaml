@@ -1,5 +1,4 @@
 # A sweeper pays under another prefix than the worker, and neither call has values.
-# expected failure: its steps equal those of two different notices
 # expect shop.start/idempotency: not_proven
 topics:
   commands:

@@ -1,6 +1,5 @@
 # A timeout of a sanctions check that names only the payment releases that payment.
 # expect app.screen/recoverability: not_proven
-# expected failure: its steps equal those of a cache that filters duplicates
 topics:
   payments: {fields: {payment_id: string}, identity: payment_id}
 externals:

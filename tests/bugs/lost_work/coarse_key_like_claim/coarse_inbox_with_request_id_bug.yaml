@@ -1,6 +1,5 @@
 # A top-up is identified by `request_id`, and deduplicated by card.
 # expect app.topup/recoverability: not_proven
-# expected failure: its steps equal those of work that is due once for each entity
 services:
   app:
     tables:

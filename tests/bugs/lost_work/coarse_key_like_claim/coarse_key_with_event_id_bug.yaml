@@ -1,6 +1,5 @@
 # A renewal is identified by `event_id`, and charged under the key of the subscription.
 # expect app.renew/recoverability: not_proven
-# expected failure: its steps equal those of work that is due once for each entity
 topics:
   renew_events:
     fields: {event_id: string, subscription_id: string, period: string}

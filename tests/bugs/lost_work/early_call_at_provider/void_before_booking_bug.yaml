@@ -1,6 +1,5 @@
 # The cancellation overtakes the booking, the carrier finds nothing to void, and that is acknowledged.
 # expect dispatch.void/recoverability: not_proven
-# expected failure: its steps equal those of two independent notices that can bounce
 topics:
   tendered:
     fields: {load_id: string}

@@ -1,6 +1,5 @@
 # A late scan sends no change event, so the toll in that event is never charged.
 # expect fleet.track/recoverability: not_proven
-# expected failure: a message that carries stored fields is taken for a change event
 topics:
   scans: {fields: {scan_id: string, truck_id: string, version: sequence, location: string, amount: int}, identity: scan_id}
   tolls: {fields: {location: string, scan_id: string, amount: int}, identity: scan_id}

@@ -1,0 +1,21 @@
+# Literals say that the two calls are different work.
+# expect billing.charge/idempotency: proven
+topics:
+  orders: {fields: {order_id: string, amount: int}, identity: order_id}
+externals:
+  psp: {idempotency: by_key}
+services:
+  billing:
+    operations:
+      charge:
+        subscribe: orders
+        steps: {call: psp, key: [billing, input.order_id], values: {amount: input.amount, kind: fee}}
+  shop:
+    operations:
+      collect:
+        subscribe: orders
+        steps: {call: psp, key: [shop, input.order_id], values: {amount: input.amount}}
+runtime:
+  operations:
+    billing.charge: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
+    shop.collect: {routing: round_robin, delivery: at_least_once, early_inputs: possible}

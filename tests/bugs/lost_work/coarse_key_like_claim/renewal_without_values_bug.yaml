@@ -1,0 +1,20 @@
+# A renewal has an invoice for each period, and one call without `values` for the subscription.
+# expected failure: its steps equal those of a call that only ensures an account
+# expect app.renew/recoverability: not_proven
+topics:
+  due: {fields: {sub_id: string, period: string}, identity: [sub_id, period]}
+externals:
+  psp: {idempotency: by_key}
+services:
+  app:
+    tables:
+      invoices: {key: [sub_id, period], initial: absent}
+    operations:
+      renew:
+        subscribe: due
+        steps:
+          - {call: psp, key: input.sub_id}
+          - {insert: invoices, key: [input.sub_id, input.period], on_conflict: ignore}
+runtime:
+  operations:
+    app.renew: {routing: round_robin, delivery: at_least_once, early_inputs: possible}

@@ -1,0 +1,28 @@
+# The row stores the amount, so the message reports the newest state.
+# expect fleet.track/recoverability: proven
+topics:
+  scans: {fields: {scan_id: string, truck_id: string, version: sequence, location: string, amount: int}, identity: scan_id}
+  tolls: {fields: {location: string, scan_id: string, amount: int}, identity: scan_id}
+externals:
+  psp: {idempotency: by_key}
+services:
+  fleet:
+    tables:
+      trucks: {key: truck_id, columns: {amount: int, location: string, version: int}, initial: present}
+    operations:
+      track:
+        subscribe: scans
+        steps:
+          transaction:
+            - {update: trucks, key: input.truck_id, where: row.version < input.version, set: {amount: input.amount, location: input.location, version: input.version}, as: is_newer}
+            - {if: is_newer, then: {publish: tolls, outbox: events, values: {location: input.location, scan_id: input.scan_id, amount: input.amount}}}
+  billing:
+    operations:
+      charge:
+        subscribe: tolls
+        steps: {call: psp, key: input.scan_id, values: {amount: input.amount}}
+runtime:
+  topics: {scans: {ordering: none}}
+  operations:
+    fleet.track: {delivery: at_least_once}
+    billing.charge: {delivery: at_least_once}
