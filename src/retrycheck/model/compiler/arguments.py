@@ -19,7 +19,7 @@ from retrycheck.model.expressions import Binding, Constant, Expression, InputFie
 from retrycheck.model.linking.interfaces import get_text
 from retrycheck.model.lists import format_element_field, get_list_type, get_scalar_fields
 from retrycheck.model.syntax.nodes import Node, get_items, is_null
-from retrycheck.model.syntax.reader import describe_node, quote_text
+from retrycheck.model.syntax.reader import INTEGER_PATTERN, describe_node, quote_text
 from retrycheck.schema.locations import Location
 
 Entries = dict[str, Node]
@@ -130,6 +130,13 @@ class ArgumentCompiler:
     ) -> dict[str, Expression]:
         types = table.columns if table else None
         entries = self._reader.read_mapping(node, "`values` or `set`")
+        for column, item in entries.items() if types and row else ():
+            text = get_text(item) or ""
+            is_signed = text.startswith("+") and INTEGER_PATTERN.fullmatch(text)
+            if is_signed and types and column in types and "int" in types[column].kinds:
+                message = f"`{text}` assigns {text[1:]} to `{column}`, and does not add to it"
+                hint = f"write `row.{column} + {text[1:]}`, or `{text[1:]}`"
+                self._reader.report(item, "invalid-expression", message, hint)
         return self._compile_values(entries, types, "a column outside the key", row)
 
     def compile_message(

@@ -13,6 +13,7 @@ KeyKind = Literal["table", "lock", "call", "identity"]
 _GENERATOR = (
     r"uuid|guid|ulid|cuid|ksuid|nanoid|nonce|random|rand|now|timestamp|time"
     r"|(?:new|gen|generated?|fresh)[ _-]?id"
+    r"|(?:delivery[ _-]?)?attempts?|(?:attempt|retry|try|(?:re)?delivery)[ _-]?(?:count|number|no)"
 )
 _QUALIFIER = r"new|generated?|gen|get|fresh|current|random|utc|date|millis|hex|id|key|[v\d _-]"
 _GENERATED_VALUE_PATTERN = re.compile(
