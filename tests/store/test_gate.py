@@ -54,6 +54,14 @@ def test_no_generation_is_bootstrapped_without_enough_evidence(disks, message):
         gate.find_generation(own, peers)
 
 
+@pytest.mark.parametrize(("inconsistent_indexes", "bootstrap_index"), [([2], 1), ([1, 2], 2)])
+def test_only_inconsistent_disk_does_not_bootstrap(inconsistent_indexes, bootstrap_index):
+    nodes = create_waiting_nodes(*(create_state(2, lsn) for lsn in (100, 101, 102)))
+    for index in inconsistent_indexes:
+        nodes[index].repairable_tables = {"tokens": 1}
+    assert gate.find_generation(nodes[0], nodes[1:]).bootstrap_index == bootstrap_index
+
+
 def test_sole_copy_bootstraps_only_while_it_is_the_newest():
     own, *peers = create_waiting_nodes(create_state(1, 1), None, None)
     own.is_sole_copy = True

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
+from retrycheck.service.replicated.database import TableRepairer
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.storage import projects, tokens
 from retrycheck.service.storage.backup import write_backup
@@ -20,6 +21,7 @@ from tests.support.replicated_store import (
     INDEXES,
     ReplicatedStore,
     connect_to_node,
+    find_file,
     query_node,
     run_query_until_available,
 )
@@ -186,10 +188,11 @@ def test_writes_to_damaged_files_of_the_leader_lose_no_row(nodes, store, conditi
 
 
 def empty_projects_on_every_node(nodes, leader):
-    """A standby cannot read a locked table, so it accepts this WAL, as an earlier release does."""
+    """With a catalog locked first, a standby accepts this WAL, as an earlier release does."""
     damage_files(nodes, leader, "oid = 'projects'::regclass", zero_file)
+    statement = "LOCK pg_largeobject, projects; INSERT INTO projects VALUES ('new', 1, '')"
     with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
-        query_node(nodes, leader, "LOCK projects; INSERT INTO projects VALUES ('new', 1, '')")
+        query_node(nodes, leader, statement)
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -398,6 +401,81 @@ def test_lagging_standby_refuses_the_removal_of_a_row_that_it_has_not_replayed(n
     wait_for_rows(nodes, expected_rows)
 
 
+def lose_write(nodes, store, index, statement):
+    """Run `statement` on a token, and return the file of `tokens` on `index` with its old bytes."""
+    leader, path = nodes.wait_until_caught_up(), find_file(nodes, index, "tokens")
+
+    def flush_files():
+        query_node(nodes, leader, "CHECKPOINT")
+        wait_for_standby(nodes, index - 1)
+        query_node(nodes, index, "CHECKPOINT")
+
+    flush_files()
+    content = path.read_bytes()
+    store.query(statement)
+    # A later first read would set hint bits, and send an image of the intact page.
+    store.query("TABLE tokens")
+    flush_files()
+    return path, content
+
+
+def wait_for_tokens(nodes, expected_rows):
+    """Wait until all nodes have caught up with consistent tables, and compare their tokens."""
+    nodes.wait_for_statuses(
+        lambda found: (
+            sum(
+                s.is_caught_up and not s.repairable_tables and bool(s.database)
+                for s in found.values()
+            )
+            == len(INDEXES)
+        ),
+        240,
+    )
+    for index in INDEXES:
+        with connect_to_node(nodes, index) as connection:
+            assert connection.execute("SELECT created_at FROM tokens").fetchall() == expected_rows
+
+
+@pytest.mark.parametrize("is_newest_disk", [False, True])
+def test_lost_write_on_a_stopped_node_is_not_believed(nodes, store, is_newest_disk):
+    leader, _ = write_old_token(nodes, store)
+    index = leader if is_newest_disk else (leader + 1) % len(INDEXES)
+    path, content = lose_write(nodes, store, index, "DELETE FROM tokens")
+    if is_newest_disk:
+        nodes.kill(*set(INDEXES) - {leader})
+        query_node(nodes, leader, "CHECKPOINT")
+    nodes.kill(index)
+    path.write_bytes(content)
+    nodes.start(*set(INDEXES) - nodes.processes.keys())
+    wait_for_tokens(nodes, [])
+
+
+def repair_after_lost_write(nodes, store, statement):
+    """Return the leader's tokens."""
+    leader, _ = write_old_token(nodes, store)
+    with delay_verification(nodes, leader) as connection:
+        path, content = lose_write(nodes, store, leader, statement)
+        evict_buffers(connection)
+        path.write_bytes(content)
+        assert query_node(nodes, leader, "SELECT count(ctid) FROM tokens WHERE created_at > 1")
+        repair_tokens(nodes, leader)
+        return store.query("SELECT created_at FROM tokens")
+
+
+def test_repair_keeps_the_later_of_two_versions_of_a_row(nodes, store):
+    assert repair_after_lost_write(nodes, store, "UPDATE tokens SET created_at = 1") == [(1,)]
+
+
+class RestoredRowError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=RestoredRowError, reason="the copy may have lost the row")
+def test_repair_after_a_lost_write_on_the_running_leader_restores_no_deleted_row(nodes, store):
+    if repair_after_lost_write(nodes, store, "DELETE FROM tokens"):
+        raise RestoredRowError
+
+
 class MissingRowError(Exception):
     pass
 
@@ -414,12 +492,27 @@ def test_row_with_zeros_in_both_copies_is_not_reported_as_absent(nodes, store):
             raise MissingRowError
 
 
-@pytest.mark.xfail(strict=True, raises=MissingRowError, reason="a standby reads no locked table")
-def test_zeros_in_both_copies_of_a_locked_table_do_not_reach_the_standbys(nodes, store):
-    leader, _ = write_old_token(nodes, store)
+def repair_tokens(nodes, leader):
+    with contextlib.closing(TableRepairer(nodes.members[leader], nodes.secret)) as repairer:
+        asyncio.run(repairer.repair_tables({"tokens"}, (), is_bootstrap=False))
+
+
+@pytest.mark.parametrize(
+    "statements",
+    [
+        pytest.param([f"LOCK tokens, row_copies.tokens; {INSERT_TOKEN}"], id="insert"),
+        pytest.param(["VACUUM FULL tokens", "VACUUM FULL row_copies.tokens"], id="rewrite"),
+        pytest.param([], id="repair"),
+    ],
+)
+def test_zeros_in_both_copies_of_a_locked_table_do_not_reach_the_standbys(nodes, store, statements):
+    leader, expected_rows = write_old_token(nodes, store)
     with delay_verification(nodes, leader):
         damage_files(nodes, leader, "relname = 'tokens'", zero_file)
         with contextlib.suppress(psycopg.Error):
-            query_node(nodes, leader, f"LOCK tokens, row_copies.tokens; {INSERT_TOKEN}")
-        if not query_node(nodes, wait_for_standby(nodes, leader), COUNT_OLD_TOKENS):
-            raise MissingRowError
+            for statement in statements:
+                query_node(nodes, leader, statement)
+        if not statements:
+            repair_tokens(nodes, leader)
+        assert query_node(nodes, wait_for_standby(nodes, leader), COUNT_OLD_TOKENS)
+    wait_for_rows(nodes, expected_rows)

@@ -8,6 +8,7 @@ import re
 import signal
 import threading
 import time
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import psutil
@@ -44,6 +45,7 @@ class Inspection(NamedTuple):
 
     state: DatabaseState | None = None
     is_intact: bool | None = None
+    repairable_tables: Mapping[str, int] = {}
 
 
 def initialize_store(directory: NodeDirectory) -> None:
@@ -120,12 +122,12 @@ async def inspect_disk(settings: NodeSettings) -> Inspection:
     directory.pid_path.unlink(missing_ok=True)
     if _needs_wal_of_primary(directory):
         return Inspection()
-    state, is_intact = await _repeat_inspection(settings)
+    state, is_intact, repairable_tables = await _repeat_inspection(settings)
     directory.pid_path.unlink(missing_ok=True)
     if state is not None:
         _remove_later_histories(directory, state.position.timeline)
         is_intact = is_intact and directory.verify_history(state.position.timeline)
-    return Inspection(state, is_intact)
+    return Inspection(state, is_intact, repairable_tables)
 
 
 async def _repeat_inspection(settings: NodeSettings) -> Inspection:
@@ -212,7 +214,8 @@ async def _replay_wal(settings: NodeSettings, timeline: str, log: PostgresLog) -
     with contextlib.closing(DatabaseMonitor(local, directory, is_local=True)) as monitor:
         while process.poll() is None:
             if not result.state and (state := await monitor.read_state()) and state.is_replay_idle:
-                result = Inspection(state, await _verify_idle_data(monitor))
+                is_intact = await _verify_idle_data(monitor)
+                result = Inspection(state, is_intact, monitor.repairable_tables)
                 await monitor.disconnect()
                 # Unlike a fast shutdown, this waits for the session to end.
                 process.send_signal(signal.SIGTERM)

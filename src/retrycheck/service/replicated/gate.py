@@ -237,7 +237,12 @@ def _select_bootstrap_node(statuses: Sequence[NodeStatus]) -> int:
             f"the nodes hold different stores, with the system identifiers {system_ids}; "
             "empty the data directory of each node that has the wrong one"
         )
-    bootstrap_index = max(disks, key=lambda index: _compute_priority(statuses[index], statuses))
+    candidates = [index for index in disks if not statuses[index].repairable_tables]
+    # Two consistent disks have each confirmed commit, and a repair would believe the third.
+    candidates = candidates if len(candidates) >= MAJORITY else list(disks)
+    bootstrap_index = max(
+        candidates, key=lambda index: _compute_priority(statuses[index], statuses)
+    )
     if len(disks) < MAJORITY and not statuses[bootstrap_index].is_sole_copy:
         raise GateClosedError(
             f"only node {bootstrap_index} has usable data, which may lack confirmed writes; "

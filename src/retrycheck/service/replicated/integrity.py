@@ -12,7 +12,7 @@ from typing import NamedTuple
 import psycopg
 from psycopg import sql
 
-from retrycheck.service.replicated.row_copies import Connection
+from retrycheck.service.replicated.row_copies import COMPARE_COPY, Connection, Table
 from retrycheck.service.storage.postgres import COPY_SCHEMA
 
 # Each extension with one of its functions.
@@ -44,6 +44,16 @@ _REPAIRABLE_INDEXES_QUERY = f"""
         JOIN pg_index ON indrelid IN (either.oid, either.reltoastrelid)
     WHERE copy.relnamespace = to_regnamespace('{COPY_SCHEMA}')
         AND either.relnamespace IN (copy.relnamespace, to_regnamespace('public'))
+"""
+# Unlike `row_copies.list_tables`, this waits for no lock. The primary has `repairs` for its copies.
+_COPIES_QUERY = f"""
+    SELECT copy.relname, copy.oid, ARRAY[original.oid, copy.oid]::regclass[]::text[],
+        ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid IN (original.oid, copy.oid)
+            AND attnum > 0 AND NOT attisdropped GROUP BY attname HAVING count(*) = 2)
+    FROM pg_class AS copy JOIN pg_class AS original USING (relname)
+        JOIN pg_trigger ON tgrelid = original.oid AND tgname = 'copy_row'
+    WHERE copy.relnamespace = to_regnamespace('{COPY_SCHEMA}')
+        AND original.relnamespace = to_regnamespace('public') AND pg_is_in_recovery()
 """
 # WAL carries only valid pages, so these errors come from the node's own disk.
 _INVALID_PAGE = re.compile(r"zero page|invalid page|could not (read|open)|lacks a main relation")
@@ -108,8 +118,8 @@ _LOGGER = logging.getLogger(__name__)
 class Verification(NamedTuple):
     """`is_intact` is None if PostgreSQL did not let the check finish.
 
-    `repairable_tables` has the OID of the copy of each table with an index whose pages are valid,
-    but wrong. That can come from the leader's WAL, so it does not count against `is_intact`.
+    `repairable_tables` has the OID of the copy of each table whose pages are valid, but differ from
+    an index or that copy. That can come from the leader's WAL, so `is_intact` ignores it.
     """
 
     is_intact: bool | None
@@ -196,7 +206,8 @@ def _verify_relations(connection: Connection) -> dict[str, int]:
         elif has_extensions:
             repairable_tables.update(_verify_index(connection, name, table, copies.get(name, {})))
 
-    for relation in connection.execute(_RELATIONS_QUERY).fetchall():
+    relations = connection.execute(_RELATIONS_QUERY).fetchall()
+    for relation in relations:
         try:
             verify_relation(*relation[:2])
         except (_DamageError, psycopg.Error) as error:
@@ -205,6 +216,22 @@ def _verify_relations(connection: Connection) -> dict[str, int]:
             # A repair, a migration or `VACUUM FULL` may have dropped or replaced its file.
             if relation in connection.execute(_RELATIONS_QUERY).fetchall():
                 raise
+    return repairable_tables | _compare_copies(connection, {name for name, *_ in relations})
+
+
+def _compare_copies(connection: Connection, readable_names: set[str]) -> dict[str, int]:
+    """A lost write leaves a valid page, and an update of its rows may need no index entry."""
+    repairable_tables = {}
+    for name, copy_oid, names, columns in connection.execute(_COPIES_QUERY).fetchall():
+        if not readable_names.issuperset(names):
+            continue
+        query = Table(name, columns, [], [], copy_oid, columns).build_statement(COMPARE_COPY)
+        # A long value can be lost without its row.
+        with contextlib.suppress(psycopg.errors.DataCorrupted):
+            if connection.execute(query).fetchone() == (False,):
+                continue
+        _LOGGER.warning("the table %s differs from its copy", name)
+        repairable_tables[name] = copy_oid
     return repairable_tables
 
 

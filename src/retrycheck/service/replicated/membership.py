@@ -131,9 +131,10 @@ class Membership:
             lineage=settings.directory.read_lineage(),
             epoch=settings.directory.read_epoch(),
             is_damaged=inspection.is_intact is False,
+            repairable_tables=dict(inspection.repairable_tables),
             is_sole_copy=settings.directory.sole_copy_marker.exists(),
         )
-        self._is_verified = inspection.is_intact is True and not monitor.repairable_tables
+        self._is_verified = inspection.is_intact is True and not inspection.repairable_tables
         self._base_timeline = self._status.lineage.base_timeline if inspection.state else None
         self._latest_status = self._status
         self._last_leader_name: str | None = None

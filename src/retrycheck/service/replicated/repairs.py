@@ -14,7 +14,13 @@ import psycopg
 from psycopg import sql
 
 from retrycheck.service.replicated.integrity import is_damage
-from retrycheck.service.replicated.row_copies import Connection, Table, create_copy, list_tables
+from retrycheck.service.replicated.row_copies import (
+    COMPARE_COPY,
+    Connection,
+    Table,
+    create_copy,
+    list_tables,
+)
 
 # Each scan reads the table itself, and a sorted one goes through an index. The timeout is above
 # the second after which PostgreSQL cancels an autovacuum that holds the lock.
@@ -23,8 +29,6 @@ SESSION_OPTIONS = (
     "-c enable_sort=off -c enable_incremental_sort=off -c max_parallel_workers_per_gather=0"
 )
 
-_CHECKSUM = "SELECT sum(hash_record_extended(ROW({copied_columns}), 0))"
-_COMPARE_COPY = f"SELECT ({_CHECKSUM} FROM {{table}}) IS DISTINCT FROM ({_CHECKSUM} FROM {{copy}})"
 _INDEXES_QUERY = """
     SELECT coalesce(pg_get_expr(indpred, indrelid), 'true'),
         (SELECT string_agg(pg_get_indexdef(indexrelid, number, false), ', ' ORDER BY number)
@@ -54,6 +58,19 @@ _DELETE_UNREADABLE_ROWS = """
     END $$;
     REINDEX TABLE {copy}
 """
+# A lost write leaves an earlier version of a row on a valid page. A store of an earlier release has
+# no commit timestamps until all its nodes restart together.
+_DELETE_STALE_ROWS = """
+    DO $$
+    BEGIN
+        DELETE FROM {table} AS original USING {copy} AS copy WHERE ({original_key}) = ({copy_key})
+        AND pg_xact_commit_timestamp(copy.xmin)
+            > coalesce(pg_xact_commit_timestamp(original.xmin), '-infinity')
+        AND hash_record_extended(ROW({original_values}), 0)
+            <> hash_record_extended(ROW({copy_values}), 0);
+    EXCEPTION WHEN data_corrupted OR object_not_in_prerequisite_state THEN
+    END $$
+"""
 _INSERT_LOST_ROWS = """
     INSERT INTO {table} ({copied_columns}) SELECT {copied_columns} FROM {copy} AS copy
     WHERE NOT EXISTS (SELECT FROM {table} AS original WHERE ({original_key}) = ({copy_key}))
@@ -82,7 +99,10 @@ def repair_tables(
     tables = [t for t in list_tables(connection) if t.name in names or t.copy_oid in copy_oids]
     for table in tables:
         try:
-            (_repair_blocked_table if is_bootstrap else _repair_table)(connection, table)
+            if is_bootstrap:
+                _repair_blocked_table(connection, table)
+            else:
+                _repair_table(connection, table, is_replicated=True)
         except psycopg.Error as error:
             _LOGGER.warning("cannot copy or repair the table %s yet: %s", table.name, error)
     return bool(tables)
@@ -91,7 +111,7 @@ def repair_tables(
 def _needs_repair(connection: Connection, table: Table) -> bool:
     if table.copied_columns != table.columns:
         return True
-    comparisons = [table.build_statement(_COMPARE_COPY)] + [
+    comparisons = [table.build_statement(COMPARE_COPY)] + [
         table.build_statement(_COMPARE_INDEX, predicate=sql.SQL(predicate), key=sql.SQL(key))
         for predicate, key in connection.execute(_INDEXES_QUERY, [table.name])
     ]
@@ -108,16 +128,20 @@ def _repair_blocked_table(connection: Connection, table: Table) -> None:
     while True:
         connection.execute(_TERMINATE_LOCK_HOLDERS, [table.name])
         with contextlib.suppress(psycopg.errors.LockNotAvailable, psycopg.errors.DeadlockDetected):
-            return _repair_table(connection, table)
+            return _repair_table(connection, table, is_replicated=False)
 
 
-def _repair_table(connection: Connection, table: Table) -> None:
+def _repair_table(connection: Connection, table: Table, is_replicated: bool) -> None:
     with connection.transaction():
+        if is_replicated:
+            # A standby compares its rows with the files that this commit drops; see `removals`.
+            connection.execute("SET LOCAL synchronous_commit = on")
         if table.copy_oid is None:
             connection.execute(table.build_statement("LOCK {table} IN EXCLUSIVE MODE"))
             create_copy(connection, table)
             return
         connection.execute(table.build_statement(_DELETE_UNREADABLE_ROWS))
+        connection.execute(table.build_statement(_DELETE_STALE_ROWS))
         row_count = connection.execute(table.build_statement(_INSERT_LOST_ROWS)).rowcount
         create_copy(connection, table)
     _LOGGER.warning("rebuilt the table %s, and restored %d rows", table.name, row_count)

@@ -82,6 +82,8 @@ _CREATE_COPY = """
 """
 # A value that the statement leaves unchanged may be damaged, and must not replace its copy.
 _ASSIGNMENT = "{0} = CASE WHEN NEW.{0} IS DISTINCT FROM OLD.{0} THEN NEW.{0} ELSE copy.{0} END"
+_CHECKSUM = "SELECT sum(hash_record_extended(ROW({copied_columns}), 0))"
+COMPARE_COPY = f"SELECT ({_CHECKSUM} FROM {{table}}) IS DISTINCT FROM ({_CHECKSUM} FROM {{copy}})"
 
 Connection = psycopg.Connection[tuple[Any, ...]]
 
@@ -104,6 +106,8 @@ class Table(NamedTuple):
             table=sql.Identifier("public", self.name),
             copy=sql.Identifier(COPY_SCHEMA, self.name),
             copied_columns=_join_columns("{}", self.copied_columns),
+            original_values=_join_columns("original.{}", self.copied_columns),
+            copy_values=_join_columns("copy.{}", self.copied_columns),
             original_key=_join_columns("original.{}", self.key_columns),
             copy_key=_join_columns("copy.{}", self.key_columns),
             **fragments,

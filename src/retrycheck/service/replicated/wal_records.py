@@ -1,7 +1,7 @@
-"""Finds the records of a WAL stream that assume that rows are gone. There is no I/O here.
+"""Finds the records of a WAL stream that assume that rows are gone, or that lock a table.
 
 The layouts are those of PostgreSQL 15 and later, in the machine's byte order, with pages of 8 KiB
-and an alignment of 8 bytes.
+and an alignment of 8 bytes. There is no I/O here.
 """
 
 import contextlib
@@ -10,16 +10,28 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 PAGE_BYTES = 8192
+FIRST_USER_OID = 16384
 
 # Magic number, flags, timeline, address, and the remaining length of a continued record.
 _PAGE_HEADER = struct.Struct("=HHIQI4x")
 _LONG_PAGE_HEADER_BYTES = 40
+_SEGMENT_BYTES = 2**24
 _PAGE_CONTINUES_RECORD, _PAGE_HAS_LONG_HEADER = 0x1, 0x2
 _RECORD_LENGTH = struct.Struct("=I")
-# The LSN of the previous record, the operation, and the resource manager.
-_RECORD_HEADER = struct.Struct("=8xQBB6x")
+# The transaction, the LSN of the previous record, the operation, and the resource manager.
+_RECORD_HEADER = struct.Struct("=4xIQBB6x")
 _XLOG_MANAGER, _HEAP2_MANAGER, _HEAP_MANAGER, _BTREE_MANAGER = 0, 9, 10, 11
-_TRANSACTION_MANAGER = 1
+_TRANSACTION_MANAGER, _STANDBY_MANAGER = 1, 8
+_OPERATION_MASK = 0xF0
+_SHUTDOWN_CHECKPOINT, _END_OF_RECOVERY, _EXCLUSIVE_LOCK = 0x00, 0x90, 0x00
+_COMMIT, _ABORT, _TRANSACTION_HAS_FLAGS = 0x00, 0x20, 0x80
+_TRANSACTION_HAS_DATABASE, _TRANSACTION_HAS_CHILDREN, _TRANSACTION_DROPS_FILES = 0x1, 0x2, 0x4
+# The flags that follow the time of a commit or an abort.
+_TRANSACTION_HEADER = struct.Struct("=8xI")
+_DATABASE_BYTES = 8
+_COUNT = struct.Struct("=I")
+# The transaction, the database and the relation of the first lock in a record.
+_LOCK = struct.Struct("=4xIII")
 _INITIALIZES_PAGE = 0x80
 # The block's identifier in the record, its fork with flags, and the length of its data.
 _BLOCK_HEADER = struct.Struct("=BBH")
@@ -33,7 +45,6 @@ _BLOCK_NUMBER = struct.Struct("=I")
 # The lengths of the headers that follow those of the blocks, by identifier.
 _OTHER_HEADER_BYTES = {252: 5, 253: 3, 254: 5, 255: 2}
 _MAIN_DATA_IDS = (254, 255)
-_FIRST_USER_OID = 16384
 # The end of the line pointers, and the flags of a B-tree page.
 _INDEX_PAGE = struct.Struct(f"=12xH{PAGE_BYTES - 18}xH2x")
 _INDEX_PAGE_IS_LEAF, _INDEX_PAGE_TYPE_MASK = 0x1, 0x1D
@@ -62,6 +73,27 @@ class Removal(NamedTuple):
     last_commit_lsn: int = 0
 
 
+class TableLock(NamedTuple):
+    """The transaction `xid` has locked a relation exclusively. See `Removal` for the LSNs."""
+
+    lsn: int
+    xid: int
+    database_oid: int
+    relation_oid: int
+    last_commit_lsn: int
+
+
+class TransactionEnd(NamedTuple):
+    """`xids` has the transaction and then its subtransactions. It is empty if all have ended."""
+
+    lsn: int
+    xids: tuple[int, ...] = ()
+    is_commit_with_dropped_files: bool = False
+
+
+Event = Removal | TableLock | TransactionEnd
+
+
 class _BlockReference(NamedTuple):
     relation: RelationFile
     block: int
@@ -84,13 +116,14 @@ class RemovalFinder:
         """Return the LSN of the last whole record before the next chunk, or 0 if it is unknown."""
         return self._last_record_lsn if chunk_lsn == self._next_lsn else 0
 
-    def find_removals(self, chunk_lsn: int, chunk: bytes) -> Iterator[Removal]:
+    def find_events(self, chunk_lsn: int, chunk: bytes) -> Iterator[Event]:
         for lsn, record in self.split_records(chunk_lsn, chunk):
             # The standby rejects a damaged record by its checksum, unless it already has it.
             with contextlib.suppress(struct.error, LookupError):
-                _, _, manager = _RECORD_HEADER.unpack_from(record)
+                *_, manager = _RECORD_HEADER.unpack_from(record)
                 if manager == _TRANSACTION_MANAGER:
                     self._last_commit_lsn = lsn
+                yield from _decode_locking(lsn, record, self._last_commit_lsn)
                 for removal in _decode_removals(lsn, record):
                     yield removal._replace(last_commit_lsn=self._last_commit_lsn)
 
@@ -129,15 +162,71 @@ class RemovalFinder:
         return _LONG_PAGE_HEADER_BYTES if flags & _PAGE_HAS_LONG_HEADER else _PAGE_HEADER.size
 
 
+def get_previous_end(lsn: int) -> int:
+    """Return where the WAL before the record at `lsn` ends, without a page header between them.
+
+    A standby that has a page header expects its first record. If the page starts a segment, it then
+    stops each new WAL receiver before that connects.
+    """
+    if lsn % PAGE_BYTES == _PAGE_HEADER.size or lsn % _SEGMENT_BYTES == _LONG_PAGE_HEADER_BYTES:
+        return lsn - lsn % PAGE_BYTES
+    return lsn
+
+
+def is_same_record(first: Event, second: Event) -> bool:
+    """Two timelines can share an LSN, and `last_commit_lsn` depends on the start of the stream."""
+    return first[:3] == second[:3]
+
+
+def _decode_locking(
+    lsn: int, record: bytes, last_commit_lsn: int
+) -> Iterator[TableLock | TransactionEnd]:
+    xid, previous_lsn, operation, manager = _RECORD_HEADER.unpack_from(record)
+    operation &= _OPERATION_MASK
+    if manager == _XLOG_MANAGER and operation in (_SHUTDOWN_CHECKPOINT, _END_OF_RECOVERY):
+        yield TransactionEnd(lsn)
+    elif manager == _STANDBY_MANAGER and operation == _EXCLUSIVE_LOCK:
+        holder_xid, database_oid, relation_oid = _LOCK.unpack_from(_get_main_data(record))
+        # Other processes repeat the locks for new standbys, even after the holder has ended.
+        if holder_xid == xid:
+            # `last_commit_lsn` can be the start of the stream, with no record before `lsn`.
+            commit_lsn = min(last_commit_lsn, previous_lsn)
+            yield TableLock(lsn, xid, database_oid, relation_oid, commit_lsn)
+    elif manager == _TRANSACTION_MANAGER and operation in (_COMMIT, _ABORT):
+        yield TransactionEnd(lsn, (xid,))
+    elif manager == _TRANSACTION_MANAGER and operation ^ _TRANSACTION_HAS_FLAGS in (
+        _COMMIT,
+        _ABORT,
+    ):
+        content, children = _get_main_data(record), tuple[int, ...]()
+        (flags,) = _TRANSACTION_HEADER.unpack_from(content)
+        if flags & _TRANSACTION_HAS_CHILDREN:
+            offset = _TRANSACTION_HEADER.size + _DATABASE_BYTES * (
+                flags & _TRANSACTION_HAS_DATABASE
+            )
+            (count,) = _COUNT.unpack_from(content, offset)
+            children = struct.unpack_from(f"={count}I", content, offset + _COUNT.size)
+        drops_files = not operation & _ABORT and bool(flags & _TRANSACTION_DROPS_FILES)
+        yield TransactionEnd(lsn, (xid, *children), drops_files)
+
+
+def _get_main_data(record: bytes) -> bytes:
+    """`record` refers to no block."""
+    offset = _RECORD_HEADER.size
+    while record[offset] not in _MAIN_DATA_IDS:
+        offset += _OTHER_HEADER_BYTES[record[offset]]
+    return record[offset + _OTHER_HEADER_BYTES[record[offset]] :]
+
+
 def _decode_removals(lsn: int, record: bytes) -> Iterator[Removal]:
-    previous_lsn, operation, manager = _RECORD_HEADER.unpack_from(record)
+    _, previous_lsn, operation, manager = _RECORD_HEADER.unpack_from(record)
     if manager in (_HEAP_MANAGER, _HEAP2_MANAGER) and operation & _INITIALIZES_PAGE:
         relation, block, _ = _decode_blocks(record)[0]
         yield Removal(lsn, previous_lsn, relation, block)
     elif manager in (_XLOG_MANAGER, _BTREE_MANAGER):
         for relation, block, image in _decode_blocks(record):
             # The leader builds the other indexes again; see `repairs`.
-            is_catalog = relation.file_number < _FIRST_USER_OID
+            is_catalog = relation.file_number < FIRST_USER_OID
             if is_catalog and image and (tids := _list_dead_tids(image)):
                 yield Removal(lsn, previous_lsn, relation, block, tids)
 

@@ -31,7 +31,13 @@ from retrycheck.service.replicated.identity import create_tls_context
 from retrycheck.service.replicated.members import Member
 from retrycheck.service.replicated.removals import RemovalChecker
 from retrycheck.service.replicated.settings import NodeSettings
-from retrycheck.service.replicated.wal_records import RemovalFinder
+from retrycheck.service.replicated.table_locks import TableLocks
+from retrycheck.service.replicated.wal_records import (
+    Event,
+    RemovalFinder,
+    get_previous_end,
+    is_same_record,
+)
 
 _CONNECT_TIMEOUT_SECONDS = 15.0
 _BUFFER_BYTES = 2**18
@@ -47,10 +53,10 @@ _LOGGER = logging.getLogger(__name__)
 
 
 class Refusal(NamedTuple):
-    """The record at `lsn` ends no later than `end_lsn`."""
+    """The record of `event` ends no later than `end_lsn`."""
 
     sender_index: int
-    lsn: int
+    event: Event
     end_lsn: int
 
 
@@ -77,6 +83,7 @@ class WalRelay:
         self._etcd = etcd
         # One entry for each open stream.
         self._senders: list[Member] = []
+        self._locks: dict[Member, TableLocks] = {}
         self._host = f"@retrycheck-{secrets.token_hex(8)}"
         self._tasks: set[asyncio.Task[None]] = set()
         self.upstreams = {p.name: {"host": self._host, "port": p.index + 1} for p in settings.peers}
@@ -134,7 +141,6 @@ class WalRelay:
     ) -> None:
         with contextlib.ExitStack() as resources:
             resources.callback(writer.close)
-            checker = resources.enter_context(contextlib.closing(RemovalChecker(self._settings)))
             try:
                 peer_reader, peer_writer = await self._connect_to_peer(peer, resources)
                 self._senders.append(peer)
@@ -142,6 +148,11 @@ class WalRelay:
                 if await self._etcd.get_leader_name() != peer.name:
                     _LOGGER.info("not following %s, which lacks the leader key", peer.name)
                     raise ConnectionAbortedError
+                # The locks of another sender may lie beyond the end of its timeline.
+                locks = self._locks.get(peer) or TableLocks()
+                self._locks = {peer: locks}
+                checker = RemovalChecker(self._settings, peer, locks)
+                resources.callback(checker.close)
                 async with asyncio.TaskGroup() as tasks:
                     tasks.create_task(_forward_replies(reader, peer_writer))
                     await self._forward_wal(peer, peer_reader, writer, checker)
@@ -181,23 +192,23 @@ class WalRelay:
                 continue
             chunk = _Chunk(body, writer)
             end_lsn = chunk.lsn + len(chunk.content)
-            for removal in finder.find_removals(chunk.lsn, chunk.content):
-                if self.refusal and self.refusal.lsn == removal.lsn:
+            for event in finder.find_events(chunk.lsn, chunk.content):
+                if self.refusal and is_same_record(self.refusal.event, event):
                     # A second check could pass, if it finds the table unreadable.
                     self.refusal = self.refusal._replace(sender_index=peer.index)
                     raise ConnectionAbortedError
-                send_earlier_wal = functools.partial(chunk.send_until, removal.lsn)
-                table = await checker.find_affected_table(removal, send_earlier_wal)
+                send_earlier_wal = functools.partial(chunk.send_until, get_previous_end(event.lsn))
+                table = await checker.find_affected_table(event, send_earlier_wal)
                 if table is not None:
-                    self._record_refusal(Refusal(peer.index, removal.lsn, end_lsn), table)
+                    self._record_refusal(Refusal(peer.index, event, end_lsn), table)
                     raise ConnectionAbortedError
             await chunk.send_until(end_lsn)
-            if self.refusal and finder.get_last_record_lsn(chunk.lsn) >= self.refusal.lsn:
+            if self.refusal and finder.get_last_record_lsn(chunk.lsn) >= self.refusal.event.lsn:
                 self.refusal = None
 
     def _record_refusal(self, refusal: Refusal, table: str) -> None:
         message = "refusing the WAL of node %d: the record at LSN %X/%X would remove rows of %s"
-        _LOGGER.error(message, refusal.sender_index, *divmod(refusal.lsn, 2**32), table)
+        _LOGGER.error(message, refusal.sender_index, *divmod(refusal.event.lsn, 2**32), table)
         self.refusal = refusal
 
 

@@ -1,0 +1,12 @@
+# One stale page undoes a confirmed write on all three nodes
+
+- **Found by.** An independent test under load and faults, by a model.
+- **Symptom.** A block of `projects` on a stopped node got its earlier version, with a valid checksum. The node caught up, and once it led, the project
+  was back at version 1 on every node. With `tokens`, a revoked token worked again.
+- **Cause.** Only the leader compared a table with its copy, and its repair believed the table.
+- **Fix.** Each standby and each inspection compares them too. A node that differs requests a repair, catches up only once it agrees, and
+  is damaged if the repair does not help. A cold start prefers two disks that agree with their copies. A repair keeps the version of a row with the later commit timestamp.
+- **Cost.** A standby's pass reads each table and its copy once more.
+- **Open.** If a running node loses the write of a deletion and leads before its next pass, or leads already, the repair keeps the row: a row that only the table has
+  looks like one that the copy has lost. Asking the standbys does not settle it, since the image of a page that a read has changed carries the stale page to them. That option was not built.
+- **Test.** `test_lost_write_on_a_stopped_node_is_not_believed` and `test_repair_keeps_the_later_of_two_versions_of_a_row` in `tests/store/test_replicated_damage.py`
