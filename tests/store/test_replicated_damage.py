@@ -11,7 +11,7 @@ import pytest
 
 from retrycheck.service.replicated.database import TableRepairer
 from retrycheck.service.replicated.directory import NodeDirectory
-from retrycheck.service.storage import projects, tokens
+from retrycheck.service.storage import blobs, projects, runs, tokens
 from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, migrate_schema
 from retrycheck.service.storage.transactions import Mode, StoreError, StoreUnavailableError
@@ -476,20 +476,45 @@ def test_repair_after_a_lost_write_on_the_running_leader_restores_no_deleted_row
         raise RestoredRowError
 
 
-class MissingRowError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=MissingRowError, reason="a read takes zeros for no rows")
 def test_row_with_zeros_in_both_copies_is_not_reported_as_absent(nodes, store):
     store.write(migrate_schema)
     publish_project(store, "old")
     wait_for_copies(store)
     leader = nodes.wait_until_caught_up()
-    with delay_verification(nodes, leader), contextlib.suppress(StoreUnavailableError):
-        damage_files(nodes, leader, "relname = 'projects'", zero_file)
-        if store.read(projects.get_project, "old") is None:
-            raise MissingRowError
+    run_id = store.read(projects.get_heads, ["old"])["old"].run_id
+    query_node(nodes, leader, "BEGIN; INSERT INTO projects VALUES ('aborted', 1, ''); ROLLBACK")
+    assert store.read(projects.get_project, "aborted") is None
+    with delay_verification(nodes, leader):
+        damage_files(nodes, leader, "relname IN ('projects', 'runs')", zero_file)
+        # A first read must not remove the evidence for the second.
+        for function, key in [(projects.get_project, "old"), (runs.get_run, run_id)] * 2:
+            with pytest.raises(StoreUnavailableError, match="is damaged"):
+                store.read(function, key)
+
+
+def test_components_and_blobs_on_a_page_of_zeros_are_read_from_the_copy(nodes, store):
+    store.write(migrate_schema)
+    write_rows(store, "old")
+    store.query("UPDATE components SET error = 'invalid', pending_manifest = ''")
+    digests = [digest for (digest,) in store.query("SELECT digest FROM blobs")]
+    wait_for_copies(store)
+
+    def read_project():
+        return (
+            store.read(projects.get_heads, ["old"]),
+            store.read(projects.get_project_scopes, ["old"]),
+            store.read(projects.get_project, "old"),
+            store.read(blobs.get_blob_states, digests),
+        )
+
+    leader, expected = nodes.wait_until_caught_up(), read_project()
+    assert expected[0]["old"].pending_manifests
+    query_node(nodes, leader, "VACUUM components")
+    with delay_verification(nodes, leader):
+        condition = f"{ORIGINALS} AND relname IN ('components', 'blobs')"
+        damage_files(nodes, leader, condition, zero_file)
+        assert query_node(nodes, leader, "SELECT count(ctid) FROM components") == 0
+        assert read_project() == expected
 
 
 def repair_tokens(nodes, leader):

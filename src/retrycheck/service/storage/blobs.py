@@ -87,7 +87,8 @@ def get_blob_states(transaction: Transaction, digests: Sequence[bytes]) -> dict[
 
     sql = "SELECT digest, size, is_pinned FROM blobs WHERE digest IN {keys}"
     rows = transaction.query_keys(sql, digests)
-    if not all(map(is_intact, rows)):
+    can_lack_rows = transaction.can_hide_rows and len(rows) < len(digests)
+    if can_lack_rows or not all(map(is_intact, rows)):
         rows = query_table_or_copy(transaction, "blobs", sql, digests, is_intact)
     return {digest: BlobState(size, state == 1) for digest, size, state in rows if state in (0, 1)}
 

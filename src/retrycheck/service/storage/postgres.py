@@ -32,6 +32,7 @@ from retrycheck.service.storage.transactions import (
 )
 
 COPY_SCHEMA = "row_copies"
+LOST_ROW_FUNCTION = "pg_catalog.retrycheck_has_lost_row"
 
 _SCHEMA_LOCK_ID = 0x7265747279
 _DEFAULT_PARAMETERS = {
@@ -81,6 +82,7 @@ _Result = TypeVar("_Result")
 
 class PostgresTransaction:
     skip_locked_clause = "FOR UPDATE SKIP LOCKED"
+    can_hide_rows = True
 
     def __init__(self, connection: psycopg.Connection[Row]) -> None:
         self._cursor = connection.cursor(binary=True)
@@ -128,6 +130,13 @@ class PostgresTransaction:
         if (rows := self.query(_HAS_COPY, copy, table)) == [(None,)]:
             raise RolledBackError(f"the table {table} was repaired during this transaction")
         return copy if rows == [(True,)] else None
+
+    def has_lost_row(self, copy: str, keys: Sequence[object]) -> bool:
+        # A node of an earlier release creates no such function.
+        if self.query(f"SELECT to_regproc('{LOST_ROW_FUNCTION}') IS NULL")[0][0]:
+            return False
+        query = f"SELECT {LOST_ROW_FUNCTION}(?::text::regclass, ?::text[])"
+        return bool(self.query(query, copy, list(keys))[0][0])
 
     def get_time(self) -> float:
         return float(self.query("SELECT date_part('epoch', clock_timestamp())")[0][0])

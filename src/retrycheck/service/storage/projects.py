@@ -10,7 +10,7 @@ from retrycheck.service.storage.admission import NewRun, admit_runs
 from retrycheck.service.storage.copies import copy_pages
 from retrycheck.service.storage.manifests import VerifiedFiles, pin_files
 from retrycheck.service.storage.runs import get_intact_manifests, get_run
-from retrycheck.service.storage.table_copies import query_table_or_copy
+from retrycheck.service.storage.table_copies import query_table_or_copy, select_complete_table
 from retrycheck.service.storage.tokens import list_tokens
 from retrycheck.service.storage.transactions import RolledBackError, Transaction
 
@@ -52,13 +52,23 @@ class HeadChange(NamedTuple):
     run: NewRun | None
 
 
+def _select_components(
+    transaction: Transaction, projects: Sequence[str], condition: str = "true"
+) -> str:
+    """Return the FROM item of a table that has all components of `projects` with `condition`."""
+    condition = f"project IN {{keys}} AND {condition}"
+    table = select_complete_table(transaction, "components", "project, name", condition, projects)
+    return f"{table} AS components"
+
+
 def get_heads(transaction: Transaction, projects: Sequence[str]) -> dict[str, Head]:
+    components = _select_components(transaction, projects, "error IS NOT NULL")
     rows = query_table_or_copy(
         transaction,
         "projects",
         "SELECT projects.name, version, manifest, run_id, components.name, pending_manifest, "
         "project_scope_at = published_at "
-        "FROM projects LEFT JOIN components ON project = projects.name AND error IS NOT NULL "
+        f"FROM projects LEFT JOIN {components} ON project = projects.name AND error IS NOT NULL "
         "WHERE projects.name IN {keys}",
         projects,
     )
@@ -91,7 +101,7 @@ def get_project_scopes(
     rows = transaction.query_keys(
         "SELECT project, name, publisher, published_at, project_scope_at = published_at "
         "OR (error IS NOT NULL AND project_scope_at IS NOT NULL) "
-        "FROM components WHERE project IN {keys}",
+        f"FROM {_select_components(transaction, projects)} WHERE project IN {{keys}}",
         projects,
     )
     tokens, now = list_tokens(transaction).values(), time.time()
@@ -108,8 +118,8 @@ def get_project_scopes(
 def get_project(transaction: Transaction, project: str) -> ProjectStatus | None:
     sql = (
         "SELECT projects.name, version, run_id, components.name, publisher, published_at, error "
-        "FROM projects LEFT JOIN components ON project = projects.name "
-        "WHERE projects.name IN {keys}"
+        f"FROM projects LEFT JOIN {_select_components(transaction, [project])} "
+        "ON project = projects.name WHERE projects.name IN {keys}"
     )
     rows = [row[1:] for row in query_table_or_copy(transaction, "projects", sql, [project])]
     if not rows:

@@ -70,6 +70,7 @@ _Result = TypeVar("_Result")
 class SqliteTransaction:
     # A write transaction excludes every other writer.
     skip_locked_clause = ""
+    can_hide_rows = False
 
     def __init__(self, connection: sqlite3.Connection, comparator: StatementComparator) -> None:
         self._connection = connection
@@ -113,6 +114,10 @@ class SqliteTransaction:
 
     def find_copy(self, table: str) -> str | None:
         return find_copy(self._connection, table)
+
+    def has_lost_row(self, copy: str, keys: Sequence[object]) -> bool:
+        """SQLite fails the read of a page of zeros."""
+        return False
 
     def get_time(self) -> float:
         return time.time()

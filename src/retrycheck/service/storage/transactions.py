@@ -44,9 +44,11 @@ class Transaction(Protocol):
     """Statements use `?` for a parameter. Isolation is at least READ COMMITTED.
 
     `skip_locked_clause` makes a `SELECT` lock its rows, and omit those that others have locked.
+    `can_hide_rows` is true if a page of zeros reads as one without rows.
     """
 
     skip_locked_clause: str
+    can_hide_rows: bool
 
     def query(self, sql: str, *parameters: object) -> list[Row]:
         """Run one statement and return its rows, if it has any."""
@@ -67,6 +69,9 @@ class Transaction(Protocol):
 
     def find_copy(self, table: str) -> str | None:
         """Return the name of the copy of `table`, if the store has one with all its columns."""
+
+    def has_lost_row(self, copy: str, keys: Sequence[object]) -> bool:
+        """Return whether zeros may hide one of the text `keys` of `copy`, before it is read."""
 
     def get_time(self) -> float:
         """Return the seconds since the Unix epoch, by the clock of the store."""
