@@ -9,6 +9,8 @@
   A repair now commits synchronously for that reason.
 - **The same mistake elsewhere.** A record also passed after three failed connections to the standby. The stream now ends and starts again,
   unless only further WAL lets PostgreSQL accept a connection.
+- **A stall that a load with `VACUUM FULL` showed.** While an index or a catalog was locked, each reused page waited for a lock timeout, and commits for 12 s.
+  Now only the first page of a table does (`test_locked_index_delays_only_the_first_reused_page`).
 - **Rejected without being built.** Reading the standby's file, which lacks the pages in its buffers. Counting the rows of the new file, which cannot tell a rewrite from `TRUNCATE`.
 - **Cost.** All commits wait while a standby lists the blocks of a locked table, for at most 5 s a query. A larger table passes unchecked.
 - **Changed test.** Two tests used an exclusive lock to bring damage to every node. They now lock a catalog first.

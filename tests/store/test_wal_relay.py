@@ -120,6 +120,24 @@ def test_check_of_the_first_record_of_a_segment_does_not_stop_the_standby(store)
     assert store.wait_for_statuses(lambda nodes: standby in nodes)[standby].nonce == nonce
 
 
+def test_locked_index_delays_only_the_first_reused_page(store):
+    leader = store.wait_until_caught_up()
+    insert = "INSERT INTO indexed SELECT n, repeat('x', 1900) FROM generate_series(1, 40) AS n"
+    for statement in (
+        "CREATE TABLE indexed (id int UNIQUE, content text) WITH (vacuum_truncate = false)",
+        *(f"BEGIN; {insert}; ROLLBACK", "VACUUM indexed"),
+    ):
+        query_node(store, leader, statement)
+    standby = (leader + 1) % len(INDEXES)
+    with connect_to_node(store, leader) as connection, connection.transaction():
+        connection.execute("REINDEX TABLE indexed")
+        query_node(store, leader, "CREATE TABLE reindexed ()")
+        wait_until(lambda: query_node(store, standby, "SELECT to_regclass('reindexed')"))
+        connection.execute(insert)
+    wait_until(lambda: query_node(store, standby, "SELECT count(*) FROM indexed"))
+    assert store.read_log(standby).count("FROM ONLY public.indexed WHERE") == 1
+
+
 def test_unanswered_check_passes_no_record(store):
     leader = store.wait_until_caught_up()
     standby = store.members[(leader + 1) % len(INDEXES)]

@@ -121,6 +121,8 @@ class RemovalChecker:
         self._readers: dict[int, _Reader] = {0: self._shared_reader}
         self._highest_blocks: dict[RelationFile, int] = {}
         self._replay_lsn = 0
+        # Each query of these would wait for the lock timeout, until a lock is released.
+        self._blocked_relations: set[RelationFile] = set()
         # The unused `empty_blocks` of the last observation, and its `replay_lsn`.
         self._empty_ranges: dict[RelationFile, tuple[set[int], int]] = {}
 
@@ -166,6 +168,7 @@ class RemovalChecker:
                 if await self._run_check(self._sender_reader, check):
                     return snapshot.table
             self._locks.remove_lock(lock)
+            self._blocked_relations.clear()
         return None
 
     async def _check_removal(self, removal: Removal, send_earlier_wal: _WalSender) -> str | None:
@@ -177,6 +180,8 @@ class RemovalChecker:
         empty_blocks, observed_lsn = self._empty_ranges.get(removal.relation, (set(), 0))
         if removal.block in empty_blocks and observed_lsn > removal.last_commit_lsn:
             empty_blocks.remove(removal.block)
+            return None
+        if removal.relation in self._blocked_relations:
             return None
         oid = removal.relation.database_oid
         while observation := await self._read_database(oid, lambda c: _observe_rows(c, removal)):
@@ -191,6 +196,8 @@ class RemovalChecker:
             # That WAL may commit an insert or a deletion of the rows.
             await send_earlier_wal()
             await asyncio.sleep(_POLL_SECONDS)
+        if self._locks.has_lock():
+            self._blocked_relations.add(removal.relation)
         return None
 
     def _extends_table(self, removal: Removal) -> bool:

@@ -36,6 +36,9 @@ class TableLocks:
     def add_lock(self, lock: TableLock, snapshots: list[TableSnapshot]) -> None:
         self._snapshots[lock] = snapshots
 
+    def has_lock(self) -> bool:
+        return bool(self._snapshots)
+
     def has_locked_catalog(self) -> bool:
         return any(lock.relation_oid < FIRST_USER_OID for lock in self._snapshots)
 
