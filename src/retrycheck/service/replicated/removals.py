@@ -16,6 +16,7 @@ from retrycheck.service.replicated.row_copies import Connection
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.replicated.table_locks import TableLocks, TableSnapshot
 from retrycheck.service.replicated.wal_records import (
+    FIRST_USER_OID,
     PAGE_BYTES,
     Event,
     RelationFile,
@@ -144,7 +145,8 @@ class RemovalChecker:
     async def _take_snapshots(
         self, lock: TableLock, send_earlier_wal: _WalSender
     ) -> list[TableSnapshot]:
-        if self._locks.has_locked_catalog():
+        # A lock in `postgres` or on a shared catalog could block `_sender_reader`.
+        if lock.database_oid < FIRST_USER_OID or self._locks.has_locked_catalog():
             return []
         while self._replay_lsn <= lock.last_commit_lsn:
             await send_earlier_wal()
