@@ -541,3 +541,19 @@ def test_zeros_in_both_copies_of_a_locked_table_do_not_reach_the_standbys(nodes,
             repair_tokens(nodes, leader)
         assert query_node(nodes, wait_for_standby(nodes, leader), COUNT_OLD_TOKENS)
     wait_for_rows(nodes, expected_rows)
+
+
+class MissingRowError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=MissingRowError, reason="a standby lists no used pages then")
+def test_zeros_in_both_copies_do_not_reach_the_standbys_while_a_catalog_is_locked(nodes, store):
+    leader, _ = write_old_token(nodes, store)
+    statement = f"LOCK pg_largeobject, tokens, row_copies.tokens; {INSERT_TOKEN}"
+    with delay_verification(nodes, leader):
+        damage_files(nodes, leader, "relname = 'tokens'", zero_file)
+        with contextlib.suppress(psycopg.Error):
+            query_node(nodes, leader, statement)
+        if not query_node(nodes, wait_for_standby(nodes, leader), COUNT_OLD_TOKENS):
+            raise MissingRowError
