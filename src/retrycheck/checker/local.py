@@ -13,6 +13,7 @@ from retrycheck.checker.rule_proofs import prove_variants_by_rule
 from retrycheck.checker.serial_losses import cover_serial_losses
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
+from retrycheck.plan.normalization import normalize_slice
 from retrycheck.plan.premises import filter_relevant_repeats
 from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.plan.searches import SearchResult
@@ -25,6 +26,10 @@ if TYPE_CHECKING:
 
 def check_by_rule(task: CheckTask) -> LocalResult | None:
     """Return the proof of a rule, if `task` allows rules and one applies. Loads no kernel."""
+    return _check_by_rule(replace(task, slice=normalize_slice(task.slice)))
+
+
+def _check_by_rule(task: CheckTask) -> LocalResult | None:
     if not task.use_rules or count_items(task.slice) < DEFAULT_ITEM_COUNT:
         return None
     slice_ = raise_low_bounds(task.slice)
@@ -66,7 +71,8 @@ def run_check(
     The sequence of searches is a function of `task` and of their results, so running the check
     again with more `completed_searches` resumes it.
     """
-    result = None if completed_searches else check_by_rule(task)
+    task = replace(task, slice=normalize_slice(task.slice))
+    result = None if completed_searches else _check_by_rule(task)
     if result is not None:
         return result
 

@@ -23,23 +23,35 @@ _EXPRESSION_MEMBERS = (
 )
 
 
+def map_expressions(step: Step, convert: Callable[[Expression], Expression]) -> Step:
+    """Apply `convert` to each expression of `step` itself, and not of its nested steps."""
+
+    def convert_member(value: Any) -> Any:
+        match value:
+            case tuple():
+                return tuple(map(convert_member, value))
+            case dict():
+                return {name: convert(each) for name, each in value.items()}
+            case str() | None:
+                return value
+        return convert(value)
+
+    names = (name for name in _EXPRESSION_MEMBERS if hasattr(step, name))
+    return replace(step, **{name: convert_member(getattr(step, name)) for name in names})
+
+
 def substitute_operands(step: Step, replacements: Mapping[Expression, Expression]) -> Step:
     """Replace operands in the expressions of `step` itself, and not of its nested steps."""
 
-    def convert(value: Any) -> Any:
+    def convert(value: Expression) -> Expression:
         match value:
-            case tuple():
-                return tuple(map(convert, value))
-            case dict():
-                return {name: convert(each) for name, each in value.items()}
             case Unary():
                 return replace(value, operand=convert(value.operand))
             case Binary():
                 return replace(value, left=convert(value.left), right=convert(value.right))
         return replacements.get(value, value)
 
-    names = (name for name in _EXPRESSION_MEMBERS if hasattr(step, name))
-    return replace(step, **{name: convert(getattr(step, name)) for name in names})
+    return map_expressions(step, convert)
 
 
 def expand_steps(

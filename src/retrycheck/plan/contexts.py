@@ -75,6 +75,7 @@ def build_service_context(
     finds_hazards: bool = True,
 ) -> ServiceContext:
     """A caller that builds only slices needs no hazards, which take most of the time."""
+    profile = relations.profiles[profile.service.name]
     topic_sources = {topic: relations.topic_sources[topic] for topic in profile.subscribers}
     operations = profile.service.operations
     operation_facts = {

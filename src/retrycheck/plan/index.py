@@ -29,6 +29,7 @@ _V = TypeVar("_V")
 class Relations(NamedTuple):
     """All that the context of a service may read. An unchanged value is mostly the same object.
 
+    `profiles` has the services in normal form.
     `identity_collisions` is by channel and `key_collisions` by topic, and neither has empty values.
     `shared_keys` is by external, and `compensating_services` by callee. `callees` has each
     operation that calls another. `calling_services` has, by external, those that send it a key.
@@ -83,12 +84,18 @@ class ModelIndex:
             for name, service in model.services.items()
         }
         names = sorted({name for name, _ in old_profiles.items() ^ self.profiles.items()})
+        old = previous.relations if previous else _NO_RELATIONS
+        self._normal_profiles = normal_profiles = {
+            name: old.profiles[name]
+            if old_profiles.get(name) is each
+            else each.get_normal_profile()
+            for name, each in self.profiles.items()
+        }
         parts, changed = update_contributions(
             previous._parts if previous else NO_CONTRIBUTIONS,
-            {name: (old_profiles.get(name), self.profiles.get(name)) for name in names},
+            {name: (old.profiles.get(name), normal_profiles.get(name)) for name in names},
         )
         self._parts: Contributions = parts
-        old = previous.relations if previous else _NO_RELATIONS
         self.sending_services, self.subscribing_services = parts.senders, parts.subscribers
         topics = set(list_replaced_keys(old.topics, model.topics))
         source_topics = topics | changed["outboxes"] | changed["subscribers"]
@@ -112,7 +119,7 @@ class ModelIndex:
             externals=model.externals,
             facts=model.facts,
             topics=model.topics,
-            profiles=self.profiles,
+            profiles=normal_profiles,
             topic_sources=self.topic_sources,
             identity_collisions=_update_values(
                 old.identity_collisions,
@@ -191,7 +198,7 @@ class ModelIndex:
         return find_shared_keys(self._create_route_finder(name), external, keys) or None
 
     def _create_route_finder(self, target: Channel | str) -> RouteFinder:
-        finder = RouteFinder(self.profiles, self.sending_services)
+        finder = RouteFinder(self._normal_profiles, self.sending_services)
         self._route_channels[target] = finder.visited_channels
         return finder
 

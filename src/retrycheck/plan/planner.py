@@ -71,7 +71,7 @@ class ServicePlan:
         self._layers = Layers(options.use_rules, options.use_reductions, options.use_solver)
         self._key_salt = key_salt
         self._known_members = known_members
-        self._static = StaticPremises(profile, context)
+        self._static = StaticPremises(profile.get_normal_profile(), context)
         self._slices: dict[Hashable, SharedSlice] = {}
         self._members: dict[Hashable, Member] = {}
         self._groups: dict[Premise, Group] = {}

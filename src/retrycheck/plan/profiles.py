@@ -22,6 +22,7 @@ from retrycheck.plan.footprints import (
 )
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis
 from retrycheck.plan.key_patterns import KeyAnalysis, relate_keys
+from retrycheck.plan.normalization import normalize_service
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.republished_fields import iter_republications
 from retrycheck.plan.slices import Callee
@@ -69,6 +70,18 @@ class ServiceProfile:
         self._can_report: dict[str, bool] = {}
         self._guards: dict[str, StepGuards] = {}
 
+    def get_normal_profile(self) -> "ServiceProfile":
+        """Return the profile of the service in normal form. Slices and reports use `self`."""
+        return self._other_normal_profile or self
+
+    @functools.cached_property
+    def _other_normal_profile(self) -> "ServiceProfile | None":
+        if (service := normalize_service(self.service)) is self.service:
+            return None
+        profile = ServiceProfile(service)
+        profile._other_normal_profile = None
+        return profile
+
     @functools.cached_property
     def null_tested_columns(self) -> set[Column]:
         return set[Column]().union(*(each.null_tested_columns for each in self.footprints.values()))
@@ -108,6 +121,8 @@ class ServiceProfile:
 
     def list_continuations(self, operation: Operation) -> tuple[str, ...]:
         """Return the pollers and subscribers that `operation` feeds."""
+        if (normal := self._other_normal_profile) is not None:
+            return normal.list_continuations(normal.service.operations[operation.name])
         if operation.name not in self._continuations:
             footprint = self.footprints[operation.name]
             can_feed = any(
@@ -144,13 +159,14 @@ class ServiceProfile:
     def _shares_provider_key(
         self, first: str, second: str, externals: Mapping[str, External]
     ) -> bool:
+        provider_keys = self.get_normal_profile().provider_keys
         return any(
             own.external == other.external
             and not other.is_lookup
             and (own.is_lookup or is_key_stored(externals[own.external]))
             and relate_keys(own.pattern, other.pattern) == "overlapping"
-            for own in self.provider_keys[first]
-            for other in self.provider_keys[second]
+            for own in provider_keys[first]
+            for other in provider_keys[second]
         )
 
     def _list_provider_keys(self, operation: Operation) -> list[ProviderKey]:

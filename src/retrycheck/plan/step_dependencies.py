@@ -59,10 +59,13 @@ class StepDependencies:
 
     def _visit_transaction(self, transaction: Transaction) -> None:
         guards: StepIndexes = frozenset()
+        rollback_dependencies = set[int]()
         for step in reversed(list(iter_steps(transaction.steps))):
             self.transactions[step.index] = transaction
             self.work_dependencies[step.index] |= guards
-            if isinstance(step, If) and any(map(_is_rollback, iter_steps((step,)))):
+            if _is_rollback(step):
+                rollback_dependencies |= self.dependencies[step.index]
+            elif isinstance(step, If) and step.index in rollback_dependencies:
                 guards |= self._close((step.index,))
 
     def _find_reachable_work(self, steps: tuple[Step, ...], after: StepIndexes) -> StepIndexes:

@@ -1,11 +1,14 @@
 """Checks the evidence of a stored report against a model."""
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from retrycheck.checker.version import get_checker_version
 from retrycheck.model.declarations import Model
 from retrycheck.plan.footprints import get_input_channel, get_output_channel
 from retrycheck.plan.index import ModelIndex
+from retrycheck.plan.normalization import normalize_slice
 from retrycheck.plan.premises import Premise, create_premise_goal, get_sending_step
 from retrycheck.plan.reduction import reduce_slice
 from retrycheck.plan.segments import get_sent_literals
@@ -86,6 +89,23 @@ def _replay_segment(
         input_constraints=segment.goal.input_constraints | slice_.goal.input_constraints,
     )
     slice_ = replace(slice_, goal=goal)
+    try:
+        return _replay_in_form(slice_, normalize_slice, segment, semantics, is_comparable)
+    except ReplayError:
+        if is_comparable:
+            raise
+        # An earlier release searched the steps as they are written.
+        return _replay_in_form(slice_, lambda each: each, segment, semantics, is_comparable)
+
+
+def _replay_in_form(
+    source: Slice,
+    convert: Callable[[Slice], Slice],
+    segment: Segment,
+    semantics: Semantics,
+    is_comparable: bool,
+) -> FindingKey:
+    slice_ = convert(source)
     trace = extend_trace(slice_, segment.trace)
     try:
         replayed = replay_trace(slice_, semantics, trace)
@@ -96,7 +116,7 @@ def _replay_segment(
         replayed = replay_trace(slice_, "must", trace)
     if is_comparable and replayed != segment:
         # A check describes only what its reduced slice holds.
-        reduced = replay_trace(reduce_slice(slice_), semantics, segment.trace)
+        reduced = replay_trace(convert(reduce_slice(source)), semantics, segment.trace)
         replayed = reduced if reduced.violation.step == replayed.violation.step else replayed
     if replayed != segment if is_comparable else replayed.violation.step != segment.violation.step:
         raise ReplayError(f"the description of {slice_.goal.operation} differs from its trace")

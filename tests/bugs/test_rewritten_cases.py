@@ -1,0 +1,71 @@
+"""A faulty model must not become proven by a rewrite that keeps its fault."""
+
+import pytest
+
+from tests.support.bug_cases import read_failure_reason
+from tests.support.models import REPOSITORY_ROOT, load_document, read_expected_verdicts
+from tests.support.rewrites import rewrite_case
+from tests.support.runs import get_obligations, run_model
+
+TEST_DIRECTORY = REPOSITORY_ROOT / "tests"
+GUARDED_VERDICTS = ("not_proven", "unknown")
+FAULTY_VERDICTS = (*GUARDED_VERDICTS, "disproven")
+# The rewrites of each group, in their order, and the expected verdicts of the cases that it takes.
+GROUPS = {
+    "expressions": (
+        "swap_operands negate_comparisons compare_with_true "
+        "bind_operands bind_literals bind_expressions",
+        FAULTY_VERDICTS,
+    ),
+    "branches_and_spelling": (
+        "return_early nest_conjunctions move_steps_into_else swap_branches "
+        "use_pascal_case reverse_declarations qualify_tables",
+        FAULTY_VERDICTS,
+    ),
+    "additions": (
+        "add_columns add_fields add_logging add_queries add_subscribers",
+        GUARDED_VERDICTS,
+    ),
+    "neutral_names": ("use_neutral_names", GUARDED_VERDICTS),
+}
+RETRY_NAME = "Only its name tells a value that numbers the attempts from one that names other work."
+ABSENCE_NAME = "Only its name tells an outcome for an unknown subject from any other."
+EXPECTED_FAILURES = {
+    ("neutral_names", "resend_variants/attempt_in_values_bug"): RETRY_NAME,
+    ("neutral_names", "resend_variants/operator_requeues_bug"): RETRY_NAME,
+    ("neutral_names", "resend_variants/requeue_after_timeout_bug"): RETRY_NAME,
+    ("neutral_names", "early_call_variants/early_call_logged_bug"): ABSENCE_NAME,
+    ("neutral_names", "early_call_variants/early_call_other_service_bug"): ABSENCE_NAME,
+    ("neutral_names", "early_call_variants/early_call_twin"): ABSENCE_NAME,
+    ("neutral_names", "early_call_variants/early_call_upper_case_bug"): ABSENCE_NAME,
+    ("neutral_names", "early_call_of_provider/void_before_booking_bug"): ABSENCE_NAME,
+}
+
+
+def list_faulty_obligations(expected, verdicts):
+    return [name for name, verdict in expected.items() if "/" in name and verdict in verdicts]
+
+
+def iter_parameters():
+    for directory in ("bugs", "cases"):
+        for path in sorted((TEST_DIRECTORY / directory).rglob("*.yaml")):
+            # A rewrite takes one document, and a model that is already proven shows nothing.
+            if read_failure_reason(path) or "\n---\n" in path.read_text():
+                continue
+            name, expected = f"{path.parent.name}/{path.stem}", read_expected_verdicts(path)
+            for group, (_, verdicts) in GROUPS.items():
+                if list_faulty_obligations(expected, verdicts):
+                    reason = EXPECTED_FAILURES.get((group, name))
+                    marks = [pytest.mark.xfail(strict=True, reason=reason)] if reason else []
+                    yield pytest.param(group, path, marks=marks, id=f"{group}-{name}")
+
+
+@pytest.mark.parametrize(("group", "path"), list(iter_parameters()))
+def test_rewritten_fault_is_not_proven(group, path):
+    rewrites, verdicts = GROUPS[group]
+    case = rewrite_case(path, rewrites.split())
+    names = list_faulty_obligations(case.expected, verdicts)
+    obligations = get_obligations(run_model(load_document(case.document), select=tuple(names)))
+    for obligation in (obligations[name] for name in names):
+        assert obligation.verdict != "proven", obligation.id
+        assert obligation.cause != "fault" and "A fault prevented" not in obligation.reason
