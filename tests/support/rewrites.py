@@ -25,6 +25,8 @@ _MIRRORED_OPERATORS = {
     ast.Gt: "<",
     ast.GtE: "<=",
 }
+# Three rewrites together must stay below the limit of 256 bindings in an operation.
+_MAX_BINDING_COUNT = 70
 _WORD = re.compile(r"(?<![\w-])[A-Za-z_]\w*(?![\w-])")
 
 
@@ -126,6 +128,7 @@ def _bind_subexpressions(case, is_bound):
     """Name each subexpression that `is_bound` with a `let` before its step."""
     text = json.dumps(case.document)
     lists = {f"input.{name}" for name in re.findall(r'"(\w+)": \{"list_of"', text)}
+    binding_counter = itertools.count()
     for block in case.list_blocks():
         steps, block[:] = block[:], []
         for step in steps:
@@ -134,6 +137,8 @@ def _bind_subexpressions(case, is_bound):
             def bind_node(node, bindings=bindings):
                 text = ast.unparse(node) if is_bound(node) else ""
                 if not text or text in lists or re.search(r"\brow\.|expired\(", text):
+                    return None
+                if next(binding_counter) >= _MAX_BINDING_COUNT:
                     return None
                 bindings[name := case.create_name()] = text
                 return name

@@ -5,6 +5,8 @@ from collections.abc import Hashable, Iterable, Iterator
 from typing import NamedTuple, TypeGuard
 from weakref import WeakValueDictionary
 
+from msgspec.structs import replace
+
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -238,6 +240,15 @@ def compute_footprint(operation: Operation) -> Footprint:
     """Operations that differ only in their types or requirements share one, while it is in use."""
     key = compute_digest((operation.name, operation.topic, operation.poll, operation.steps))
     return _FOOTPRINTS.get(key) or _FOOTPRINTS.setdefault(key, Footprint(operation, key))
+
+
+def intern_steps(operation: Operation, footprint: Footprint) -> Operation:
+    """Return `operation` with the step objects of `footprint`, which equal operations share.
+
+    Analyses compare the steps of the two by identity.
+    """
+    steps = footprint._operation.steps
+    return operation if steps is operation.steps else replace(operation, steps=steps)
 
 
 def is_send(step: Step) -> TypeGuard[Publish | Call]:

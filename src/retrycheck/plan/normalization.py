@@ -34,7 +34,7 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
-from retrycheck.plan.footprints import can_reach_end
+from retrycheck.plan.footprints import can_reach_end, compute_footprint, intern_steps
 from retrycheck.plan.slices import Slice
 from retrycheck.schema.identity_memo import memoize_by_identity
 
@@ -58,7 +58,8 @@ def normalize_service(service: Service) -> Service:
 
 
 def normalize_slice(slice_: Slice) -> Slice:
-    operation, *peers = map(_normalize_operation, (slice_.operation, *slice_.peers))
+    normalized = map(_normalize_operation, (slice_.operation, *slice_.peers))
+    operation, *peers = (intern_steps(each, compute_footprint(each)) for each in normalized)
     return replace(slice_, operation=operation, peers=tuple(peers))
 
 

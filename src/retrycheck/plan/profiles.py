@@ -5,6 +5,8 @@ from collections import defaultdict
 from collections.abc import Mapping
 from weakref import WeakKeyDictionary
 
+from msgspec.structs import replace
+
 from retrycheck.model.declarations import External, Operation, Service
 from retrycheck.model.expressions import Expression
 from retrycheck.model.steps import Call, Lookup, PrefixRead, Read
@@ -18,6 +20,7 @@ from retrycheck.plan.footprints import (
     RowPattern,
     compute_footprint,
     get_input_channel,
+    intern_steps,
     list_return_statuses,
 )
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis
@@ -33,9 +36,11 @@ _DATA_FLOWS = WeakKeyDictionary[Footprint, DataFlow]()
 
 class ServiceProfile:
     def __init__(self, service: Service) -> None:
-        operations = service.operations
-        self.service = service
-        self.footprints = {name: compute_footprint(op) for name, op in operations.items()}
+        self.footprints = {name: compute_footprint(op) for name, op in service.operations.items()}
+        operations = {
+            n: intern_steps(op, self.footprints[n]) for n, op in service.operations.items()
+        }
+        self.service = replace(service, operations=operations)
         self.callees = {
             name: Callee(
                 op.input, list_return_statuses(op), list_return_statuses(op, is_rejected=True)
