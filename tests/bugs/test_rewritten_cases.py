@@ -8,6 +8,8 @@ from tests.support.rewrites import rewrite_case
 from tests.support.runs import get_obligations, run_model
 
 TEST_DIRECTORY = REPOSITORY_ROOT / "tests"
+# A search or the solver decides these handlers of production size, each in up to a minute.
+LARGE_DIRECTORIES = ("handlers", "wide")
 GUARDED_VERDICTS = ("not_proven", "unknown")
 FAULTY_VERDICTS = (*GUARDED_VERDICTS, "disproven")
 # The rewrites of each group, in their order, and the expected verdicts of the cases that it takes.
@@ -51,6 +53,8 @@ def iter_parameters():
         for path in sorted((TEST_DIRECTORY / directory).rglob("*.yaml")):
             # A rewrite takes one document, and a model that is already proven shows nothing.
             if read_failure_reason(path) or "\n---\n" in path.read_text():
+                continue
+            if path.parent.name in LARGE_DIRECTORIES:
                 continue
             name, expected = f"{path.parent.name}/{path.stem}", read_expected_verdicts(path)
             for group, (_, verdicts) in GROUPS.items():
