@@ -32,15 +32,13 @@ GROUPS = {
 }
 RETRY_NAME = "Only its name tells a value that numbers the attempts from one that names other work."
 ABSENCE_NAME = "Only its name tells an outcome for an unknown subject from any other."
+BUSY_TOPIC = "The subscribers of a busy topic are not compared with each other."
 EXPECTED_FAILURES = {
     ("neutral_names", "resend_variants/attempt_in_values_bug"): RETRY_NAME,
     ("neutral_names", "resend_variants/operator_requeues_bug"): RETRY_NAME,
     ("neutral_names", "resend_variants/requeue_after_timeout_bug"): RETRY_NAME,
-    ("neutral_names", "early_call_variants/early_call_logged_bug"): ABSENCE_NAME,
-    ("neutral_names", "early_call_variants/early_call_other_service_bug"): ABSENCE_NAME,
-    ("neutral_names", "early_call_variants/early_call_twin"): ABSENCE_NAME,
-    ("neutral_names", "early_call_variants/early_call_upper_case_bug"): ABSENCE_NAME,
-    ("neutral_names", "early_call_of_provider/void_before_booking_bug"): ABSENCE_NAME,
+    ("neutral_names", "early_call_at_provider/void_at_other_external_bug"): ABSENCE_NAME,
+    ("additions", "double_route_variants/two_subscribers_one_payout_each_bug"): BUSY_TOPIC,
 }
 
 
