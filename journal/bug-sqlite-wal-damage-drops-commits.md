@@ -9,6 +9,10 @@
   earlier WAL, and is ignored, so a server of an earlier release can share the store.
 - **Rejected options.** Refusing to start loses the commits all the same. A passive checkpoint after each commit is worse: recovery would lay the
   frames before the damage over newer pages. A truncating one waits for every reader, such as a backup.
-- **Limits.** A WAL that is deleted or empty looks like a clean shutdown. The commits of an earlier release are copied with the next write of this one.
+- **Faults of the first version,** which an independent test of the fix found, by a model. It copied the frames of a writer that was killed in
+  its fsync, and then no later commit: the last copied commit is now compared again, and each new one must continue the checksum. It also ignored
+  the copy if the WAL was all zeros, shorter than its header, or had the header of the previous WAL.
+- **Limits.** A WAL that is deleted or empty looks like a clean shutdown or a truncating checkpoint of another program, after which the copy would
+  lay old pages over newer ones. A counter of commits in the database could tell them apart, at the cost of a further page in each commit; not built. The commits of an earlier release are copied with the next write of this one.
 - **Cost.** Each write transaction writes its pages twice, and has a second flush.
 - **Test.** `tests/service/test_sqlite_wal_copy.py`

@@ -129,6 +129,7 @@ def test_cached_result_of_another_type_is_corrupt(tmp_path):
         asyncio.run(cache.put_entries([create_entry(b"key", b"facts", b"result")]))
         store.query("UPDATE cached_results SET result = CAST(result AS TEXT)")
         assert list(map(verify_entry, asyncio.run(cache.get_entries([b"key"])))) == [None]
+        assert count_backup_rows(store) == 0
 
 
 def zero_last_sector(path, name):

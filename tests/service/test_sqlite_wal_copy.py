@@ -71,9 +71,50 @@ def test_damage_to_one_copy_loses_no_run(killed_store, suffix, damage, offset):
     assert_has_runs(path, run_ids)
 
 
-def test_truncated_wal_loses_no_run(killed_store):
+@pytest.mark.parametrize("byte_count", [20, 3 * BLOCK_BYTES])
+def test_truncated_wal_loses_no_run(killed_store, byte_count):
     path, run_ids = killed_store
-    edit_file(path, "-wal", lambda content: content[: 3 * BLOCK_BYTES])
+    edit_file(path, "-wal", lambda content: content[:byte_count])
+    assert_has_runs(path, run_ids)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a clean shutdown looks the same")
+def test_empty_wal_loses_no_run(killed_store):
+    test_truncated_wal_loses_no_run(killed_store, 0)
+
+
+def test_wal_of_only_zeros_loses_no_run(killed_store):
+    path, run_ids = killed_store
+    edit_file(path, "-wal", lambda content: bytes(len(content)))
+    assert_has_runs(path, run_ids)
+
+
+def test_lost_write_of_the_header_loses_no_run(tmp_path):
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        checkpoint_wal(path, "RESTART")
+        old_block = (tmp_path / "store-wal").read_bytes()[:BLOCK_BYTES]
+        run_id = store.finish_run([b"report"])
+        path = copy_files(path, tmp_path / "killed" / "store")
+    edit_file(path, "-wal", lambda content: old_block + content[BLOCK_BYTES:])
+    assert_has_runs(path, [run_id])
+
+
+@pytest.mark.parametrize("has_empty_transaction", [False, True])
+def test_aborted_commit_does_not_end_the_copy(tmp_path, has_empty_transaction):
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        store.count_rows("runs")
+        # A writer that dies in its fsync leaves valid frames, which the WAL's index lacks.
+        other_path = copy_files(path, tmp_path / "other" / "store")
+        with contextlib.closing(sqlite3.connect(other_path, isolation_level=None)) as connection:
+            connection.execute("CREATE TABLE aborted AS SELECT zeroblob(1000000)")
+            shutil.copy(f"{other_path}-wal", tmp_path)
+        if has_empty_transaction:
+            store.count_rows("runs")
+        run_ids = [store.finish_run([b"report"]) for _ in range(2)]
+        path = copy_files(path, tmp_path / "killed" / "store")
+    edit_file(path, "-wal", lambda content: flip_bit(content.index(run_ids[1].encode()))(content))
     assert_has_runs(path, run_ids)
 
 

@@ -146,7 +146,10 @@ def _iter_batches(transaction: Transaction, table: str) -> Iterator[_Rows]:
 
 
 def _replace_damaged_contents(transaction: Transaction, table: str, rows: list[Row]) -> list[Row]:
-    """A row of these tables starts with the digest of its last column, which has a copy."""
+    """A row of `blobs` or `report_pages` starts with the digest of its last column."""
+    if table == "cached_results":
+        # It has no copy, and PostgreSQL refuses a value whose type a flipped bit has changed.
+        return [row for row in rows if tuple(map(type, row)) == (bytes, bytes, int, bytes)]
     read_contents = {"blobs": get_intact_frames, "report_pages": get_intact_pages}.get(table)
     if read_contents is None:
         return rows

@@ -33,48 +33,65 @@ def copy_commits(path: Path) -> None:
             copy.truncate(0)
             copy.seek(0)
             copy.write(header)
+        copy.flush()
         frame_bytes = _get_frame_bytes(header)
-        size = copy.seek(0, os.SEEK_END)
-        start = end = offset = size - (size - _HEADER_BYTES) % frame_bytes
-        while True:
-            frame_header = os.pread(wal.fileno(), _FRAME_HEADER_BYTES, offset)
-            if frame_header[_FRAME_SALTS] != header[_HEADER_SALTS]:
-                break
-            offset += frame_bytes
-            end = offset if any(frame_header[_FRAME_PAGE_COUNT]) else end
-        if start < end:
+        start = _find_first_missing_frame(wal, copy, header)
+        if start < (end := _find_last_commit_end(wal, header, start)):
             wal.seek(start)
-            copy.seek(start)
+            copy.truncate(copy.seek(start))
             copy.writelines(wal.read(frame_bytes) for _ in range(start, end, frame_bytes))
             copy.flush()
             os.fsync(copy.fileno())
 
 
+def _find_first_missing_frame(wal: IO[bytes], copy: IO[bytes], header: bytes) -> int:
+    """The last commit of `copy` may be that of a killed writer, which SQLite then overwrites."""
+    offsets = _list_frame_offsets(copy, header)
+    missing_offset = _HEADER_BYTES + len(offsets) * offsets.step
+    for offset in reversed(offsets):
+        twin = _read_frame_header(copy, offset)
+        if offset != offsets[-1] and any(twin[_FRAME_PAGE_COUNT]):
+            break
+        if twin != _read_frame_header(wal, offset) and _has_valid_frame(wal, header, offset):
+            missing_offset = offset
+    return missing_offset
+
+
+def _find_last_commit_end(wal: IO[bytes], header: bytes, start: int) -> int:
+    """The frames of an aborted commit can follow it, but do not continue its checksum."""
+    end = offset = start
+    while (frame_header := _read_frame_header(wal, offset))[_FRAME_SALTS] == header[_HEADER_SALTS]:
+        if offset == end and not _has_valid_frame(wal, header, offset):
+            break
+        offset += _get_frame_bytes(header)
+        end = offset if any(frame_header[_FRAME_PAGE_COUNT]) else end
+    return end
+
+
 def is_wal_different(path: Path) -> bool:
     """A concurrent writer can cause a wrong `True`."""
-    with (
-        contextlib.suppress(FileNotFoundError),
-        _get_wal_path(path).open("rb") as wal,
-        _get_copy_path(path).open("rb") as copy,
-    ):
-        return any(record != twin for _, record, twin in _iter_records(wal, copy))
+    with contextlib.suppress(FileNotFoundError), _get_copy_path(path).open("rb") as copy:
+        if not _get_wal_path(path).exists():
+            return bool(copy.read(1))
+        with _get_wal_path(path).open("rb") as wal:
+            return any(record != twin for _, record, twin in _iter_records(wal, copy))
     return False
 
 
 def repair_wal(path: Path) -> None:
     """Replace each damaged record of the WAL, or empty a copy that differs from a valid one."""
-    with (
-        contextlib.suppress(FileNotFoundError),
-        _get_wal_path(path).open("r+b") as wal,
-        _open_copy(path) as copy,
-    ):
+    if not _get_wal_path(path).exists():
+        # The last connection has moved all commits into the database.
+        os.truncate(_get_copy_path(path), 0)
+        return
+    with _get_wal_path(path).open("r+b") as wal, _open_copy(path) as copy:
         header = previous = b""
         is_copy_intact = True
         for offset, record, twin in _iter_records(wal, copy):
             if record != twin:
-                if _is_valid_record(record, previous, header):
+                if header and _is_valid_frame(record, previous, header):
                     is_copy_intact, twin = False, record
-                elif _is_valid_record(twin, previous, header):
+                elif not header or _is_valid_frame(twin, previous, header):
                     os.pwrite(wal.fileno(), twin, offset)
                     _LOGGER.error("%s was damaged, and is restored from its copy", wal.name)
                 elif is_copy_intact:
@@ -93,24 +110,39 @@ def _iter_records(wal: IO[bytes], copy: IO[bytes]) -> Iterator[tuple[int, bytes,
     Yield nothing if the copy is of an earlier WAL, whose commits are all in the database.
     """
     header, twin = wal.read(_HEADER_BYTES), copy.read(_HEADER_BYTES)
-    if not header or not _is_valid_header(twin) or (header != twin and _is_valid_header(header)):
+    if not header or not _is_valid_header(twin):
         return
-    frame_bytes = _get_frame_bytes(twin)
-    offsets = range(_HEADER_BYTES, os.fstat(copy.fileno()).st_size - frame_bytes + 1, frame_bytes)
-    if header != twin and not any(
-        os.pread(wal.fileno(), _FRAME_HEADER_BYTES, offset)[_FRAME_SALTS] == twin[_HEADER_SALTS]
-        for offset in offsets
-    ):
-        return
+    offsets = _list_frame_offsets(copy, twin)
+    if header != twin and _is_valid_header(header):
+        # Each new WAL increments the first salt, so only a lost write leaves the previous one.
+        if (int.from_bytes(twin[16:20]) - int.from_bytes(header[16:20])) % 2**32 != 1:
+            return
+    elif header != twin:
+        salts = {_read_frame_header(wal, offset)[_FRAME_SALTS] for offset in offsets}
+        if twin[_HEADER_SALTS] not in salts and any(map(any, salts)):
+            return
     yield 0, header, twin
     for offset in offsets:
-        yield offset, wal.read(frame_bytes), copy.read(frame_bytes)
+        yield offset, wal.read(offsets.step), copy.read(offsets.step)
 
 
-def _is_valid_record(record: bytes, previous: bytes, header: bytes) -> bool:
+def _list_frame_offsets(file: IO[bytes], header: bytes) -> range:
+    frame_bytes = _get_frame_bytes(header)
+    return range(_HEADER_BYTES, os.fstat(file.fileno()).st_size - frame_bytes + 1, frame_bytes)
+
+
+def _read_frame_header(file: IO[bytes], offset: int) -> bytes:
+    return os.pread(file.fileno(), _FRAME_HEADER_BYTES, offset)
+
+
+def _has_valid_frame(wal: IO[bytes], header: bytes, offset: int) -> bool:
+    frame_bytes = _get_frame_bytes(header)
+    previous = header if offset == _HEADER_BYTES else _read_frame_header(wal, offset - frame_bytes)
+    return _is_valid_frame(os.pread(wal.fileno(), frame_bytes, offset), previous, header)
+
+
+def _is_valid_frame(record: bytes, previous: bytes, header: bytes) -> bool:
     """The checksum of a frame continues that of the `previous` record."""
-    if not header:
-        return _is_valid_header(record)
     if len(record) != _get_frame_bytes(header) or record[_FRAME_SALTS] != header[_HEADER_SALTS]:
         return False
     initial = header[24:] if previous == header else previous[16:24]
