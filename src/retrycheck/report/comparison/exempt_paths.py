@@ -45,7 +45,8 @@ class _Edge(NamedTuple):
 
 def iter_exempt_paths(report: LazyReport, renames: Renames) -> Iterator[tuple[str, str]]:
     """Yield each operation that gives an input a further exempt path, with a phrase."""
-    if not all(each.statement_counts for each in (*renames.old.values(), *renames.new.values())):
+    summaries = (*renames.old.values(), *renames.new.values())
+    if not all(each.targets and each.statement_counts for each in summaries):
         return
     old = {renames.rename_operation(name): name for name in renames.old}
     old_links = {
@@ -71,7 +72,7 @@ def _count_links(
 ) -> Counter[tuple[str, str]]:
     """Count the writes and sends of `operation` by the keys of its input and of their target."""
     keys = [get_channel_key(new_keys.get(key, key)) for key in operation.targets]
-    pairs = zip(keys, operation.statement_counts, strict=True)
+    pairs = zip(keys, operation.statement_counts, strict=False)
     return Counter({(keys[0], key): count for key, (_, count) in pairs if count})
 
 
@@ -98,7 +99,8 @@ class _Graph:
         self._edges: dict[str, list[_Edge]] = {}
         self.receivers = defaultdict[str, list[str]](list)
         for name, (_, operation) in sorted(operations.items()):
-            self.receivers[self._rename_key(operation.targets[0])].append(name)
+            for key in operation.targets[:1]:
+                self.receivers[self._rename_key(key)].append(name)
 
     def list_edges(self, input_key: str) -> list[_Edge]:
         if input_key not in self._edges:
@@ -152,7 +154,7 @@ class _Graph:
     def _iter_edges(self, name: str) -> Iterator[_Edge]:
         own_name, operation = self._operations[name]
         scopes = list(self._iter_exemptions(name))
-        for key, (_, count) in zip(operation.targets, operation.statement_counts, strict=True):
+        for key, (_, count) in zip(operation.targets, operation.statement_counts, strict=False):
             target = self._rename_key(key)
             counts = Counter(
                 f"a `{mark.kind}` mark"
