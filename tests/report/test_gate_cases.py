@@ -126,3 +126,11 @@ def test_selected_sender_fails_for_a_step_that_its_finding_reaches(prefix):
     directory = BUG_DIRECTORY / "gate/select_hides_exposed_step"
     arguments = (f"{prefix}edit.yaml", f"--base={prefix}base.yaml", "--select=shop.*")
     assert run_command("check", *arguments, "--jobs=1", cwd=directory).returncode == 3
+
+
+@pytest.mark.xfail(strict=True, reason="The check of a sender outside the selection does not run.")
+@pytest.mark.parametrize("prefix", ["", "hazard_"])
+def test_selected_receiver_fails_for_a_step_that_the_finding_of_its_sender_reaches(prefix):
+    directory = BUG_DIRECTORY / "gate/select_hides_exposed_step"
+    arguments = (f"{prefix}edit.yaml", f"--base={prefix}base.yaml", "--select=billing.*")
+    assert run_command("check", *arguments, "--jobs=1", cwd=directory).returncode == 3

@@ -158,3 +158,24 @@ def test_gate_reports_other_facts_of_a_pending_subscriber(section, name, edited_
         assert [change.id for change in view.comparison.regressions] == expected_ids
         page = render_run_page(report, base, pending_components=components)
         assert (b"1 regression against the base" in page) == bool(expected_ids)
+
+
+@pytest.mark.parametrize(
+    ("section", "name", "members", "expected_id"),
+    [
+        ("externals", "cards", {"idempotency": "none"}, "external cards"),
+        ("externals", "cards", {"retention": "1h"}, "external cards"),
+        ("topics", "placed", {"fields": {"id": "string", "amount": "int"}}, "topic placed"),
+    ],
+)
+def test_gate_reports_a_declaration_that_only_a_pending_component_uses(
+    section, name, members, expected_id
+):
+    document = {"topics": {"placed": MESSAGE}, "externals": {"cards": {"idempotency": "by_key"}}}
+    base = render_files({"orders/a.json": json.dumps(document).encode()})
+    document[section][name] = document[section][name] | members
+    report = render_files({"orders/a.json": json.dumps(document).encode()})
+    for text, expected_ids in (("subscribe: placed\ncall: cards", [expected_id]), ("call: a", [])):
+        settings = ViewSettings(pending_components={"new": scan_names([text])})
+        view = create_view(report, base, settings)
+        assert [change.id for change in view.comparison.regressions] == expected_ids

@@ -71,16 +71,18 @@ def collect_reordered_publishers(base: LazyReport, report: LazyReport) -> set[st
 def iter_unchecked_facts(
     base: LazyReport, report: LazyReport, components: Mapping[str, PendingNames | None]
 ) -> Iterator[tuple[str, str]]:
-    """Yield the key of each pool or topic with edited facts that `components` may read.
+    """Yield the key of each edited pool, topic or external that `components` may read.
 
     A phrase accompanies each key. `collect_reordered_publishers` covers a topic with publishers.
     """
     if not components or report.header.has_model_of(base.header):
         return
+    edited_keys = [key for key, _ in base.digests.items() - report.digests.items()]
+    external_keys = [key for key in edited_keys if key.startswith("external ")]
     keys = {
-        key if key.startswith("pool ") else key.replace("facts of ", "topic ", 1)
-        for key, _ in base.digests.items() - report.digests.items()
-        if key.startswith(("pool ", "facts of "))
+        key.replace("facts of ", "topic ", 1) if key.startswith("facts of ") else key
+        for key in edited_keys
+        if key.startswith(("pool ", "facts of ", "topic "))
     }
     if keys:
         report = report.get_whole_report()
@@ -88,11 +90,12 @@ def iter_unchecked_facts(
             keys.difference_update(*(each.targets[1:] for each in service.operations.values()))
     for component, names in components.items():
         text = (
-            f"its facts changed, and {component}, whose latest publication is pending, may rely "
-            "on them; check again once that is in the head"
+            f"it or its facts changed, and {component}, whose latest publication is pending, may "
+            "rely on them; check again once that is in the head"
         )
         selected = keys if names is None else _select_keys(keys, names.inputs | names.subjects)
-        yield from ((key, text) for key in sorted(selected))
+        called = external_keys if names is None else _select_keys(external_keys, names.targets)
+        yield from ((key, text) for key in sorted((*selected, *called)))
 
 
 def _select_keys(keys: Iterable[str], tokens: frozenset[str]) -> list[str]:
