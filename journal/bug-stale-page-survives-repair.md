@@ -6,6 +6,9 @@
 - **Cause.** Only the leader compared a table with its copy, and its repair believed the table.
 - **Fix.** Each standby and each inspection compares them too. A node that differs requests a repair, catches up only once it agrees, and
   is damaged if the repair does not help. A cold start prefers two disks that agree with their copies. A repair keeps the version of a row with the later commit timestamp.
+- **A second find.** An independent test of that fix, by a model, lost a write on the running leader whose later versions were on another page. Both were visible, and each
+  repair failed in `REINDEX`. A repair now first deletes all but the latest version of each key (`test_lost_write_that_duplicates_a_row_is_repaired`). After a failure it vacuums, since a dead long value blocks that deletion.
+  A long value that both versions share takes a second repair, and a read of it fails between the vacuum and that repair.
 - **Cost.** A standby's pass reads each table and its copy once more.
 - **Open.** If a running node loses the write of a deletion and leads before its next pass, or leads already, the repair keeps the row: a row that only the table has
   looks like one that the copy has lost. Asking the standbys does not settle it, since the image of a page that a read has changed carries the stale page to them. That option was not built.

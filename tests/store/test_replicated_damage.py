@@ -466,6 +466,47 @@ def test_repair_keeps_the_later_of_two_versions_of_a_row(nodes, store):
     assert repair_after_lost_write(nodes, store, "UPDATE tokens SET created_at = 1") == [(1,)]
 
 
+@pytest.mark.parametrize("schema", ["public", "row_copies"])
+def test_lost_write_that_duplicates_a_row_is_repaired(nodes, store, schema):
+    """The later version is on another page. It shares one long value, and replaces the other."""
+    store.query("CREATE TABLE notes (id bigint PRIMARY KEY, short text, kept bytea, changed bytea)")
+    old_value, new_value = (random.Random(seed).randbytes(9000) for seed in (1, 2))
+    store.query("INSERT INTO notes VALUES (0, '', ?, ?)", old_value, old_value)
+    store.query("INSERT INTO notes SELECT generate_series(1, 50), repeat('x', 400)")
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    with delay_verification(nodes, leader) as connection:
+        query = f"SELECT pg_relation_filepath('{schema}.notes')"
+        path = find_file(nodes, leader, query_node(nodes, leader, query))
+        old_block = path.read_bytes()[:BLOCK_BYTES]
+        store.query(
+            "UPDATE notes SET short = repeat('y', 900), changed = ? WHERE id = 0", new_value
+        )
+        evict_buffers(connection)
+        with path.open("r+b") as file:
+            file.write(old_block)
+        assert query_node(nodes, leader, f"SELECT count(ctid) FROM {schema}.notes") == 52
+
+    def is_repaired(index):
+        tables = "(SELECT id FROM notes UNION ALL SELECT id FROM row_copies.notes) AS both_tables"
+        with contextlib.suppress(psycopg.OperationalError):
+            return query_node(nodes, index, f"SELECT count(id + 0) FROM {tables}") == 2 * 51
+        return False
+
+    wait_until(lambda: all(map(is_repaired, INDEXES)), 240)
+    query = "SELECT reltoastrelid::regclass::text FROM pg_class WHERE oid = 'notes'::regclass"
+    count_values = f"SELECT count(DISTINCT chunk_id) FROM {query_node(nodes, leader, query)}"
+
+    def has_long_values():
+        query_node(nodes, leader, "VACUUM notes")
+        return query_node(nodes, leader, count_values) == 2
+
+    wait_until(has_long_values, 240)
+    assert not any("data is damaged" in nodes.read_log(index) for index in INDEXES)
+    rows = store.query("SELECT length(short), kept, changed FROM notes WHERE id = 0")
+    assert rows == [(900, old_value, new_value)]
+
+
 class RestoredRowError(Exception):
     pass
 

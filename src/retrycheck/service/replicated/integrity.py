@@ -229,12 +229,11 @@ def _compare_copies(connection: Connection, readable_names: set[str]) -> dict[st
         if not readable_names.issuperset(names):
             continue
         query = Table(name, columns, [], [], copy_oid, columns).build_statement(COMPARE_COPY)
-        # A long value can be lost without its row.
+        # A leader finds a lost long value itself, and a repair can leave one to the next repair.
         with contextlib.suppress(psycopg.errors.DataCorrupted):
-            if connection.execute(query).fetchone() == (False,):
-                continue
-        _LOGGER.warning("the table %s differs from its copy", name)
-        repairable_tables[name] = copy_oid
+            if connection.execute(query).fetchone() == (True,):
+                _LOGGER.warning("the table %s differs from its copy", name)
+                repairable_tables[name] = copy_oid
     return repairable_tables
 
 

@@ -40,9 +40,23 @@ _COMPARE_INDEX = """
     SELECT (SELECT count(*) FILTER (WHERE {predicate}) FROM {table})
         <> (SELECT count(*) FROM (SELECT FROM {table} WHERE {predicate} ORDER BY {key}) AS entries)
 """
+# A store of an earlier release has no commit timestamps until all its nodes restart together.
+_COMMIT_TIME = """coalesce(CASE WHEN current_setting('track_commit_timestamp') = 'on'
+    THEN pg_xact_commit_timestamp({}.xmin) END, '-infinity')"""
+# A lost write leaves an earlier version of a row on a valid page, and its successor may be on
+# another one. A long value that both share is deleted too: it stays readable until a vacuum, and
+# the next repair then restores it from the new copy. The materialized scan uses no index.
+_DELETE_DUPLICATE_ROWS = f"""
+    WITH original AS MATERIALIZED (SELECT ctid, xmin, {{original_key}} FROM {{source}} AS original)
+    DELETE FROM {{source}} WHERE ctid IN (
+        SELECT ctid FROM (
+            SELECT ctid, row_number() OVER (PARTITION BY {{original_key}}
+                ORDER BY {_COMMIT_TIME.format("original")} DESC, age(xmin)) AS rank
+            FROM original
+        ) AS versions WHERE rank > 1)
+"""
 # A long value is stored in a TOAST table, and can be lost without its row.
 _DELETE_UNREADABLE_ROWS = """
-    DROP TRIGGER copy_row ON {table};
     REINDEX TABLE {table};
     DO $$
     DECLARE
@@ -58,17 +72,15 @@ _DELETE_UNREADABLE_ROWS = """
     END $$;
     REINDEX TABLE {copy}
 """
-# A lost write leaves an earlier version of a row on a valid page. A store of an earlier release has
-# no commit timestamps until all its nodes restart together.
-_DELETE_STALE_ROWS = """
+_DELETE_STALE_ROWS = f"""
     DO $$
     BEGIN
-        DELETE FROM {table} AS original USING {copy} AS copy WHERE ({original_key}) = ({copy_key})
-        AND pg_xact_commit_timestamp(copy.xmin)
-            > coalesce(pg_xact_commit_timestamp(original.xmin), '-infinity')
-        AND hash_record_extended(ROW({original_values}), 0)
-            <> hash_record_extended(ROW({copy_values}), 0);
-    EXCEPTION WHEN data_corrupted OR object_not_in_prerequisite_state THEN
+        DELETE FROM {{table}} AS original USING {{copy}} AS copy
+        WHERE ({{original_key}}) = ({{copy_key}})
+        AND {_COMMIT_TIME.format("copy")} > {_COMMIT_TIME.format("original")}
+        AND hash_record_extended(ROW({{original_values}}), 0)
+            <> hash_record_extended(ROW({{copy_values}}), 0);
+    EXCEPTION WHEN data_corrupted THEN
     END $$
 """
 _INSERT_LOST_ROWS = """
@@ -105,6 +117,10 @@ def repair_tables(
                 _repair_table(connection, table, is_replicated=True)
         except psycopg.Error as error:
             _LOGGER.warning("cannot copy or repair the table %s yet: %s", table.name, error)
+            if is_damage(error) or isinstance(error, psycopg.errors.ObjectNotInPrerequisiteState):
+                # A stale row cannot be deleted while one of its long values is dead, but present.
+                with contextlib.suppress(psycopg.Error):
+                    connection.execute(table.build_statement("VACUUM {table}, {copy}"))
     return bool(tables)
 
 
@@ -140,6 +156,9 @@ def _repair_table(connection: Connection, table: Table, is_replicated: bool) -> 
             connection.execute(table.build_statement("LOCK {table} IN EXCLUSIVE MODE"))
             create_copy(connection, table)
             return
+        connection.execute(table.build_statement("DROP TRIGGER copy_row ON {table}"))
+        for source in map(table.build_statement, ("{table}", "{copy}")):
+            connection.execute(table.build_statement(_DELETE_DUPLICATE_ROWS, source=source))
         connection.execute(table.build_statement(_DELETE_UNREADABLE_ROWS))
         connection.execute(table.build_statement(_DELETE_STALE_ROWS))
         row_count = connection.execute(table.build_statement(_INSERT_LOST_ROWS)).rowcount
