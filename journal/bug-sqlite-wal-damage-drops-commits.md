@@ -12,6 +12,8 @@
 - **Faults of the first version,** which an independent test of the fix found, by a model. It copied the frames of a writer that was killed in
   its fsync, and then no later commit: the last copied commit is now compared again, and each new one must continue the checksum. It also ignored
   the copy if the WAL was all zeros, shorter than its header, or had the header of the previous WAL.
+- **A running server.** The test of the clients' record also zeroed a block of the live WAL. It spanned the newest pages of a table and of its copy, and a
+  checkpoint moved both into the database. The store now runs its own checkpoints, after the comparison, which takes at most a tenth of the writer's time.
 - **Limits.** A WAL that is deleted or empty looks like a clean shutdown or a truncating checkpoint of another program, after which the copy would
   lay old pages over newer ones. A counter of commits in the database could tell them apart, at the cost of a further page in each commit; not built. The commits of an earlier release are copied with the next write of this one.
 - **Cost.** Each write transaction writes its pages twice, and has a second flush.

@@ -1,14 +1,17 @@
 """Damage to the WAL of a killed SQLite store loses no confirmed write."""
 
 import contextlib
+import os
+import re
 import shutil
 import sqlite3
 
 import pytest
 
+from retrycheck.service.storage.blobs import insert_blobs
 from retrycheck.service.storage.migrations import migrate_schema
 from retrycheck.service.storage.transactions import StoreError
-from tests.support.stores import Store
+from tests.support.stores import Store, create_blobs
 
 SUFFIXES = ("", "-wal", "-wal-copy", "-lock")
 BLOCK_BYTES = 4096
@@ -115,6 +118,23 @@ def test_aborted_commit_does_not_end_the_copy(tmp_path, has_empty_transaction):
         run_ids = [store.finish_run([b"report"]) for _ in range(2)]
         path = copy_files(path, tmp_path / "killed" / "store")
     edit_file(path, "-wal", lambda content: flip_bit(content.index(run_ids[1].encode()))(content))
+    assert_has_runs(path, run_ids)
+
+
+@pytest.mark.parametrize("next_event", ["read", "checkpoint", "close"])
+def test_damage_to_the_wal_of_a_running_server_loses_no_run(tmp_path, next_event):
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        run_ids = [store.finish_run([b"report"]) for _ in range(2)]
+        content = (tmp_path / "store-wal").read_bytes()
+        with (tmp_path / "store-wal").open("r+b") as wal:
+            for match in re.finditer(run_ids[1].encode(), content):
+                os.pwrite(wal.fileno(), bytes(BLOCK_BYTES), match.start() - BLOCK_BYTES + 32)
+        if next_event == "read":
+            assert store.read_report(run_ids[1]) == b"report"
+        elif next_event == "checkpoint":
+            store.write(insert_blobs, create_blobs([os.urandom(5 * 2**20)]), True)
+            assert path.stat().st_size > 5 * 2**20
     assert_has_runs(path, run_ids)
 
 

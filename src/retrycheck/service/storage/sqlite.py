@@ -4,9 +4,9 @@ In WAL mode with `synchronous = FULL`, a commit becomes visible only after its f
 is of durable rows.
 
 SQLite up to 3.51.2 can corrupt a file if one connection starts a checkpoint while another commits
-and resets the WAL (https://sqlite.org/wal.html#walresetbug). An automatic checkpoint runs within a
-commit, but after SQLite has released its write lock. A writer therefore holds a lock of our own
-until its commit has returned. Readers never start a checkpoint, except that the last connection
+and resets the WAL (https://sqlite.org/wal.html#walresetbug). A checkpoint follows a
+commit, after SQLite has released its write lock. A writer therefore holds a lock of our own
+until both have returned. Readers never start a checkpoint, except that the last connection
 does when it closes, with the whole file locked.
 """
 
@@ -51,6 +51,8 @@ _LOCK_POLL_SECONDS = 0.001
 _STOPPED_WRITER_SECONDS = 5.0
 # An attempt reads the whole file, and blocks the writers meanwhile.
 _REBUILD_RETRY_SECONDS = 60.0
+_CHECKPOINT_WAL_BYTES = 4 * 2**20
+_WAL_REPAIR_PAUSE_FACTOR = 10
 _PRAGMAS = (
     "journal_mode = WAL",
     "synchronous = FULL",
@@ -140,7 +142,7 @@ class SqliteSession:
         self._path = path
         self._has_copies = has_copies
         self._copied_schema_version: list[Row] = []
-        self._next_rebuild_time = 0.0
+        self._next_rebuild_time = self._next_wal_repair_time = 0.0
         # Since when every attempt has failed, which can span transactions with short timeouts.
         self._blocked_time: float | None = None
         self._is_verified = not should_verify
@@ -182,6 +184,9 @@ class SqliteSession:
 
     def close(self) -> None:
         if self._connection is not None:
+            # The last connection runs a checkpoint.
+            with contextlib.suppress(OSError, sqlite3.DatabaseError):
+                self._repair_wal()
             self._connection.close()
             self._connection = None
 
@@ -203,6 +208,8 @@ class SqliteSession:
             return self._run_compared_statements(connection, mode, function)
         except sqlite3.DatabaseError as error:
             error_name = getattr(error, "sqlite_errorname", "")
+            if error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")) and self._repair_wal():
+                return self._attempt_transaction(mode, function)
             if error_name == "SQLITE_CORRUPT_INDEX":
                 self._rebuild_indexes(connection)
             elif error_name != "SQLITE_CORRUPT" or not self._rebuild_file(connection):
@@ -229,9 +236,31 @@ class SqliteSession:
 
     def _verify_file(self, connection: sqlite3.Connection) -> None:
         """SQLite reads a zeroed cell as a row of NULLs, without an error."""
+        self._repair_wal()
         if self._has_copies and (is_intact(connection, None) or self._rebuild_file(connection)):
             self._repair_values(connection)
         self._is_verified = True
+
+    def _repair_wal(self) -> bool:
+        """Return whether a frame was restored."""
+        is_repaired = False
+        if self._has_copies and is_wal_different(self._path):
+            with lock_writers(self._path):
+                is_repaired = repair_wal(self._path)
+        if self._connection is not None:
+            # The cache can hold a damaged page, also one that another connection has restored.
+            self._connection.execute("PRAGMA shrink_memory")
+        return is_repaired
+
+    def _run_checkpoint(self, connection: sqlite3.Connection) -> None:
+        """SQLite verifies no frame for it, and one block can span a table's page and its copy's."""
+        if (start_time := time.monotonic()) >= self._next_wal_repair_time:
+            repair_wal(self._path)
+            # While a backup reads, no checkpoint completes, and the WAL grows.
+            pause_seconds = _WAL_REPAIR_PAUSE_FACTOR * (time.monotonic() - start_time)
+            self._next_wal_repair_time = time.monotonic() + pause_seconds
+        with contextlib.suppress(sqlite3.OperationalError):
+            connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
 
     def _repair_values(self, connection: sqlite3.Connection) -> None:
         if not list_value_repairs(connection):
@@ -277,8 +306,9 @@ class SqliteSession:
                 if self._has_copies:
                     self._comparator.load_schema()
                 result = function(SqliteTransaction(connection, self._comparator))
-            if mode is Mode.WRITE and self._has_copies:
-                copy_commits(self._path)
+            has_wal_copy = mode is Mode.WRITE and self._has_copies
+            if has_wal_copy and copy_commits(self._path) >= _CHECKPOINT_WAL_BYTES:
+                self._run_checkpoint(connection)
             return result
 
     def _connect(self) -> sqlite3.Connection:
@@ -286,9 +316,7 @@ class SqliteSession:
         was_written = self._has_copies and get_lock_path(self._path).exists()
         if was_written and self._path.stat().st_size < _HEADER_BYTES:
             raise sqlite3.DatabaseError("the file is truncated")
-        if self._has_copies and is_wal_different(self._path):
-            with lock_writers(self._path):
-                repair_wal(self._path)
+        self._repair_wal()
         connection = sqlite3.connect(
             self._path, timeout=0, isolation_level=None, check_same_thread=False
         )
@@ -296,6 +324,8 @@ class SqliteSession:
         connection.text_factory = lambda content: content.decode(errors="replace")
         for pragma in _PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")
+        if self._has_copies:
+            connection.execute("PRAGMA wal_autocheckpoint = 0")
         self._comparator = StatementComparator(connection)
         return connection
 

@@ -24,11 +24,11 @@ _FRAME_PAGE_COUNT = slice(4, 8)
 _LOGGER = logging.getLogger(__name__)
 
 
-def copy_commits(path: Path) -> None:
-    """Append the commits that the copy lacks, and flush it."""
+def copy_commits(path: Path) -> int:
+    """Append the commits that the copy lacks, flush it, and return the bytes that the WAL uses."""
     with _get_wal_path(path).open("rb") as wal, _open_copy(path) as copy:
         if not _is_valid_header(header := wal.read(_HEADER_BYTES)):
-            return
+            return 0
         if copy.read(_HEADER_BYTES) != header:
             copy.truncate(0)
             copy.seek(0)
@@ -42,6 +42,7 @@ def copy_commits(path: Path) -> None:
             copy.writelines(wal.read(frame_bytes) for _ in range(start, end, frame_bytes))
             copy.flush()
             os.fsync(copy.fileno())
+        return end
 
 
 def _find_first_missing_frame(wal: IO[bytes], copy: IO[bytes], header: bytes) -> int:
@@ -78,21 +79,25 @@ def is_wal_different(path: Path) -> bool:
     return False
 
 
-def repair_wal(path: Path) -> None:
-    """Replace each damaged record of the WAL, or empty a copy that differs from a valid one."""
+def repair_wal(path: Path) -> bool:
+    """Replace each damaged record of the WAL, and return whether there was one.
+
+    A copy that differs from a valid frame is emptied, so the next commit writes it again.
+    """
     if not _get_wal_path(path).exists():
         # The last connection has moved all commits into the database.
         os.truncate(_get_copy_path(path), 0)
-        return
+        return False
     with _get_wal_path(path).open("r+b") as wal, _open_copy(path) as copy:
         header = previous = b""
-        is_copy_intact = True
+        is_copy_intact, is_repaired = True, False
         for offset, record, twin in _iter_records(wal, copy):
             if record != twin:
                 if header and _is_valid_frame(record, previous, header):
                     is_copy_intact, twin = False, record
                 elif not header or _is_valid_frame(twin, previous, header):
                     os.pwrite(wal.fileno(), twin, offset)
+                    is_repaired = True
                     _LOGGER.error("%s was damaged, and is restored from its copy", wal.name)
                 elif is_copy_intact:
                     raise sqlite3.DatabaseError("a frame of its WAL is damaged in both copies")
@@ -102,6 +107,7 @@ def repair_wal(path: Path) -> None:
         os.fsync(wal.fileno())
         if not is_copy_intact:
             copy.truncate(0)
+        return is_repaired
 
 
 def _iter_records(wal: IO[bytes], copy: IO[bytes]) -> Iterator[tuple[int, bytes, bytes]]:
