@@ -51,7 +51,6 @@ _LOCK_POLL_SECONDS = 0.001
 _STOPPED_WRITER_SECONDS = 5.0
 # An attempt reads the whole file, and blocks the writers meanwhile.
 _REBUILD_RETRY_SECONDS = 60.0
-_CHECKPOINT_WAL_BYTES = 4 * 2**20
 _WAL_REPAIR_PAUSE_FACTOR = 10
 _PRAGMAS = (
     "journal_mode = WAL",
@@ -306,8 +305,7 @@ class SqliteSession:
                 if self._has_copies:
                     self._comparator.load_schema()
                 result = function(SqliteTransaction(connection, self._comparator))
-            has_wal_copy = mode is Mode.WRITE and self._has_copies
-            if has_wal_copy and copy_commits(self._path) >= _CHECKPOINT_WAL_BYTES:
+            if mode is Mode.WRITE and self._has_copies and copy_commits(self._path):
                 self._run_checkpoint(connection)
             return result
 

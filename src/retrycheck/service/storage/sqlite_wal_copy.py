@@ -21,14 +21,16 @@ _FRAME_HEADER_BYTES = 24
 _FRAME_SALTS = slice(8, 16)
 # This is 0 unless the frame ends a commit.
 _FRAME_PAGE_COUNT = slice(4, 8)
+# The first is the default of SQLite. The second replaces it if that frame is damaged.
+_CHECKPOINT_FRAME_INDEXES = (1000, 1100)
 _LOGGER = logging.getLogger(__name__)
 
 
-def copy_commits(path: Path) -> int:
-    """Append the commits that the copy lacks, flush it, and return the bytes that the WAL uses."""
+def copy_commits(path: Path) -> bool:
+    """Append the commits that the copy lacks, flush it, and return whether a checkpoint is due."""
     with _get_wal_path(path).open("rb") as wal, _open_copy(path) as copy:
         if not _is_valid_header(header := wal.read(_HEADER_BYTES)):
-            return 0
+            return False
         if copy.read(_HEADER_BYTES) != header:
             copy.truncate(0)
             copy.seek(0)
@@ -36,13 +38,15 @@ def copy_commits(path: Path) -> int:
         copy.flush()
         frame_bytes = _get_frame_bytes(header)
         start = _find_first_missing_frame(wal, copy, header)
-        if start < (end := _find_last_commit_end(wal, header, start)):
+        if start < (end := _find_last_commit_end(wal, copy, header, start)):
             wal.seek(start)
             copy.truncate(copy.seek(start))
             copy.writelines(wal.read(frame_bytes) for _ in range(start, end, frame_bytes))
             copy.flush()
             os.fsync(copy.fileno())
-        return end
+        offsets = (_HEADER_BYTES + index * frame_bytes for index in _CHECKPOINT_FRAME_INDEXES)
+        salts = [_read_frame_header(wal, offset)[_FRAME_SALTS] for offset in offsets]
+        return header[_HEADER_SALTS] in salts
 
 
 def _find_first_missing_frame(wal: IO[bytes], copy: IO[bytes], header: bytes) -> int:
@@ -53,16 +57,18 @@ def _find_first_missing_frame(wal: IO[bytes], copy: IO[bytes], header: bytes) ->
         twin = _read_frame_header(copy, offset)
         if offset != offsets[-1] and any(twin[_FRAME_PAGE_COUNT]):
             break
-        if twin != _read_frame_header(wal, offset) and _has_valid_frame(wal, header, offset):
+        if twin != _read_frame_header(wal, offset) and _has_valid_frame(wal, wal, header, offset):
             missing_offset = offset
     return missing_offset
 
 
-def _find_last_commit_end(wal: IO[bytes], header: bytes, start: int) -> int:
+def _find_last_commit_end(wal: IO[bytes], copy: IO[bytes], header: bytes, start: int) -> int:
     """The frames of an aborted commit can follow it, but do not continue its checksum."""
     end = offset = start
     while (frame_header := _read_frame_header(wal, offset))[_FRAME_SALTS] == header[_HEADER_SALTS]:
-        if offset == end and not _has_valid_frame(wal, header, offset):
+        # The WAL's version of a copied frame may be damaged.
+        predecessors = copy if offset == start else wal
+        if offset == end and not _has_valid_frame(wal, predecessors, header, offset):
             break
         offset += _get_frame_bytes(header)
         end = offset if any(frame_header[_FRAME_PAGE_COUNT]) else end
@@ -141,9 +147,10 @@ def _read_frame_header(file: IO[bytes], offset: int) -> bytes:
     return os.pread(file.fileno(), _FRAME_HEADER_BYTES, offset)
 
 
-def _has_valid_frame(wal: IO[bytes], header: bytes, offset: int) -> bool:
+def _has_valid_frame(wal: IO[bytes], predecessors: IO[bytes], header: bytes, offset: int) -> bool:
     frame_bytes = _get_frame_bytes(header)
-    previous = header if offset == _HEADER_BYTES else _read_frame_header(wal, offset - frame_bytes)
+    is_first = offset == _HEADER_BYTES
+    previous = header if is_first else _read_frame_header(predecessors, offset - frame_bytes)
     return _is_valid_frame(os.pread(wal.fileno(), frame_bytes, offset), previous, header)
 
 
