@@ -56,6 +56,7 @@ class DataFlow:
         self._dependencies, self._transactions = analysis.work_dependencies, analysis.transactions
         self._values: dict[str, list[Expression]] = defaultdict(list)
         self._definitions: dict[str, list[int]] = defaultdict(list)
+        self._uses: dict[Expression, tuple[Use, ...]] = {}
         self._sources: dict[Expression, tuple[frozenset[str], bool]] = {}
         for step in self.steps:
             for name, value in step.bindings if isinstance(step, Let) else ():
@@ -123,12 +124,17 @@ class DataFlow:
                     pending += self._values.get(node.name, ())
 
     def collect_uses(self, expressions: Iterable[Expression]) -> set[Use]:
-        return {
-            Use(index, node.member if isinstance(node, BindingMember) else EXISTENCE)
-            for node in self.iter_nodes(expressions)
-            if isinstance(node, BindingMember | Exists)
-            for index in self._definitions[node.binding]
-        }
+        return set[Use]().union(*map(self._get_uses, expressions))
+
+    def _get_uses(self, expression: Expression) -> tuple[Use, ...]:
+        if (uses := self._uses.get(expression)) is None:
+            uses = self._uses[expression] = tuple(
+                Use(index, node.member if isinstance(node, BindingMember) else EXISTENCE)
+                for node in self.iter_nodes([expression])
+                if isinstance(node, BindingMember | Exists)
+                for index in self._definitions[node.binding]
+            )
+        return uses
 
     def collect_fields(self, expressions: Iterable[Expression]) -> set[str]:
         return {node.name for node in self.iter_nodes(expressions) if isinstance(node, InputField)}

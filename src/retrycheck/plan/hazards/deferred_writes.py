@@ -6,13 +6,15 @@ them. See "Deferred writes" in docs/dependencies.md.
 
 import functools
 import itertools
+import sys
 from collections.abc import Iterator, Mapping
 
-from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.expressions import BindingMember, Constant, InputField
 from retrycheck.model.steps import (
     Call,
     Fail,
     Publish,
+    Read,
     Step,
     Write,
     get_expressions,
@@ -34,6 +36,7 @@ from retrycheck.plan.hazards.missed_writes import find_conditional_steps
 from retrycheck.plan.hazards.preconditions import OTHER_VALUE, Condition, Subject, get_written_value
 from retrycheck.plan.hazards.status_conflicts import admits_status
 from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.schema.requirements import get_service_name
 
 # Among the targets whose work is undone, it stands for a step with `compensates`.
@@ -139,6 +142,7 @@ class _Race:
         return any(
             write.cell.column
             and get_written_value(write) is None
+            and not self._keeps_test
             and any(type(each) is Cell and is_same_cell(write.cell, each) for each in cells)
             for write in self._source.list_own_writes(self._handoff)
         ) or any(
@@ -146,6 +150,29 @@ class _Race:
             and len(self._cell.key) < len(write.cell.key)
             and is_same_cell(write.cell._replace(column=self._cell.column), self._cell)
             for write in self._source.list_own_writes(self._handoff)
+        )
+
+    @functools.cached_property
+    def _keeps_test(self) -> bool:
+        """Whether the first stage moves the cell further past the threshold that it tests."""
+        analysis, writes = self._first.analysis, self._source.chains.list_writes(self._first.name)
+        signs = {each.sign for each in writes if each.cell == self._cell}
+        members = [
+            BindingMember(step.binding, self._cell.column)
+            for step in analysis.flow.steps
+            if isinstance(step, Read) and step.binding
+            if analysis.create_cell(step, self._cell.column) == self._cell
+        ]
+        return (
+            bool(members)
+            and signs
+            == {
+                sign
+                for sign, value in (("-", -sys.maxsize), ("+", sys.maxsize))
+                if self._handoff.index
+                in collect_reached_steps(analysis.flow, dict.fromkeys(members, value))
+            }
+            and len(signs) == 1
         )
 
     @functools.cached_property
@@ -325,13 +352,25 @@ class _Race:
                     "without a test for that. Test it again in the `where` of that write, and do "
                     "all other work only if it matched."
                 )
-            if is_relied_on and (work := self._find_untested_work(later, is_second_input=False)):
+            if (
+                is_relied_on
+                and self._can_compete(change, later)
+                and (work := self._find_untested_work(later, is_second_input=False))
+            ):
                 return (
                     f"and {change.stage.name} can change that before {later.stage.name} tests it "
                     f"again, when the work on {work} is done all the same. Claim it with a "
                     "conditional write, and do that work only if it matched."
                 )
         return None
+
+    def _can_compete(self, change: StageWrite, later: StageWrite) -> bool:
+        """Tell whether both writes accept one value, so that `change` can make `later` miss."""
+        condition = later.stage.get_condition(later.step)
+        return condition.admits_value(later.write.cell, OTHER_VALUE) or any(
+            admits_status(change.stage, change.step, change.write.cell, value)
+            for value in condition.iter_literals(later.write.cell)
+        )
 
     def _describe_lost_update(self, later: StageWrite) -> str | None:
         write, condition = later.write, later.stage.get_condition(later.step)

@@ -1,8 +1,8 @@
 """Work beside a conditional write that two inputs compete for, and whose result no step tests."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
-from retrycheck.model.expressions import Binding, Expired, iter_nodes
+from retrycheck.model.expressions import Binding, Constant, Expired, iter_nodes
 from retrycheck.model.steps import (
     Call,
     Delete,
@@ -46,12 +46,16 @@ def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> I
             claims += (
                 (call, claim)
                 for claim in _iter_untested_claims(chains, call.target, is_result_used)
-                if claim.is_increment
+                if claim.is_increment or _list_owner_columns(claim)
             )
     for entry, claim in claims:
         stage = chains.get_first_stage(name)
         for work in (each for each in steps if _is_separate_work(chains, stage, entry, each)):
-            if claim.is_increment or _needs_transition(chains, profile, claim, work):
+            if claim.is_increment or (
+                _needs_transition(chains, profile, claim, work)
+                if entry is claim.step
+                else _follows_callee_claim(chains, stage, entry, claim, work)
+            ):
                 target = get_step_target(work)
                 remedy = (
                     "Make the update first, and do that work only if it matched, or give the call "
@@ -118,13 +122,29 @@ def _find_rival(chains: Chains, profile: ServiceProfile, claim: StageWrite) -> s
     return None
 
 
+def _follows_callee_claim(
+    chains: Chains, stage: Stage, call: Step, claim: StageWrite, work: Step
+) -> bool:
+    """Tell whether `work` follows `call`, and differs between the rivals in `claim`."""
+    writes = (w for w in stage.preconditions.get_writes(call) if can_overlap(w.cell, claim.cell))
+    row_fields = stage.collect_origins(part for w in writes for part in w.cell.key if part)
+    key = get_deduplication_key(chains.relations, work)
+    return work.index > call.index and not (key and stage.collect_origins(key) <= row_fields)
+
+
+def _list_owner_columns(claim: StageWrite) -> list[str]:
+    """Return the columns in which `claim` stores something of its input."""
+    values = get_assignments(claim.step)
+    return [c for c, value in values.items() if claim.stage.analysis.flow.collect_fields([value])]
+
+
 def _needs_transition(
     chains: Chains, profile: ServiceProfile, claim: StageWrite, work: Step
 ) -> bool:
     """Tell whether `work` can be meant only for the input whose `claim` has changed the status."""
     stage, update = claim.stage, claim.step
     flow = stage.analysis.flow
-    has_owner = bool(flow.collect_fields(get_assignments(update).values()))
+    has_owner = bool(_list_owner_columns(claim))
     if isinstance(work, Call) and work.index < update.index:
         return not _has_only_shared_values(stage, work)
     if not _can_await(flow, work, update):
@@ -257,7 +277,10 @@ def _iter_untested_claims(
             and (claim.is_increment or not operation.poll)
             and _is_shared(claim)
             and _excludes_next_input(claim)
-            and (not _is_tested(claim) or (not is_result_used and _only_returns_miss(claim)))
+            and (
+                not _is_tested(claim, _collect_common_columns(claim))
+                or (not is_result_used and _only_returns_miss(claim))
+            )
         ):
             yield claim
 
@@ -285,15 +308,23 @@ def _excludes_next_input(claim: StageWrite) -> bool:
     return claim.is_increment or not condition.admits_value(write.cell, claim.value or OTHER_VALUE)
 
 
-def _is_tested(claim: StageWrite) -> bool:
+def _collect_common_columns(claim: StageWrite) -> set[str]:
+    """Return the columns in which each input that competes in `claim` stores the same literal."""
+    writes = claim.stage.preconditions.get_writes(claim.step)
+    return {write.cell.column for write in writes if isinstance(write.value, Constant)}
+
+
+def _is_tested(claim: StageWrite, common_columns: Container[str] = ()) -> bool:
     """Tell whether the result of a statement on the row of `claim` decides anything.
 
-    The existence of the row does not imply that a `where` matches.
+    The existence of the row does not imply that a `where` matches, and a later read of
+    `common_columns` does not tell which input has stored them.
     """
     flow = claim.stage.analysis.flow
     nodes = set(flow.iter_nodes(each for step in flow.steps for each in get_expressions(step)))
     uses = flow.collect_uses(step.condition for step in flow.steps if isinstance(step, If))
     uses = {use for use in uses if use.member != EXISTENCE or not claim.step.where}
+    uses = {u for u in uses if u.step_index < claim.step.index or u.member not in common_columns}
     return any(
         Binding(step.binding or "") in nodes or any(use.step_index == step.index for use in uses)
         for step in flow.steps

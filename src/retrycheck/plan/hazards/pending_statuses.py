@@ -24,7 +24,7 @@ def iter_pending_statuses(chains: Chains, profile: ServiceProfile, name: str) ->
     tables = {t for t in footprint.written_tables if sends and len(list_writers(profile, t)) > 1}
     for pending in chains.list_writes(name) if tables else ():
         stage, step, _, cell = pending
-        if step.table not in tables or not cell.column or not (status := pending.value):
+        if step.table not in tables or not cell.column or pending.write.value is None:
             continue
         earlier = [send for send in sends if _is_recorded_later(send, pending)]
         for reply in _list_later_statuses(chains, profile, pending) if earlier else ():
@@ -34,10 +34,10 @@ def iter_pending_statuses(chains: Chains, profile: ServiceProfile, name: str) ->
                 ):
                     rival = reply.stage.name
                     reason = (
-                        f"It stores {status.value} in {cell.table}.{cell.column} after it has sent "
-                        f"to {get_step_target(send)}. If {rival} handles the answer first, its "
-                        "status is overwritten. Store the status before the send, or admit only "
-                        "the earlier statuses in the `where` of that write."
+                        f"It sets {cell.table}.{cell.column} after it has sent to "
+                        f"{get_step_target(send)}. If {rival} handles the answer first, its write "
+                        "is overwritten. Set the column before the send, or admit only the "
+                        "earlier values in the `where` of that write."
                     )
                     section = CriticalSection(stage.analysis, send, cell, step)
                     yield check_section(chains.relations, section, rival, [reply.write], reason)
@@ -68,9 +68,12 @@ def _list_later_statuses(
         for write in chains.list_writes(name)
         if can_overlap(write.cell, pending.cell)
     ]
-    is_status = type_.kind in ("list", "bool") or isinstance(pending.step, Update)
-    if not is_status or any(map(_is_attribute_edit, writes)):
+    if any(map(_is_attribute_edit, writes)):
         return []
+    increments = [each for each in writes if each.sign and each.stage.name != pending.stage.name]
+    is_status = type_.kind in ("list", "bool") or isinstance(pending.step, Update)
+    if increments or not (is_status and pending.value):
+        return increments
     return [
         write
         for write in writes
@@ -85,7 +88,7 @@ def _is_attribute_edit(write: StageWrite) -> bool:
     analysis, values = write.stage.analysis, get_assignments(write.step)
     fields = analysis.flow.collect_fields(values.values())
     return bool(analysis.collect_cells([values[write.cell.column]])) or (
-        not write.value and len(fields) > 1 and not analysis.operation.topic
+        not (write.value or write.sign) and len(fields) > 1 and not analysis.operation.topic
     )
 
 
@@ -124,7 +127,7 @@ def _can_overwrite(send: Call | Publish, pending: StageWrite, reply: StageWrite)
 def _can_answer(
     chains: Chains, send: Call | Publish, pending: StageWrite, reply: StageWrite
 ) -> bool:
-    """Any input can answer a send that leaves the model, if that send names the row."""
+    """Any status can answer a send that leaves the model, if that send names the row."""
     stage, relations, rival = pending.stage, chains.relations, reply.stage.name
     if not is_send(send):
         is_leaving = is_irreversible(relations, stage, send)
@@ -135,4 +138,6 @@ def _can_answer(
             return True
         is_leaving = isinstance(send, Publish) and send.topic not in relations.subscribing_services
     row_fields = stage.collect_origins(pending.step.key)
-    return is_leaving and row_fields <= stage.collect_origins(get_expressions(send))
+    return (
+        is_leaving and not reply.sign and row_fields <= stage.collect_origins(get_expressions(send))
+    )

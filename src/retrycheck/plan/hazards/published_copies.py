@@ -16,7 +16,7 @@ from retrycheck.model.expressions import (
     InputField,
     RowColumn,
 )
-from retrycheck.model.steps import Call, Publish, Read, Step, Write
+from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Write, get_step_target
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.hazards.attempts import is_broadcast
 from retrycheck.plan.hazards.cell_accesses import Cell, Key, can_overlap, can_share_row
@@ -25,6 +25,7 @@ from retrycheck.plan.hazards.delivery_order import check_delivery_order
 from retrycheck.plan.hazards.effects import admits_claims
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
+from retrycheck.plan.hazards.overtaken_messages import check_early_inputs
 from retrycheck.plan.hazards.projections import iter_sent_cells
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.hazards.version_guards import list_guards
@@ -62,9 +63,53 @@ def iter_reordered_copies(chains: Chains, profile: ServiceProfile, name: str) ->
             yield from _iter_reordered_literals(chains, profile, copy)
         for source in sources:
             hazard = Hazard(name, "repeats_test", target, _describe_copy(copy, source))
+            if copy.stage.is_deferred:  # No fact orders the rows of a poller.
+                yield hazard
             for subscriber, key in ((operation, copy.cell.key), *source.relays):
                 yield check_delivery_order(chains.relations, subscriber, key, hazard)
+    yield from _iter_counted_deltas(chains, profile, name, operation.topic)
     yield from _iter_relay_versions(chains, chains.get_first_stage(name), operation.topic)
+
+
+def _iter_counted_deltas(
+    chains: Chains, profile: ServiceProfile, name: str, topic: str
+) -> Iterator[Hazard]:
+    """Find a stored total of a source, whose increments also arrive on another topic."""
+    for copy in chains.list_writes(name):
+        value = copy.write.value
+        if not isinstance(value, InputField) or copy.step.bookkeeping or None in copy.cell.key:
+            continue
+        for peer in list_writers(profile, copy.cell.table):
+            other_topic = profile.service.operations[peer].topic or topic
+            if other_topic != topic and any(
+                delta.write.kind == "increment"
+                and can_overlap(delta.cell, copy.cell)
+                and not any(c.column and c.table == copy.cell.table for c in delta.write.tested)
+                and _has_common_source(chains, topic, value.name, other_topic)
+                for delta in chains.list_writes(peer)
+            ):
+                reason = (
+                    f"It stores a total in {copy.cell.table}.{copy.cell.column}, and {peer} can "
+                    "then add a change which that total includes. Send the total with a version on "
+                    "both topics, and ignore an older one."
+                )
+                yield Hazard(name, "repeats_test", copy.step.table, reason)
+
+
+def _has_common_source(chains: Chains, topic: str, field: str, delta_topic: str) -> bool:
+    """Tell whether `field` of `topic` has a column that a publisher of `delta_topic` increments."""
+    channels = [Channel(each, is_topic=True) for each in (topic, delta_topic)]
+    services, others = (chains.relations.sending_services.get(each, ()) for each in channels)
+    for profile in (chains.relations.profiles[s] for s in sorted(services) if s in others):
+        writes = (w for name in profile.senders[channels[1]] for w in chains.list_writes(name))
+        totals = [write.cell for write in writes if write.sign]
+        for name in profile.senders[channels[0]] if totals else ():
+            analysis = chains.get_first_stage(name).analysis
+            for publish in profile.footprints[name].sends[channels[0]]:
+                cells = iter_sent_cells(analysis, publish, publish.values[field])
+                if any(can_overlap(cell, total) for _, cell in cells for total in totals):
+                    return True
+    return False
 
 
 def _iter_relay_versions(chains: Chains, relay: Stage, topic: str) -> Iterator[Hazard]:
@@ -107,19 +152,18 @@ def _describe_copy(copy: StageWrite, source: _Source) -> str:
 
 
 def _iter_copies(chains: Chains, name: str) -> Iterator[tuple[str, StageWrite]]:
-    """Yield the copies that `name` or a direct callee stores, each with the target of its step."""
+    """Yield the copies that `name`, a direct callee or a job stores, with their targets."""
     yield from ((w.step.table, w) for w in chains.list_writes(name) if _is_copy(chains, name, w))
     first = chains.get_first_stage(name)
-    for call in first.analysis.flow.steps:
-        if (
-            isinstance(call, Call)
-            and call.calls_operation
-            and not call.bookkeeping
-            and not _has_column_guard(first, call)
-        ):
-            for stage in chains.list_stages(first, [call], frozenset(), True):
-                writes = stage.iter_writes()
-                yield from ((call.target, w) for w in writes if _is_copy(chains, name, w))
+    operations = chains.relations.profiles[get_service_name(name)].service.operations.values()
+    polled_tables = {each.poll.table for each in operations if each.poll}
+    for step in first.analysis.flow.steps:
+        is_call = isinstance(step, Call) and step.calls_operation and not step.bookkeeping
+        is_job = isinstance(step, Insert) and step.table in polled_tables
+        if (is_call or is_job) and not _has_column_guard(first, step):
+            for stage in chains.list_stages(first, [step], frozenset(), True):
+                writes = () if stage.is_optional else stage.iter_writes()
+                yield from ((get_step_target(step), w) for w in writes if _is_copy(chains, name, w))
 
 
 def _is_copy(chains: Chains, name: str, write: StageWrite) -> bool:
@@ -130,7 +174,7 @@ def _is_copy(chains: Chains, name: str, write: StageWrite) -> bool:
         write.write.value is not None
         and not write.step.bookkeeping
         and None not in write.cell.key
-        and can_share_row(identity, write.cell, write.cell)
+        and (write.value is not None or can_share_row(identity, write.cell, write.cell))
         and all(
             each == write.stage.name or owner.footprints[each].input_channel.is_topic
             for each in list_writers(owner, write.step.table)
@@ -141,7 +185,9 @@ def _is_copy(chains: Chains, name: str, write: StageWrite) -> bool:
 
 def _admits_older_value(copy: StageWrite) -> bool:
     """Tell whether `copy` tests no column, or only that columns differ from its input."""
-    tested = {cell for cell in copy.write.tested if cell.column}
+    poll = copy.stage.analysis.operation.poll
+    job_table = poll and copy.stage.qualify_table(poll.table)
+    tested = {cell for cell in copy.write.tested if cell.column and cell.table != job_table}
     if not tested or not tested <= copy.write.compared:
         return not tested
     flow, step = copy.stage.analysis.flow, copy.step
@@ -215,24 +261,32 @@ def _iter_reordered_literals(
     )
     for rival in rivals:
         for first, second in product(*(_iter_literal_sources(chains, w) for w in (copy, rival))):
-            if can_overlap(first.cell, second.cell) and all(
-                value and source.stage.get_condition(source.write).admits_value(source.cell, value)
-                for source, value in ((first, rival.value), (second, copy.value))
-            ):
-                yield Hazard(name, "repeats_test", copy.step.table, _describe_copy(copy, first))
+            if can_overlap(first[0].cell, second[0].cell) and first[1] != second[1]:
+                orders = [
+                    source.stage.get_condition(source.write).admits_value(source.cell, value)
+                    for (source, _), (_, value) in ((first, second), (second, first))
+                ]
+                reason = _describe_copy(copy, first[0])
+                hazard = Hazard(name, "repeats_test", copy.step.table, reason)
+                if all(orders):
+                    yield hazard
+                elif any(orders):
+                    later = name if orders[0] else rival.stage.name
+                    yield check_early_inputs(chains.relations, later, hazard)
 
 
-def _iter_literal_sources(chains: Chains, copy: StageWrite) -> Iterator[_Source]:
-    """Yield each write of a publisher that stores the literal of `copy` under the same key."""
+def _iter_literal_sources(chains: Chains, copy: StageWrite) -> Iterator[tuple[_Source, Constant]]:
+    """Yield each write of a publisher that stores a literal under the key of `copy`."""
     topic = copy.stage.analysis.operation.topic or ""
     for stage, publish, key in _list_publishes(chains, topic, copy.cell.key):
         for write in chains.list_writes(stage.name):
             if (
                 write.cell.column
-                and (write.value, {*write.cell.key}) == (copy.value, {*key})
+                and write.value
+                and {*write.cell.key} == {*key}
                 and stage.analysis.flow.can_both_run(write.step, publish)
             ):
-                yield _Source(stage, publish, write.step, write.cell)
+                yield _Source(stage, publish, write.step, write.cell), write.value
 
 
 def _can_repeat(chains: Chains, source: _Source) -> bool:

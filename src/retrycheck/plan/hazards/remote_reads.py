@@ -41,6 +41,7 @@ from retrycheck.plan.hazards.cell_accesses import (
     order_write,
 )
 from retrycheck.plan.hazards.chains import Chains
+from retrycheck.plan.hazards.consumed_values import iter_drawn_numbers, iter_late_resets
 from retrycheck.plan.hazards.crossed_copies import iter_crossed_copies
 from retrycheck.plan.hazards.crossed_settings import iter_crossed_settings
 from retrycheck.plan.hazards.deferred_writes import iter_deferred_writes
@@ -57,7 +58,7 @@ from retrycheck.plan.hazards.missed_writes import (
     iter_miss_work,
     iter_replacements,
 )
-from retrycheck.plan.hazards.outdated_replies import iter_outdated_replies
+from retrycheck.plan.hazards.outdated_replies import iter_late_releases, iter_outdated_replies
 from retrycheck.plan.hazards.pending_statuses import iter_pending_statuses
 from retrycheck.plan.hazards.preconditions import Preconditions
 from retrycheck.plan.hazards.projections import (
@@ -73,10 +74,13 @@ from retrycheck.plan.hazards.reversed_amounts import iter_reversed_amounts
 from retrycheck.plan.hazards.shared_arguments import iter_shared_arguments
 from retrycheck.plan.hazards.shared_flags import iter_shared_flags
 from retrycheck.plan.hazards.skews import iter_missed_inserts, iter_read_skews
+from retrycheck.plan.hazards.split_handlers import iter_split_handlers
 from retrycheck.plan.hazards.stored_values import can_store_read, iter_stored_values
 from retrycheck.plan.hazards.unclaimed_calls import iter_unclaimed_calls
 from retrycheck.plan.hazards.unjudged_reads import ReadBack, iter_read_backs, iter_unjudged_reads
+from retrycheck.plan.hazards.unrecorded_work import iter_unrecorded_work
 from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.hazards.version_checks import find_version_check
 from retrycheck.plan.index import Relations
 from retrycheck.plan.locks import describe_lock
 from retrycheck.schema.requirements import get_service_name
@@ -95,6 +99,11 @@ _ANALYSES = (
     iter_pending_statuses,
     iter_crossed_settings,
     iter_reversed_amounts,
+    iter_drawn_numbers,
+    iter_late_resets,
+    iter_split_handlers,
+    iter_late_releases,
+    iter_unrecorded_work,
 )
 
 
@@ -303,6 +312,9 @@ class RemoteReads:
         """An input that changes the source and also writes the copy is seen by the other checks."""
         operation, (reader, cell, work, write) = analysis.operation, projection
         dependent = _DependentWrite(reader, cell, True, work, write, False)
+        check = find_version_check(self._chains, analysis, reader, cell.column, work)
+        if check and isinstance(work, Write) and analysis.flow.share_transaction(check, work):
+            return
 
         def list_writes(name: str, written: Cell) -> list[CellWrite]:
             identity = operation.input.identity if name == operation.name else None

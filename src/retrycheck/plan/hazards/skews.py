@@ -22,11 +22,12 @@ from retrycheck.model.steps import (
 )
 from retrycheck.plan.data_flows import EXISTENCE, DataFlow, Use, is_marked_as_work
 from retrycheck.plan.hazards.cell_accesses import Cell, CellWrite, can_overlap
-from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
+from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite, is_handoff
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.hazards.missed_writes import find_conditional_steps, is_serializable
 from retrycheck.plan.hazards.values import Hazard
+from retrycheck.plan.hazards.version_checks import find_version_check
 from retrycheck.plan.locks import describe_lock
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
@@ -46,6 +47,9 @@ def iter_read_skews(chains: Chains, profile: ServiceProfile, name: str) -> Itera
             continue
         for cell, other in product(*map(analysis.list_cells, uses)):
             for change, locked in _iter_moves(chains, cell, other, is_sum):
+                check = find_version_check(chains, analysis, first, cell.column, work)
+                if check and (second.index < check.index or flow.share_transaction(check, second)):
+                    continue
                 # A key that comes from a row is taken to belong to the lock that both hold.
                 held = {lock[:2] for lock in analysis.collect_locks(first, second)}
                 if None in (*cell.key, *other.key) and any(e[:2] in held for e in locked.locks):
@@ -129,7 +133,8 @@ def iter_missed_inserts(chains: Chains, profile: ServiceProfile, name: str) -> I
             for rival in list_writers(profile, insert.table)
             if rival != name and insert.table in profile.footprints[rival].valued_tables
         ]
-        if insert.bookkeeping or table.initial == "present" or not rivals:
+        finishers = _collect_finishers(profile, insert.table) - {name}
+        if insert.bookkeeping or table.initial == "present" or not (rivals or finishers):
             continue
         stage = chains.get_first_stage(name)
         flow = stage.analysis.flow
@@ -137,10 +142,61 @@ def iter_missed_inserts(chains: Chains, profile: ServiceProfile, name: str) -> I
         for use in sorted(stored | flow.collect_uses(flow.list_conditions(insert))):
             read = flow.steps[use.step_index]
             if isinstance(read, Read) and read.table != insert.table:
-                for cell, rival in product(stage.analysis.list_cells(use), rivals):
+                for cell in stage.analysis.list_cells(use):
                     section = CriticalSection(stage.analysis, read, cell, insert)
                     is_stored = use in stored and cell.column == use.member
-                    yield from _check_insert(chains, stage, section, rival, is_stored)
+                    for rival in rivals:
+                        yield from _check_insert(chains, stage, section, rival, is_stored)
+                    yield from _check_finishers(chains, profile, stage, section, finishers)
+
+
+def _collect_finishers(profile: ServiceProfile, table: str) -> frozenset[str]:
+    """Return the subscribers and pollers that sum up or delete the rows of `table`."""
+    return frozenset(
+        name
+        for name, footprint in profile.footprints.items()
+        if table in footprint.accessed_tables and not footprint.is_request
+        if any(
+            isinstance(step, PrefixRead | Delete) and step.table == table and not step.bookkeeping
+            for step in footprint.steps
+        )
+    )
+
+
+def _check_finishers(
+    chains: Chains,
+    profile: ServiceProfile,
+    stage: Stage,
+    section: CriticalSection,
+    finishers: frozenset[str],
+) -> Iterator[Hazard]:
+    """Find a change that stops further inserts, and leads to one of `finishers`."""
+    _, _, cell, insert = section
+    for rival in list_writers(profile, cell.table) if finishers else ():
+        for change in chains.list_writes(rival) if rival != stage.name else ():
+            if not can_overlap(change.cell, cell) or not _changes_decision(stage, section, change):
+                continue
+            flow = change.stage.analysis.flow
+            steps = [s for s in filter(is_handoff, flow.steps) if flow.can_both_run(s, change.step)]
+            paths = (chains.return_paths.collect_operations(rival, each) for each in finishers)
+            later = chains.list_stages(change.stage, steps, finishers.union(*paths), False)
+            names = sorted(s.name for s in later if s.name in finishers and not s.is_optional)
+            test = _find_last_test(section, change, False)
+            if names and not _is_read_again(section) and not _holds_row(test, insert, change.write):
+                reason = (
+                    f"It inserts into {get_step_target(insert)} according to what it has read of "
+                    f"{cell.table}. In between, {rival} can change that, and {names[0]} then "
+                    "misses the new row. Read with `for_update`, in the transaction of the insert."
+                )
+                last = section._replace(reader=test)
+                yield check_section(chains.relations, last, rival, [change.write], reason)
+
+
+def _holds_row(test: Step, insert: Step, change: CellWrite) -> bool:
+    """Tell whether `test` keeps a row lock of `change` until `insert` is committed."""
+    return (isinstance(test, Write) or test.index > insert.index) and any(
+        lock.description == describe_lock(test) for lock in change.locks
+    )
 
 
 def _iter_row_sources(flow: DataFlow, insert: Insert) -> Iterator[Expression]:
@@ -179,11 +235,7 @@ def _check_insert(
             is_serial = any(is_serializable(s, test, insert) for s in analysis.flow.steps) and any(
                 is_serializable(step, change.step, miss.step) for step in flow.steps
             )
-            # Such a test holds its row lock until the insert is committed.
-            is_claimed = (isinstance(test, Write) or test.index > insert.index) and any(
-                lock.description == describe_lock(test) for lock in write.locks
-            )
-            if is_serial or is_claimed:
+            if is_serial or _holds_row(test, insert, write):
                 continue
             reason = (
                 f"It inserts into {row.table} according to what it has read of {cell.table}. "

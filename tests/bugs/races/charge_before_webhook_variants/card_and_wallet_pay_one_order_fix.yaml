@@ -1,0 +1,33 @@
+# The correct twin of card_and_wallet_pay_one_order_bug.yaml.
+# expect shop.pay_card/race_freedom: proven
+externals:
+  cards: {idempotency: by_key}
+  paypal: {idempotency: by_key}
+topics:
+  webhooks: {fields: {order_id: string}, identity: [order_id]}
+services:
+  shop:
+    tables:
+      orders: {key: [order_id], columns: {status: [open, card, wallet, paid]}, initial: present}
+    operations:
+      pay_card:
+        request: {fields: {order_id: string}, identity: [order_id]}
+        steps:
+        - {update: orders, key: input.order_id, where: row.status == open, set: {status: card}}
+        - {read: orders, key: input.order_id, as: order}
+        - {if: order.status == card, then: [{call: cards, key: input.order_id}]}
+      pay_wallet:
+        request: {fields: {order_id: string}, identity: [order_id]}
+        steps:
+        - {update: orders, key: input.order_id, where: row.status == open, set: {status: wallet}}
+        - {read: orders, key: input.order_id, as: order}
+        - {if: order.status == wallet, then: [{call: paypal, key: input.order_id}]}
+      on_paid:
+        subscribe: webhooks
+        steps:
+        - {update: orders, key: input.order_id, set: {status: paid}}
+runtime:
+  operations:
+    shop.pay_card: {routing: round_robin}
+    shop.pay_wallet: {routing: round_robin}
+    shop.on_paid: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}

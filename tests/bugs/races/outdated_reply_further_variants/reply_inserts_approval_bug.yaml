@@ -1,0 +1,40 @@
+# An edit deletes the approval row, and the reply for the old text then inserts it.
+# expect docs.edit/race_freedom: not_proven
+topics:
+  reviews: {fields: {review_id: string, doc_id: string, text: string}, identity: [review_id]}
+  approved: {fields: {review_id: string, doc_id: string, text: string}, identity: [review_id]}
+services:
+  docs:
+    tables:
+      documents: {key: [doc_id], columns: {text: string}, initial: present}
+      approvals: {key: [doc_id], initial: absent}
+      inbox: {key: [review_id], bookkeeping: true, initial: absent}
+      results: {key: [review_id], bookkeeping: true, initial: absent}
+    operations:
+      edit:
+        request: {fields: {review_id: string, doc_id: string, text: string}, identity: [review_id]}
+        steps:
+        - transaction:
+          - {insert: inbox, key: input.review_id, on_conflict: ignore, as: is_new}
+          - {if: not is_new, then: [{return: ok}]}
+          - {update: documents, key: input.doc_id, set: {text: input.text}}
+          - {delete: approvals, key: input.doc_id}
+          - {publish: reviews, outbox: events, values: {review_id: input.review_id, doc_id: input.doc_id, text: input.text}}
+      on_approved:
+        subscribe: approved
+        steps:
+        - transaction:
+          - {insert: results, key: input.review_id, on_conflict: ignore, as: is_new}
+          - {if: not is_new, then: [{return: ok}]}
+          - {insert: approvals, key: input.doc_id, on_conflict: ignore}
+  moderation:
+    operations:
+      review:
+        subscribe: reviews
+        steps:
+        - {publish: approved, values: {review_id: input.review_id, doc_id: input.doc_id, text: input.text}}
+runtime:
+  operations:
+    docs.edit: {routing: round_robin}
+    docs.on_approved: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
+    moderation.review: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}

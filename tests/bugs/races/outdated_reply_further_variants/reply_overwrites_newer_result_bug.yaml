@@ -1,0 +1,38 @@
+# The thumbnail of an older upload arrives last, and replaces that of the newer one.
+# expect media.upload/race_freedom: not_proven
+topics:
+  uploads: {fields: {upload_id: string, user_id: string, file: string}, identity: [upload_id]}
+  rendered: {fields: {upload_id: string, user_id: string, thumbnail: string}, identity: [upload_id]}
+services:
+  media:
+    tables:
+      avatars: {key: [user_id], columns: {upload_id: string, thumbnail: {optional: string}}, initial: present}
+      inbox: {key: [upload_id], bookkeeping: true, initial: absent}
+      results: {key: [upload_id], bookkeeping: true, initial: absent}
+    operations:
+      upload:
+        request: {fields: {upload_id: string, user_id: string, file: string}, identity: [upload_id]}
+        steps:
+        - transaction:
+          - {insert: inbox, key: input.upload_id, on_conflict: ignore, as: is_new}
+          - {if: not is_new, then: [{return: ok}]}
+          - {update: avatars, key: input.user_id, set: {upload_id: input.upload_id, thumbnail: null}}
+          - {publish: uploads, outbox: events, values: {upload_id: input.upload_id, user_id: input.user_id, file: input.file}}
+      on_done:
+        subscribe: rendered
+        steps:
+        - transaction:
+          - {insert: results, key: input.upload_id, on_conflict: ignore, as: is_new}
+          - {if: not is_new, then: [{return: ok}]}
+          - {update: avatars, key: input.user_id, set: {thumbnail: input.thumbnail}}
+  renderer:
+    operations:
+      render:
+        subscribe: uploads
+        steps:
+        - {publish: rendered, values: {upload_id: input.upload_id, user_id: input.user_id, thumbnail: input.file}}
+runtime:
+  operations:
+    media.upload: {routing: round_robin}
+    media.on_done: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
+    renderer.render: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
