@@ -7,3 +7,4 @@
 - **Options.** Counting all work beside a flag made `dirty_flag_fix` and `first_scan_starts_trip_fix` unknown. Counting every upsert beside a delete gave a hazard to 22 generated operations that release a hold.
 - **Test.** `tests/bugs/races/work_beside_ignored_miss` and `tests/bugs/races/ignored_miss_variants`.
 - **Cost.** Three operations of the generated company became unknown. Each moves money for every input and then ignores the miss of its status.
+- **Variants.** A test of the fix, by a model, found six more wrong proofs, which are fixed too: a literal bonus, a read of an unrelated column, an amount in the same row, a debit before the status or after a keyed call, and a conditional upsert.

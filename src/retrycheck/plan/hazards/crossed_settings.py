@@ -35,11 +35,15 @@ def iter_crossed_settings(chains: Chains, profile: ServiceProfile, name: str) ->
 
 
 def _iter_copying_calls(chains: Chains, write: StageWrite) -> Iterator[Call]:
-    """Yield the calls of externals that name the row of `write`, and can have its value."""
+    """Yield the calls of externals that name the row of `write`, and can have its value.
+
+    An amount that the external can refuse is taken for a payment, and not for a setting.
+    """
     stage, step, (cell, _, value, *_), _ = write
     if step.bookkeeping or value is None or None in cell.key:
         return
-    flow = stage.analysis.flow
+    flow, fields = stage.analysis.flow, stage.analysis.operation.input.fields
+    is_amount = isinstance(value, InputField) and fields[value.name].kind == "int"
     for call in flow.steps:
         if isinstance(call, Call) and is_irreversible(chains.relations, stage, call):
             sent = set(map(flow.resolve_value, get_expressions(call)))
@@ -47,6 +51,7 @@ def _iter_copying_calls(chains: Chains, write: StageWrite) -> Iterator[Call]:
                 {part for part in (*cell.key, value) if isinstance(part, InputField)} <= sent
                 and flow.can_both_run(step, call)
                 and not _has_version(write, call)
+                and not (is_amount and len(chains.relations.externals[call.target].outcomes) > 1)
             ):
                 yield call
 
@@ -98,7 +103,15 @@ def _can_differ(write: StageWrite, call: Call, change: StageWrite, other: Call) 
         {name: each.stage.analysis.flow.resolve_value(value) for name, value in step.values.items()}
         for each, step in ((write, call), (change, other))
     )
-    return own.keys() == others.keys() and any(
-        Constant in (type(own[name]), type(others[name])) and own[name] != others[name]
-        for name in own
+    can_repeat = any(
+        can_share_row(each.stage.analysis.operation.input.identity, each.cell, each.cell)
+        for each in (write, change)
+    )
+    return (
+        can_repeat
+        and own.keys() == others.keys()
+        and any(
+            Constant in (type(own[name]), type(others[name])) and own[name] != others[name]
+            for name in own
+        )
     )

@@ -147,7 +147,8 @@ def _needs_transition(
     has_owner = bool(_list_owner_columns(claim))
     if isinstance(work, Call) and work.index < update.index:
         return not _has_only_shared_values(stage, work)
-    if not _can_await(flow, work, update):
+    is_increment = isinstance(work, Write) and is_irreversible(chains.relations, stage, work)
+    if not (is_increment or _can_await(flow, work, update)):
         return False
     if not has_owner and _is_cleared_by_poller(chains, profile, claim):
         return False
@@ -159,8 +160,8 @@ def _needs_transition(
             or bool(_collect_payload(stage, work))
             or not flow.is_guarded(work)
         )
-    if isinstance(work, Write) and is_irreversible(chains.relations, stage, work):
-        return has_owner or not _is_statistic(chains, profile, stage, work)
+    if isinstance(work, Write) and is_increment:
+        return has_owner or not _is_statistic(chains, profile, work)
     return names_row or not isinstance(work, Insert)
 
 
@@ -176,13 +177,13 @@ def _collect_payload(stage: Stage, step: Step) -> frozenset[str]:
     return stage.collect_origins(get_expressions(step)).difference(identity, [GENERATED])
 
 
-def _is_statistic(chains: Chains, profile: ServiceProfile, stage: Stage, step: Write) -> bool:
-    """Tell whether `step` only adds literals to columns that no operation tests or decrements."""
+def _is_statistic(chains: Chains, profile: ServiceProfile, step: Write) -> bool:
+    """Tell whether `step` only adds 1 to columns that no operation tests or decrements."""
     writes = [w for name in list_writers(profile, step.table) for w in chains.list_writes(name)]
     return not profile.service.tables[step.table].invariant and not any(
         own.is_increment
         and (
-            stage.collect_origins([get_assignments(step)[own.cell.column]])
+            getattr(get_assignments(step)[own.cell.column], "right", None) != Constant(1)
             or any(
                 can_overlap(own.cell, other.cell)
                 and (other.sign == "-" or other.has_test(other.cell))
@@ -215,7 +216,9 @@ def _iter_ignored_deletes(
     for claim in (each for each in chains.list_writes(name) if each.step is delete):
         steps = profile.footprints[name].steps if _is_shared(claim) else ()
         for work in (each for each in steps if _needs_delete(chains, claim, each)):
-            if not _is_tested(claim):
+            if not _is_tested(claim) and (
+                isinstance(work, Update) or not _is_cache(profile, delete.table)
+            ):
                 target = get_step_target(work)
                 reason = (
                     f"The delete from {delete.table} misses if another input came first, and the "
@@ -223,6 +226,19 @@ def _iter_ignored_deletes(
                     "matched. If the work does not need that row, mark the delete `bookkeeping`."
                 )
                 yield Hazard(name, "repeats_test", target, reason)
+
+
+def _is_cache(profile: ServiceProfile, table: str) -> bool:
+    """Tell whether an operation that does not find a row of `table` fills it from another read."""
+    for name in list_writers(profile, table):
+        flow = profile.get_data_flow(name)
+        for step in (s for s in flow.steps if isinstance(s, Insert) and s.table == table):
+            tests = (
+                flow.steps[u.step_index] for u in flow.collect_uses(flow.list_conditions(step))
+            )
+            if flow.collect_uses(step.values.values()) and table in map(get_step_target, tests):
+                return True
+    return False
 
 
 def _needs_delete(chains: Chains, claim: StageWrite, work: Step) -> bool:
@@ -266,12 +282,12 @@ def _iter_untested_claims(
 ) -> Iterator[StageWrite]:
     profile = chains.relations.profiles[get_service_name(name)]
     operation, steps = profile.service.operations[name], profile.footprints[name].steps
-    if not any(isinstance(step, Update) and step.where for step in steps):
+    if not any(isinstance(step, Insert | Update) and step.where for step in steps):
         return
     for claim in chains.list_writes(name):
         step = claim.step
         if (
-            isinstance(step, Update)
+            claim.cell.column
             and step.where
             and not (step.bookkeeping or step.required)
             and (claim.is_increment or not operation.poll)
@@ -304,8 +320,8 @@ def _excludes_next_input(claim: StageWrite) -> bool:
     tested, compared = stage.analysis.collect_tests(step)
     if write.cell not in tested - compared:
         return False
-    condition = stage.get_condition(step)
-    return claim.is_increment or not condition.admits_value(write.cell, claim.value or OTHER_VALUE)
+    value = claim.value or OTHER_VALUE
+    return claim.is_increment or not admits_status(stage, step, write.cell, value)
 
 
 def _collect_common_columns(claim: StageWrite) -> set[str]:
@@ -317,13 +333,17 @@ def _collect_common_columns(claim: StageWrite) -> set[str]:
 def _is_tested(claim: StageWrite, common_columns: Container[str] = ()) -> bool:
     """Tell whether the result of a statement on the row of `claim` decides anything.
 
-    The existence of the row does not imply that a `where` matches, and a later read of
-    `common_columns` does not tell which input has stored them.
+    Only a column that the operation assigns, or that the `where` tests, counts. A later read
+    of `common_columns` does not tell which input has stored them.
     """
     flow = claim.stage.analysis.flow
     nodes = set(flow.iter_nodes(each for step in flow.steps for each in get_expressions(step)))
     uses = flow.collect_uses(step.condition for step in flow.steps if isinstance(step, If))
-    uses = {use for use in uses if use.member != EXISTENCE or not claim.step.where}
+    if claim.step.where:
+        tested = {cell.column for cell in claim.stage.analysis.collect_tests(claim.step)[0]}
+        writes = (each for each in claim.stage.iter_writes() if each.step.table == claim.step.table)
+        columns = tested.union(each.cell.column for each in writes) - {EXISTENCE}
+        uses = {use for use in uses if use.member in columns}
     uses = {u for u in uses if u.step_index < claim.step.index or u.member not in common_columns}
     return any(
         Binding(step.binding or "") in nodes or any(use.step_index == step.index for use in uses)
@@ -361,7 +381,10 @@ def _is_lasting_work(chains: Chains, stage: Stage, entry: Step, step: Step) -> b
     """Tell whether `step` runs with `entry`, and does work that no later write replaces."""
     relations, flow = chains.relations, stage.analysis.flow
     is_same_target = all(get(step) == get(entry) for get in (get_step_target, get_key))
-    if is_same_target or not flow.can_both_run(step, entry) or not _runs_with(flow, entry, step):
+    has_amount = isinstance(step, Update) and flow.collect_fields(step.assignments.values())
+    if step is entry or (is_same_target and not has_amount):
+        return False
+    if not flow.can_both_run(step, entry) or not _runs_with(flow, entry, step):
         return False
     if step in iter_steps(getattr(entry, "on_timeout", None) or ()):
         return False

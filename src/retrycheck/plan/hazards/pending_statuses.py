@@ -1,21 +1,24 @@
 """Statuses that are stored after a send, over the status that the reply to it has stored."""
 
 from collections.abc import Iterator, Sequence
+from itertools import combinations
 
 from retrycheck.model.declarations import FieldType
 from retrycheck.model.expressions import Constant, InputField
-from retrycheck.model.steps import Call, If, Publish, Update, get_expressions, get_step_target
+from retrycheck.model.steps import Call, If, Publish, Step, Update, get_expressions, get_step_target
 from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
-from retrycheck.plan.footprints import is_send
-from retrycheck.plan.hazards.cell_accesses import can_overlap, get_assignments
-from retrycheck.plan.hazards.chains import Chains, StageWrite
+from retrycheck.plan.footprints import Channel, is_send
+from retrycheck.plan.hazards.cell_accesses import Cell, CellWrite, can_overlap, get_assignments
+from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.effects import admits_claims, is_irreversible
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.hazards.preconditions import OTHER_VALUE
+from retrycheck.plan.hazards.provider_replies import iter_external_calls
 from retrycheck.plan.hazards.status_conflicts import admits_status
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
 
 
 def iter_pending_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
@@ -33,14 +36,55 @@ def iter_pending_statuses(chains: Chains, profile: ServiceProfile, name: str) ->
                     chains, send, pending, reply
                 ):
                     rival = reply.stage.name
-                    reason = (
-                        f"It sets {cell.table}.{cell.column} after it has sent to "
-                        f"{get_step_target(send)}. If {rival} handles the answer first, its write "
-                        "is overwritten. Set the column before the send, or admit only the "
-                        "earlier values in the `where` of that write."
-                    )
+                    reason = _describe_race(cell, send, rival)
                     section = CriticalSection(stage.analysis, send, cell, step)
                     yield check_section(chains.relations, section, rival, [reply.write], reason)
+
+
+def iter_delegated_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find a pending status that a callee stores, without a test, after a call of an external."""
+    footprint = profile.footprints[name]
+    calls = [s for s in footprint.steps if isinstance(s, Call) and is_marked_as_work(s)]
+    for send, call in combinations(calls if footprint.callees else (), 2):
+        stage = chains.get_first_stage(name)
+        if send.calls_operation or not stage.analysis.flow.can_both_run(send, call):
+            continue
+        for pending in filter(_is_blind_literal, stage.preconditions.get_writes(call)):
+            for rival, step, reply in _iter_blind_literals(chains, pending.cell):
+                if (
+                    rival.name != name
+                    and reply.value != pending.value
+                    and _is_webhook(chains, stage, send, pending.cell, rival, step)
+                ):
+                    reason = _describe_race(pending.cell, send, rival.name)
+                    section = CriticalSection(stage.analysis, send, pending.cell, call)
+                    yield check_section(chains.relations, section, rival.name, [reply], reason)
+
+
+def _is_blind_literal(write: CellWrite) -> bool:
+    is_tested = any(cell.column and cell.table == write.cell.table for cell in write.tested)
+    return isinstance(write.value, Constant) and not is_tested
+
+
+def _iter_blind_literals(chains: Chains, cell: Cell) -> Iterator[tuple[Stage, Step, CellWrite]]:
+    """Yield the untested literals that subscribers store in `cell`, or have a callee store."""
+    relations = chains.relations
+    writers = list_writers(relations.profiles[get_service_name(cell.table)], cell.table)
+    feeders = (relations.feeders.get(Channel(name, is_topic=False), ()) for name in writers)
+    for name in sorted({*writers, *(each.operation for group in feeders for each in group)}):
+        if relations.profiles[get_service_name(name)].service.operations[name].topic:
+            stage = chains.get_first_stage(name)
+            for step in filter(is_marked_as_work, stage.analysis.flow.steps):
+                for write in filter(_is_blind_literal, stage.preconditions.get_writes(step)):
+                    yield from [(stage, step, write)] * can_overlap(write.cell, cell)
+
+
+def _describe_race(cell: Cell, send: Step, rival: str) -> str:
+    return (
+        f"It sets {cell.table}.{cell.column} after it has sent to {get_step_target(send)}. If "
+        f"{rival} handles the answer first, its write is overwritten. Set the column before the "
+        "send, or admit only the earlier values in the `where` of that write."
+    )
 
 
 def _is_recorded_later(send: Call | Publish, pending: StageWrite) -> bool:
@@ -127,17 +171,33 @@ def _can_overwrite(send: Call | Publish, pending: StageWrite, reply: StageWrite)
 def _can_answer(
     chains: Chains, send: Call | Publish, pending: StageWrite, reply: StageWrite
 ) -> bool:
-    """Any status can answer a send that leaves the model, if that send names the row."""
-    stage, relations, rival = pending.stage, chains.relations, reply.stage.name
-    if not is_send(send):
-        is_leaving = is_irreversible(relations, stage, send)
-    else:
+    """Tell whether `send` leads to `reply`, or leaves the model, from which `reply` comes."""
+    stage, rival = pending.stage, reply.stage.name
+    if is_send(send):
         followed = frozenset(chains.return_paths.collect_operations(stage.name, rival))
         stages = chains.list_stages(stage, [send], followed, False) if followed else []
         if any(each.name == rival and each.is_deferred for each in stages):
             return True
-        is_leaving = isinstance(send, Publish) and send.topic not in relations.subscribing_services
-    row_fields = stage.collect_origins(pending.step.key)
-    return (
-        is_leaving and not reply.sign and row_fields <= stage.collect_origins(get_expressions(send))
+    return not reply.sign and _is_webhook(
+        chains, stage, send, pending.cell, reply.stage, reply.step
     )
+
+
+def _is_webhook(
+    chains: Chains, stage: Stage, send: Step, cell: Cell, rival: Stage, write: Step
+) -> bool:
+    """Tell whether `send` leaves the model, and names the row unless `rival` subscribes outside it.
+
+    A `write` that follows a call of its own operation records that call.
+    """
+    relations, topic = chains.relations, rival.analysis.operation.topic
+    calls = (step for step in rival.analysis.flow.steps[: write.index] if isinstance(step, Call))
+    if any(is_irreversible(relations, rival, call) for call in calls):
+        return False
+    exits: list[tuple[Stage, Step]] = [*iter_external_calls(chains, stage, send)]
+    if exits and topic and Channel(topic, is_topic=True) not in relations.sending_services:
+        return True
+    if isinstance(send, Publish) and send.topic not in relations.subscribing_services:
+        exits.append((stage, send))
+    row_fields = {part.name for part in cell.key if isinstance(part, InputField)}
+    return any(row_fields <= each.collect_origins(get_expressions(step)) for each, step in exits)

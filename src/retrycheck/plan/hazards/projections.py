@@ -88,7 +88,7 @@ def iter_projections(
         )
         for use in sorted(uses | deciding):
             reader = flow.steps[use.step_index]
-            cells = analysis.list_cells(use) or _list_answers(
+            cells = analysis.list_cells(use) or list_answers(
                 analysis, reader, use.member, externals
             )
             if isinstance(work, Write):
@@ -190,7 +190,7 @@ def _is_within(step: Step, branch: If) -> bool:
     return any(each is step for each in iter_steps(branch.then_steps))
 
 
-def _list_answers(
+def list_answers(
     analysis: AccessAnalysis, reader: Step, member: str, externals: Mapping[str, External]
 ) -> list[Cell]:
     """Return a cell that stands for the answer of a `read_only` external, keyed by the question."""

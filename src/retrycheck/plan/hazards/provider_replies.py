@@ -78,12 +78,12 @@ def _iter_charges(
                 and fields
                 and not any(set(each.key) <= set(cell.key) for each in first.collect_claims(step))
             ):
-                for stage, call in _iter_external_calls(chains, first, step):
+                for stage, call in iter_external_calls(chains, first, step):
                     if fields <= stage.collect_origins(get_expressions(call)):
                         yield _Charge(first, step, stage, call), cell
 
 
-def _iter_external_calls(chains: Chains, first: Stage, step: Step) -> Iterator[tuple[Stage, Call]]:
+def iter_external_calls(chains: Chains, first: Stage, step: Step) -> Iterator[tuple[Stage, Call]]:
     """Yield `step`, or the calls of its receivers that depend on no row under a shared key."""
     candidates = [(first, step)]
     if is_send(step):

@@ -59,7 +59,7 @@ from retrycheck.plan.hazards.missed_writes import (
     iter_replacements,
 )
 from retrycheck.plan.hazards.outdated_replies import iter_late_releases, iter_outdated_replies
-from retrycheck.plan.hazards.pending_statuses import iter_pending_statuses
+from retrycheck.plan.hazards.pending_statuses import iter_delegated_statuses, iter_pending_statuses
 from retrycheck.plan.hazards.preconditions import Preconditions
 from retrycheck.plan.hazards.projections import (
     Projection,
@@ -97,6 +97,7 @@ _ANALYSES = (
     iter_unclaimed_calls,
     iter_shared_flags,
     iter_pending_statuses,
+    iter_delegated_statuses,
     iter_crossed_settings,
     iter_reversed_amounts,
     iter_drawn_numbers,

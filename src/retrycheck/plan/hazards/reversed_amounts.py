@@ -10,6 +10,7 @@ from retrycheck.plan.hazards.cell_accesses import Cell, can_overlap, get_assignm
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.effects import is_irreversible
 from retrycheck.plan.hazards.handoffs import list_writers
+from retrycheck.plan.hazards.projections import list_answers
 from retrycheck.plan.hazards.reread_amounts import can_change_later
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.key_patterns import is_scoped_field
@@ -30,7 +31,7 @@ def iter_reversed_amounts(chains: Chains, profile: ServiceProfile, name: str) ->
     transfers = list(_iter_transfers(chains, profile, name))
     for peer in (each for each in profile.footprints if transfers and each != name):
         for other in _iter_transfers(chains, profile, peer):
-            for own in (each for each in transfers if _can_reverse(each, other)):
+            for own in (each for each in transfers if _can_reverse(chains, each, other)):
                 if writer := _find_writer(chains, own, other):
                     target, source = get_step_target(own.step), own.source
                     reason = (
@@ -63,11 +64,12 @@ def _iter_transfers(chains: Chains, profile: ServiceProfile, name: str) -> Itera
 
 
 def _iter_amounts(chains: Chains, stage: Stage, values: list[Expression]) -> Iterator[Cell]:
-    """Yield the `int` cells that `values` have from a read or a callee without `bookkeeping`."""
+    """Yield the `int` cells and the answers of externals in `values`, unless `bookkeeping`."""
     flow = stage.analysis.flow
     for use in sorted(flow.collect_uses(values)):
         reader = flow.steps[use.step_index]
         if isinstance(reader, Read | Call) and not reader.bookkeeping:
+            yield from list_answers(stage.analysis, reader, use.member, chains.relations.externals)
             for cell in sorted(stage.analysis.list_cells(use), key=repr):
                 service, _, table = cell.table.partition(".")
                 columns = chains.relations.profiles[service].service.tables[table].columns
@@ -75,13 +77,17 @@ def _iter_amounts(chains: Chains, stage: Stage, values: list[Expression]) -> Ite
                     yield cell
 
 
-def _can_reverse(own: _Transfer, other: _Transfer) -> bool:
-    """Increments of one cell need opposite signs. Calls need two labels, and a common entity."""
+def _can_reverse(chains: Chains, own: _Transfer, other: _Transfer) -> bool:
+    """Increments need one cell and opposite signs, and other work two labels and one entity."""
     if not can_overlap(own.source, other.source):
         return False
     if own.write and other.write:
         return can_overlap(own.write.cell, other.write.cell) and own.write.sign != other.write.sign
-    if own.write or other.write or _describe_label(own) == _describe_label(other):
+    (target, literals), (other_target, other_literals) = map(_describe_label, (own, other))
+    is_answer = own.source.table in chains.relations.externals
+    if (target, literals) == (other_target, other_literals) or (
+        is_answer and target != other_target
+    ):
         return False
     return not _collect_entity_fields(own).isdisjoint(_collect_entity_fields(other))
 
@@ -99,7 +105,9 @@ def _collect_entity_fields(call: _Transfer) -> set[str]:
 
 
 def _find_writer(chains: Chains, own: _Transfer, other: _Transfer) -> str | None:
-    """Return an operation that can change the source, and does not settle the difference."""
+    """Return the external or an operation that can change the source, and settles nothing."""
+    if own.source.table in chains.relations.externals:
+        return own.source.table
     owner = chains.relations.profiles[get_service_name(own.source.table)]
     pair = (own, other)
     for name in list_writers(owner, own.source.table):
