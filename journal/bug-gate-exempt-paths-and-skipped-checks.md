@@ -14,12 +14,12 @@
 | The step of a known or accepted finding lost its guard or key, or gained a way to be skipped | The cited step could change freely | Its `definitions` hold what it must keep |
 | A rename in the same edit hid a moved write or a new lossy relay | A renamed table kept all its statements, and a new topic behind a relay passed for a rename | Counts follow the predecessor, and such a topic is no rename |
 | An external that a pending component calls lost its keys | Only the facts of pools and topics were matched with its names | So are edited externals and topics (`tests/report/test_pending_components.py`) |
-| An edit repaired an invalid base and opted out of a requirement | Without a base, nothing is a weakening | It needs `--allow-weakened` |
+| An edit repaired an invalid base and opted out of a requirement | Without a base, nothing is a weakening | Each opt-out, `accept` and mark then needs `--allow-weakened` |
 | The documented jobs had no base if the model used a submodule | `git worktree add` leaves submodules empty, and no valid base meant no base | They check submodules out, and pass an invalid base if no commit has a valid one |
 
 - **Options that failed:** requiring every digest of a cited step failed plain renames, because log rows store the names of operations.
   Requiring its facts for every kind of finding failed 3 of 200 generated edits, so only `duplicate-work` does.
-  Treating an invalid base as an empty one would show new opt-outs, but no removed requirement and no stronger declaration.
+  Failing every edit of an invalid base also blocks the one that only repairs it. So a removed requirement or a stronger declaration still passes then.
 - **Open:** with `--select` of only the receiver, the sender is not checked, so its duplicate exposes nothing. Taking each such sender to repeat
   would fail the edits behind every correct outbox with a `fresh()` identity. It needs the checks of senders outside the selection.
 - **Cost:** an edit that adds a send, or replaces a step or an input, downloads the whole report.

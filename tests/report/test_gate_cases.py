@@ -134,3 +134,32 @@ def test_selected_receiver_fails_for_a_step_that_the_finding_of_its_sender_reach
     directory = BUG_DIRECTORY / "gate/select_hides_exposed_step"
     arguments = (f"{prefix}edit.yaml", f"--base={prefix}base.yaml", "--select=billing.*")
     assert run_command("check", *arguments, "--jobs=1", cwd=directory).returncode == 3
+
+
+@pytest.mark.parametrize("command", ["check", "submit"])
+def test_invalid_base_hides_no_opt_out(cluster, tmp_path, command):
+    edit_path = CASE_DIRECTORIES[0].with_name("requirement_opted_out") / "edit.yaml"
+    for name in ("invalid", "unreadable", "empty"):
+        (tmp_path / name).mkdir()
+    (tmp_path / "invalid/model.yaml").write_text("service: {}")
+    (tmp_path / "unreadable/model.yaml").symlink_to("absent.yaml")
+    for name, options, expected_code in (
+        ("invalid", ["--format=markdown"], 3),
+        ("invalid", ["--format=json"], 3),
+        ("invalid", ["--allow-weakened"], 0),
+        ("unreadable", [], 3),
+        ("empty", [], 0),
+    ):
+        arguments = (command, edit_path, "--base", tmp_path / name, *options)
+        result = run_command(*arguments, environment=cluster.get_environment())
+        assert (result.returncode, "✅ retrycheck" in result.stdout) == (expected_code, False)
+        assert ("opts out of" in result.stderr) == (name != "empty")
+
+
+@pytest.mark.xfail(strict=True, reason="An invalid base has no declarations to compare.")
+def test_invalid_base_hides_no_stronger_declaration(tmp_path):
+    text = (BUG_DIRECTORY / "gate/rename_hides_moved_work/atomic_operation_base.yaml").read_text()
+    (tmp_path / "base.yaml").write_text(text.replace("by_key", "none") + "service: {}")
+    (tmp_path / "edit.yaml").write_text(text)
+    result = run_command("check", "edit.yaml", "--base=base.yaml", "--jobs=1", cwd=tmp_path)
+    assert result.returncode == 3

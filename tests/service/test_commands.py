@@ -143,7 +143,7 @@ def test_invalid_model_gets_the_diagnostics_of_check(cluster, tmp_path, text):
     result = cluster.run_command("submit", path)
     assert (result.returncode, result.stdout) == (2, b"")
     assert result.stderr.endswith(expected)
-    # The change that repairs an invalid base can also weaken it.
+    # The model has an opt-out, which may be new.
     for options, expected_code in (([], 3), (["--allow-weakened"], 0)):
         result = cluster.run_command("submit", PROVEN_MODEL, "--base", path, *options)
         assert (result.returncode, b"is invalid" in result.stderr) == (expected_code, True)

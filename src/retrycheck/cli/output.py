@@ -27,6 +27,7 @@ if TYPE_CHECKING:
 
 _MAX_TERMINAL_WIDTH = 160
 _MAX_NOTICE_LINE_COUNT = 6
+_MAX_NAMED_EXEMPTION_COUNT = 5
 _NO_OBLIGATION_MESSAGE = (
     "the model has no requirement, so nothing was checked\n"
     "  hint: an operation that writes, calls or publishes has requirements, unless it opts out"
@@ -39,6 +40,7 @@ class ReportWriter:
     def __init__(self, arguments: argparse.Namespace, component: str | None = None) -> None:
         self._arguments = arguments
         self._format = get_format(arguments)
+        self._has_invalid_base = False
         self._settings = ViewSettings(
             model_root=get_model_root(arguments),
             file_prefix="" if component is None else get_component_prefix(component),
@@ -63,17 +65,27 @@ class ReportWriter:
             )
 
     def note_invalid_base(self, base: str, errors: object) -> None:
-        """The edit may repair the base, but also weaken it, so it needs `--allow-weakened`."""
-        self._settings = self._settings._replace(has_invalid_base=True)
+        """An edit that repairs the base must be able to pass, so that is no error of this run."""
+        self._has_invalid_base = True
         self.add_notice(
-            f"the base {base} is invalid, so the model is judged without a base; that cannot show "
-            f"a weakening, so it passes only with --allow-weakened:\n{errors}"
+            f"the base {base} is invalid, so the model is judged without a base:\n{errors}"
         )
+
+    def _note_exemptions(self, view: "ReportView") -> None:
+        """Without a valid base, each opt-out, `accept` and mark of the model may be new."""
+        if exemptions := view.list_exemptions():
+            self._settings = self._settings._replace(has_uncompared_exemptions=True)
+            names = "; ".join(exemptions[:_MAX_NAMED_EXEMPTION_COUNT])
+            self.add_notice(
+                "without a valid base, each opt-out, `accept` and mark may be a weakening, and "
+                f"needs --allow-weakened. The model has {len(exemptions):,}, such as: {names}"
+            )
+            view.settings = self._settings
 
     def write_report(self, report_json: bytes, base_json: bytes | None = None) -> ExitCode:
         with _convert_report_errors():
             header = decode_header(report_json)
-            if self._format == "json" and base_json is None and not header.options.select:
+            if self._can_copy_report() and base_json is None and not header.options.select:
                 return self._write_copy(header, [report_json])
 
             from retrycheck.report.view import create_view
@@ -92,7 +104,7 @@ class ReportWriter:
         try:
             if base_json is not None:
                 return self.write_report(client.wait_for_report(run_id), base_json)
-            if self._format == "json" and base_id is None:
+            if self._can_copy_report() and base_id is None:
                 return self._copy_report(client.stream_report(run_id))
             return self._write_excerpts(client, run_id, base_id)
         except RefusalError as error:
@@ -127,6 +139,9 @@ class ReportWriter:
                 return self.write_run_report(client, run_id)
             return self._write_view(create_lazy_view(report, base, self._settings))
 
+    def _can_copy_report(self) -> bool:
+        return self._format == "json" and not self._has_invalid_base
+
     def _copy_report(self, blocks: Iterator[bytes]) -> ExitCode:
         """Write JSON as it is decompressed, unless a `--select` has to be checked against it."""
         first_block = next(blocks, b"")
@@ -140,6 +155,8 @@ class ReportWriter:
         return self._write_output(header, blocks, format_summary(header), exit_code)
 
     def _write_view(self, view: "ReportView") -> ExitCode:
+        if self._has_invalid_base:
+            self._note_exemptions(view)
         blocks = view.encode_json() if self._format == "json" else [self._render_view(view)]
         summary = ". ".join(view.list_summary_lines())
         return self._write_output(view.report.header, blocks, summary, _get_exit_code(view))

@@ -7,6 +7,7 @@ from functools import cached_property
 import msgspec
 
 from retrycheck.report.comparison.compare import compare_reports
+from retrycheck.report.comparison.exempt_work import map_operations
 from retrycheck.report.comparison.weakening import is_mark_applicable
 from retrycheck.report.header import format_count, format_summary
 from retrycheck.report.items import (
@@ -96,6 +97,15 @@ class ReportView(msgspec.Struct, dict=True):
             callees = self._list_callees(operation)
             marks += [m for callee in callees for m in callee.marks if m.kind == "abandoned"]
         return list(dict.fromkeys(marks))
+
+    def list_exemptions(self) -> list[str]:
+        """Describe each opt-out, `accept` and mark of the model, except those of inboxes."""
+        texts: list[str] = []
+        for name, each in map_operations(self.report.get_whole_report()).items():
+            texts += (f"{name} opts out of {requirement}" for requirement in each.opt_outs)
+            texts += (f"{name} accepts {e.requirement} on {e.target}" for e in each.acceptances)
+            texts += (f"{name} has `{m.kind}` on {m.subject}" for m in each.marks if not m.is_inbox)
+        return texts
 
     def _list_callees(self, operation: OperationSummary) -> list[OperationSummary]:
         """Return the operations that `operation` calls, directly or through others."""
