@@ -25,6 +25,7 @@ from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
 from retrycheck.plan.hazards.repeated_credits import iter_repeated_credits
 from retrycheck.plan.hazards.repeated_jobs import iter_repeated_jobs
+from retrycheck.plan.hazards.repeated_transitions import iter_repeated_transitions
 from retrycheck.plan.hazards.reread_amounts import iter_reread_amounts
 from retrycheck.plan.hazards.resends import Resends
 from retrycheck.plan.hazards.shared_keys import iter_shared_keys
@@ -84,6 +85,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
             yield check_early_inputs(relations, name, hazard)
         yield from remote_marks.iter_hazards(name)
         yield from iter_unwritten_rows(profile, name)
+        yield from iter_repeated_transitions(relations, profile, name)
         yield from iter_recurring_payments(relations, profile, name)
         yield from iter_version_guards(relations, profile, name)
         yield from iter_guarded_amounts(relations, profile, name)
