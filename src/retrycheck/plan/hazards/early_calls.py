@@ -154,6 +154,9 @@ def _iter_creators(
 ) -> Iterator[_ExternalCall]:
     """Yield the calls that can create the subject of `call`, and share no tombstone with it."""
     target, service = call.step.target, call.profile.service.name
+    has_literals = Constant in map(type, map(call.flow.resolve_binding, call.step.values.values()))
+    if not (_names_absence(outcome) or call.collect_subject(has_literals)):
+        return
     for profile in (
         relations.profiles[each]
         for each in sorted({service, *relations.calling_services.get(target, ())})

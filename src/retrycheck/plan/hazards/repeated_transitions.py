@@ -26,10 +26,12 @@ def iter_repeated_transitions(
     for update in footprint.steps if footprint.sends or footprint.externals else ():
         if not isinstance(update, Update) or update.bookkeeping:
             continue
-        for other, reversal in _iter_reversals(profile, name, update):
-            own = Site(Attempt(relations, name), update)
-            keyed = [work for work in _list_work(own) if _has_entity_key(own, work)]
-            undoing = _list_work(Site(Attempt(relations, other), reversal)) if keyed else []
+        if not (reversals := list(_iter_reversals(profile, name, update))):
+            continue
+        own = Site(Attempt(relations, name), update)
+        keyed = [work for work in _list_work(own) if _has_entity_key(own, work)]
+        for other, reversal in reversals if keyed else ():
+            undoing = _list_work(Site(Attempt(relations, other), reversal))
             for work, _ in filter(_are_opposite, product(keyed, undoing)):
                 target = get_step_target(work.site.step)
                 reason = (
@@ -50,7 +52,8 @@ def _iter_reversals(
         return
     flow = profile.get_data_flow(name)
     for column, value in literals.items():
-        if _admits_value(flow, update, column, value):
+        is_status = profile.service.tables[update.table].columns[column].kind in ("list", "bool")
+        if not is_status or _admits_value(flow, update, column, value):
             continue
         for other in sorted({writer for writer, _ in profile.table_writers[update.table]}):
             for step in profile.footprints[other].steps:
@@ -58,7 +61,8 @@ def _iter_reversals(
                     continue
                 earlier = map_literals(step.assignments).get(column, value)
                 if (
-                    _admits_value(flow, update, column, earlier)
+                    earlier != value
+                    and _admits_value(flow, update, column, earlier)
                     and _admits_value(profile.get_data_flow(other), step, column, value)
                     and not (other == name and flow.can_both_run(update, step))
                 ):
