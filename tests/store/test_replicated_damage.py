@@ -507,6 +507,25 @@ def test_lost_write_that_duplicates_a_row_is_repaired(nodes, store, schema):
     assert rows == [(900, old_value, new_value)]
 
 
+@pytest.mark.parametrize("is_upgraded", [False, True])
+def test_write_does_not_build_on_a_lost_write(nodes, store, is_upgraded):
+    leader, _ = write_old_token(nodes, store)
+    if is_upgraded:
+        definition = "SELECT pg_get_functiondef('row_copies.tokens'::regproc)"
+        current = query_node(nodes, leader, definition)
+        query_node(nodes, leader, current.replace("copy.xmin = OLD.xmin", "true"))
+        wait_until(lambda: query_node(nodes, leader, definition) == current)
+    with delay_verification(nodes, leader) as connection:
+        path, content = lose_write(nodes, store, leader, "UPDATE tokens SET created_at = 1")
+        evict_buffers(connection)
+        path.write_bytes(content)
+        for statement in ("UPDATE tokens SET submitter = 'new'", "DELETE FROM tokens"):
+            with pytest.raises(StoreUnavailableError, match="tokens is damaged"):
+                store.query(statement)
+        repair_tokens(nodes, leader)
+        assert store.query("UPDATE tokens SET submitter = 'new' RETURNING created_at") == [(1,)]
+
+
 class RestoredRowError(Exception):
     pass
 

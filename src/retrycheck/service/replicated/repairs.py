@@ -20,6 +20,7 @@ from retrycheck.service.replicated.row_copies import (
     Table,
     create_copy,
     list_tables,
+    upgrade_function,
 )
 
 # Each scan reads the table itself, and a sorted one goes through an index. The timeout is above
@@ -108,7 +109,10 @@ def repair_tables(
     connection: Connection, names: Collection[str], copy_oids: Collection[int], is_bootstrap: bool
 ) -> bool:
     """Repair the tables with one of `names` or `copy_oids`, and return whether there were any."""
-    tables = [t for t in list_tables(connection) if t.name in names or t.copy_oid in copy_oids]
+    tables = list_tables(connection)
+    for table in tables:
+        upgrade_function(connection, table)
+    tables = [table for table in tables if table.name in names or table.copy_oid in copy_oids]
     for table in tables:
         try:
             if is_bootstrap:

@@ -5,7 +5,7 @@ the standbys too, even after a rollback. The copy is in another file, so `repair
 rows. Until then, the triggers refuse each write that would build on the loss:
 
 - an insert of a key that only the copy has, such as the first version of a lost project;
-- a change of a row that has no copy;
+- a change of a row that has no copy, or differs from it after a lost write;
 - a row on a page that has lost its rows, because their index entries would refer to the new row.
 """
 
@@ -33,7 +33,6 @@ _TABLES_QUERY = f"""
     WHERE relnamespace = 'public'::regnamespace AND pg_get_userbyid(relowner) = current_user
     ORDER BY relname
 """
-# An index scan does not compare the key of the row that it finds, but `record_eq` does.
 _CREATE_COPY = """
     CREATE SCHEMA IF NOT EXISTS {schema};
     DROP TABLE IF EXISTS {copy};
@@ -42,6 +41,14 @@ _CREATE_COPY = """
     ALTER TABLE {copy} {constraints};
     CREATE INDEX ON {copy} (original_block);
     ALTER TABLE {table} SET (vacuum_truncate = false, toast.vacuum_truncate = false);
+    {function};
+    CREATE OR REPLACE TRIGGER copy_row AFTER INSERT OR UPDATE OR DELETE ON {table}
+        FOR EACH ROW EXECUTE FUNCTION {copy}();
+    CREATE OR REPLACE TRIGGER truncate_copy AFTER TRUNCATE ON {table} EXECUTE FUNCTION {copy}()
+"""
+# An index scan does not compare the key of the row that it finds, but `record_eq` does. Equal
+# transactions save the comparison of long values.
+_CREATE_FUNCTION = """
     CREATE OR REPLACE FUNCTION {copy}() RETURNS trigger LANGUAGE plpgsql
     SET enable_indexonlyscan = off SET enable_bitmapscan = off SET enable_seqscan = off AS $$
     DECLARE
@@ -52,14 +59,16 @@ _CREATE_COPY = """
             RETURN NULL;
         ELSIF TG_OP = 'DELETE' THEN
             DELETE FROM {copy} AS copy
-            WHERE ({copy_key}) = ({old_key}) AND record_eq(ROW({copy_key}), ROW({old_key}));
+            WHERE ({copy_key}) = ({old_key}) AND record_eq(ROW({copy_key}), ROW({old_key}))
+            AND (copy.xmin = OLD.xmin OR ({copy_values}) IS NOT DISTINCT FROM ({old_values}));
         ELSE
             new_block = (NEW.ctid::text::point)[0];
             IF TG_OP = 'INSERT' THEN
                 INSERT INTO {copy} VALUES ({new_values}, new_block) ON CONFLICT DO NOTHING;
             ELSE
                 UPDATE {copy} AS copy SET {assignments}, original_block = new_block
-                WHERE ({copy_key}) = ({old_key}) AND record_eq(ROW({copy_key}), ROW({old_key}));
+                WHERE ({copy_key}) = ({old_key}) AND record_eq(ROW({copy_key}), ROW({old_key}))
+                AND (copy.xmin = OLD.xmin OR ({copy_values}) IS NOT DISTINCT FROM ({old_values}));
             END IF;
         END IF;
         IF NOT FOUND OR EXISTS (
@@ -75,10 +84,11 @@ _CREATE_COPY = """
             USING MESSAGE = 'the table ' || TG_TABLE_NAME || ' is damaged, and not yet repaired';
         END IF;
         RETURN NULL;
-    END $$;
-    CREATE OR REPLACE TRIGGER copy_row AFTER INSERT OR UPDATE OR DELETE ON {table}
-        FOR EACH ROW EXECUTE FUNCTION {copy}();
-    CREATE OR REPLACE TRIGGER truncate_copy AFTER TRUNCATE ON {table} EXECUTE FUNCTION {copy}()
+    END $$
+"""
+_HAS_EARLIER_FUNCTION = """
+    SELECT FROM pg_proc WHERE pronamespace = to_regnamespace(%s) AND proname = %s
+    AND strpos(prosrc, 'OLD.xmin') = 0
 """
 # A value that the statement leaves unchanged may be damaged, and must not replace its copy.
 _ASSIGNMENT = "{0} = CASE WHEN NEW.{0} IS DISTINCT FROM OLD.{0} THEN NEW.{0} ELSE copy.{0} END"
@@ -126,12 +136,27 @@ def create_copy(connection: Connection, table: Table) -> None:
         schema=sql.Identifier(COPY_SCHEMA),
         constraints=sql.SQL(", ".join(f"ADD {text}" for text in table.unique_constraints)),
         columns=_join_columns("{}", table.columns),
+        function=_build_function(table._replace(copied_columns=table.columns)),
+    )
+    connection.execute(statement)
+
+
+def upgrade_function(connection: Connection, table: Table) -> None:
+    """Replace a trigger function of an earlier release. This locks no table."""
+    is_earlier = connection.execute(_HAS_EARLIER_FUNCTION, [COPY_SCHEMA, table.name]).rowcount
+    if is_earlier and table.copied_columns == table.columns:
+        connection.execute(_build_function(table))
+
+
+def _build_function(table: Table) -> sql.Composed:
+    return table.build_statement(
+        _CREATE_FUNCTION,
         old_key=_join_columns("OLD.{}", table.key_columns),
         new_key=_join_columns("NEW.{}", table.key_columns),
+        old_values=_join_columns("OLD.{}", table.columns),
         new_values=_join_columns("NEW.{}", table.columns),
         assignments=_join_columns(_ASSIGNMENT, table.columns),
     )
-    connection.execute(statement)
 
 
 def _join_columns(template: str, columns: Sequence[str]) -> sql.Composed:
