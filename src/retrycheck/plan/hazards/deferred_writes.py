@@ -13,6 +13,7 @@ from retrycheck.model.expressions import BindingMember, Constant, InputField
 from retrycheck.model.steps import (
     Call,
     Fail,
+    Insert,
     Publish,
     Read,
     Step,
@@ -493,7 +494,12 @@ class _Race:
         If `later` tests the cell, only increments and the calls of externals count, unless its
         miss leads to a step that undoes them.
         """
-        is_ignored = is_second_input and later.ignores_value(later.value)
+        ignores_conflict = (
+            isinstance(later.step, Insert)
+            and later.step.on_conflict != "fail"
+            and not (later.step.binding or later.step.where)
+        )
+        is_ignored = is_second_input and (ignores_conflict or later.ignores_value(later.value))
         is_tested = later.has_test(self._cell) and not is_ignored
         block = later.stage.analysis.operation.steps
         repeated = find_conditional_steps(block, later.step, True) if is_ignored else set()

@@ -13,6 +13,7 @@ from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.effects import admits_claims, is_irreversible
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
+from retrycheck.plan.hazards.overtaken_messages import check_early_inputs
 from retrycheck.plan.hazards.preconditions import OTHER_VALUE
 from retrycheck.plan.hazards.provider_replies import iter_external_calls
 from retrycheck.plan.hazards.status_conflicts import admits_status
@@ -42,7 +43,8 @@ def iter_pending_statuses(chains: Chains, profile: ServiceProfile, name: str) ->
 
 
 def iter_delegated_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
-    """Find a pending status that a callee stores, without a test, after a call of an external."""
+    """Find a status that a callee stores without a test, after a call or for a late message."""
+    yield from _iter_crossed_statuses(chains, profile, name)
     footprint = profile.footprints[name]
     calls = [s for s in footprint.steps if isinstance(s, Call) and is_marked_as_work(s)]
     for send, call in combinations(calls if footprint.callees else (), 2):
@@ -59,6 +61,25 @@ def iter_delegated_statuses(chains: Chains, profile: ServiceProfile, name: str) 
                     reason = _describe_race(pending.cell, send, rival.name)
                     section = CriticalSection(stage.analysis, send, pending.cell, call)
                     yield check_section(chains.relations, section, rival.name, [reply], reason)
+
+
+def _iter_crossed_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find subscribers of two topics that have a callee store different untested statuses."""
+    footprint, topic = profile.footprints[name], profile.service.operations[name].topic
+    calls = [s for s in footprint.steps if isinstance(s, Call) and is_marked_as_work(s)]
+    for call in calls if topic and footprint.callees else ():
+        stage = chains.get_first_stage(name)
+        for write in filter(_is_blind_literal, stage.preconditions.get_writes(call)):
+            for rival, _, other in _iter_blind_literals(chains, write.cell):
+                if rival.analysis.operation.topic != topic and other.value != write.value:
+                    reason = (
+                        f"It and {rival.name} each set {write.cell.table}.{write.cell.column} "
+                        "whatever it holds, so an older message that arrives last overwrites a "
+                        "newer one. Compare a version, or admit only the earlier statuses in the "
+                        "`where`."
+                    )
+                    hazard = Hazard(name, "repeats_test", call.target, reason)
+                    yield check_early_inputs(chains.relations, name, hazard)
 
 
 def _is_blind_literal(write: CellWrite) -> bool:

@@ -1,6 +1,5 @@
 # The paid and the refunded event each set the status through one callee, in either order.
 # expect orders.on_refunded/race_freedom: not_proven
-# expected failure: the statuses of two subscribers are not compared behind a callee
 topics:
   paid: {fields: {order_id: string}, identity: [order_id]}
   refunded: {fields: {order_id: string}, identity: [order_id]}

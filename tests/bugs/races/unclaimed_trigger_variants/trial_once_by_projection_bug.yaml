@@ -1,6 +1,5 @@
 # One trial for each user is tested on a row that another service inserts from the event.
 # expect plans.start_trial/race_freedom: not_proven
-# expected failure: an insert does not count as work if the later write tests the cell
 topics:
   trials: {fields: {trial_id: string, user_id: string}, identity: [trial_id]}
 services:
