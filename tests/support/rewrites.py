@@ -393,9 +393,17 @@ def _list_published_topics(case):
 
 
 def add_subscribers(case):
-    """Give each published topic nine more subscribing services, which do nothing."""
-    for number, topic in enumerate(_list_published_topics(case) * 9):
+    """Give each topic nine more subscribing services, which do nothing."""
+    for number, topic in enumerate([*case.document.get("topics", ())] * 9):
         _add_subscriber(case, f"listener_{number}", topic, [{"return": "ok"}])
+
+
+def add_calling_subscribers(case):
+    """Give each topic nine more subscribing services, which each call an external of their own."""
+    for number, (topic, message) in enumerate([*case.document.get("topics", {}).items()] * 9):
+        case.document.setdefault("externals", {})[f"sink_{number}"] = {"idempotency": "by_key"}
+        key = [f"input.{name}" for name in convert_to_list(message["identity"])]
+        _add_subscriber(case, f"exporter_{number}", topic, [{"call": f"sink_{number}", "key": key}])
 
 
 def add_publishers(case):
@@ -445,6 +453,7 @@ REWRITES = {
         add_logging,
         add_queries,
         add_subscribers,
+        add_calling_subscribers,
         add_publishers,
         add_forwarding_hops,
     )

@@ -35,6 +35,7 @@ class Relations(NamedTuple):
     operation that calls another. `calling_services` has, by external, those that send it a key.
     `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
     `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
+    `acting_subscribers` has, by topic, the services with a subscriber that calls or publishes.
     """
 
     bounds: Mapping[None, Bounds]
@@ -50,6 +51,7 @@ class Relations(NamedTuple):
     calling_services: Mapping[str, Collection[str]]
     sending_services: Mapping[Channel, Collection[str]]
     subscribing_services: Mapping[str, Collection[str]]
+    acting_subscribers: Mapping[str, Collection[str]]
     feeders: Mapping[Channel, list[Feeder]]
     forwarded_topics: Mapping[str, frozenset[Republication]]
     null_tests: Mapping[str, dict[str, str]]
@@ -148,6 +150,7 @@ class ModelIndex:
             calling_services=parts.external_keys,
             sending_services=parts.senders,
             subscribing_services=parts.subscribers,
+            acting_subscribers=parts.acting_subscribers,
             feeders=_update_values(
                 old.feeders,
                 changed["feeders"],

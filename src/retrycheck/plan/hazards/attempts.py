@@ -43,7 +43,8 @@ from retrycheck.plan.reachability import collect_reached_steps, collect_statuses
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 
-# A topic with more services than both limits is a broadcast. Following it reads much of a model.
+# A topic with more services than both limits is a broadcast. Following the publishes of its
+# subscribers reads much of a model. Only the subscribers that call or publish count.
 _MAX_SUBSCRIBER_COUNT = 8
 _MAX_PUBLISHER_COUNT = 2
 
@@ -391,7 +392,7 @@ def iter_reached_sites(
 
 
 def has_many_subscribers(relations: Relations, topic: str) -> bool:
-    return len(relations.subscribing_services.get(topic, ())) > _MAX_SUBSCRIBER_COUNT
+    return len(relations.acting_subscribers.get(topic, ())) > _MAX_SUBSCRIBER_COUNT
 
 
 def is_broadcast(relations: Relations, topic: str) -> bool:

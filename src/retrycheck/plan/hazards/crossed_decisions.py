@@ -1,12 +1,13 @@
 """Two operations that exclude each other only by messages, which can cross."""
 
+import functools
 from collections.abc import Iterator
 
 from retrycheck.model.expressions import Binary
 from retrycheck.model.steps import Publish, Read, Write, get_step_target
 from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.footprints import Channel
-from retrycheck.plan.hazards.attempts import Attempt, Site, is_broadcast, iter_reached_sites
+from retrycheck.plan.hazards.attempts import Attempt, Site, iter_reached_sites
 from retrycheck.plan.hazards.cell_accesses import get_assignments
 from retrycheck.plan.hazards.repeated_work import map_work
 from retrycheck.plan.hazards.successors import create_successor
@@ -20,17 +21,20 @@ def iter_crossed_decisions(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
     """Each side publishes while its copy admits that, and its message ends that of the other."""
+    get_copies = functools.cache(lambda owner, operation: list(_iter_copies(owner, operation)))
+    replicates_debit = functools.cache(_replicates_debit)
     for publish, subscriber, topic in _iter_copies(profile, name):
-        if is_broadcast(relations, publish.topic) or is_broadcast(relations, topic):
-            continue
+        is_final = functools.cache(
+            functools.partial(_is_final_decision, relations, name, publish, subscriber)
+        )
         senders = relations.sending_services.get(Channel(topic, is_topic=True), ())
         services = relations.subscribing_services.get(publish.topic, ())
         for remote in (relations.profiles[each] for each in sorted(services) if each in senders):
             for rival in remote.senders[Channel(topic, is_topic=True)]:
-                for reply, receiver, received in _iter_copies(remote, rival):
+                for reply, receiver, received in get_copies(remote, rival):
                     if (reply.topic, received) != (topic, publish.topic) or remote is profile:
                         continue
-                    if _replicates_debit(profile, name, subscriber) and _replicates_debit(
+                    if replicates_debit(profile, name, subscriber) and replicates_debit(
                         remote, rival, receiver
                     ):
                         reason = (
@@ -39,7 +43,7 @@ def iter_crossed_decisions(
                         )
                         yield Hazard(name, "repeats_test", publish.topic, reason)
                     elif (
-                        _is_final_decision(relations, name, publish, subscriber)
+                        is_final()
                         and _is_final_decision(relations, rival, reply, receiver)
                         and _decide_separately(relations, (name, receiver), (rival, subscriber))
                     ):

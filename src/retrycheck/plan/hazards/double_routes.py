@@ -16,9 +16,10 @@ from retrycheck.model.steps import (
     map_iterations,
 )
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
-from retrycheck.plan.footprints import is_send
-from retrycheck.plan.hazards.attempts import Attempt, Site, has_many_subscribers, iter_reached_sites
+from retrycheck.plan.footprints import Channel, is_send
+from retrycheck.plan.hazards.attempts import Attempt, Site, iter_reached_sites
 from retrycheck.plan.hazards.cell_accesses import get_assignments
+from retrycheck.plan.hazards.payments import is_payment
 from retrycheck.plan.hazards.repeated_jobs import list_subscribers
 from retrycheck.plan.hazards.repeated_work import (
     Work,
@@ -46,11 +47,7 @@ def iter_double_routes(
         yield from _iter_own_routes(relations, profile, name)
         yield from _iter_local_routes(relations, profile, name)
     topic = profile.service.operations[name].topic
-    if (
-        topic
-        and (footprint.sends or footprint.externals)
-        and not has_many_subscribers(relations, topic)
-    ):
+    if topic and (footprint.sends or footprint.externals):
         yield from _iter_shared_failures(relations, name, topic)
 
 
@@ -77,9 +74,14 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
         is_alternative = second in after_failure and flow.depends_on(second.step, first.step)
         if is_alternative or (own and other and own.isdisjoint(other)):
             continue
-        originals = {} if first.is_broadcast() or second.is_broadcast() else get_work(first)
+        # A broadcast costs an attempt of each subscriber, so the other send is followed first.
+        if not all(map(get_work, sorted((first, second), key=Site.is_broadcast))):
+            continue
         cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
-        for repeat in iter_repeats(originals, originals and get_work(second), is_same_work):
+        for repeat in iter_repeats(get_work(first), get_work(second), is_same_work):
+            # Among the many subscribers of a broadcast, two often send a notice alike.
+            if (first.is_broadcast() or second.is_broadcast()) and not is_payment(repeat.second):
+                continue
             if all(_is_acyclic(each.site) for each in (repeat.first, repeat.second)):
                 yield from iter_repeat_hazards(name, cause, repeat)
 
@@ -99,7 +101,9 @@ def _iter_local_routes(
     attempt = Attempt(relations, name)
     originals = map_work(site for site in attempt.list_sites() if isinstance(site.step, Write))
     for send in attempt.list_sites() if originals else ():
-        if not is_send(send.step) or send.step.compensates or send.is_broadcast():
+        if not is_send(send.step) or send.step.compensates:
+            continue
+        if send.is_broadcast() and not _can_return(relations, profile, get_step_target(send.step)):
             continue
         cause = f"It does its work and also sends its input to {get_step_target(send.step)}"
         for repeat in iter_repeats(originals, map_relayed_work([send]), is_same_work):
@@ -108,6 +112,15 @@ def _iter_local_routes(
             if repeat.first.column and can_repeat:
                 keys = collect_keys(first) & collect_keys(second, {attempt})
                 yield from iter_repeat_hazards(name, cause, repeat._replace(shared_keys=keys))
+
+
+def _can_return(relations: Relations, profile: ServiceProfile, topic: str) -> bool:
+    """Tell whether a message of `topic` reaches the service without a further publish."""
+    channels = [footprint.input_channel for footprint in profile.footprints.values()]
+    for channel in channels:
+        for feeder in () if channel.is_topic else relations.feeders.get(channel, ()):
+            channels += {feeder.input_channel}.difference(channels)
+    return Channel(topic, is_topic=True) in channels
 
 
 def _is_acyclic(site: Site) -> bool:
@@ -119,8 +132,7 @@ def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterat
     """Two subscribers of one message can both fail, and then both start its compensation."""
 
     def map_failure_work(subscriber: str) -> dict[Hashable, list[Work]]:
-        sites = _list_failure_sites(Attempt(relations, subscriber))
-        return map_relayed_work(site for site in sites if not site.is_broadcast())
+        return map_relayed_work(_list_failure_sites(Attempt(relations, subscriber)))
 
     repeats = map_failure_work(name)
     for sibling in list_subscribers(relations, topic) if repeats else ():

@@ -38,7 +38,7 @@ def _check_retries(attempt: Attempt, call: Call, fault: str) -> Iterator[Hazard]
     if not can_reach_end(handler_steps):
         after_fault = handler
     indexes = handler | (after_fault - after_fault.intersection(*after_replies))
-    starts = [s for s in attempt.list_sites() if s.step.index in indexes and not s.is_broadcast()]
+    starts = [s for s in attempt.list_sites() if s.step.index in indexes]
     retries = [
         site
         for site in iter_reached_sites(starts)

@@ -58,7 +58,7 @@ def _needs_each_amount(
         if not is_row_of_input(Site(attempt, write))
         for field in guard.flow.collect_fields(get_assignments(write).values())
     }
-    sites = list(iter_reached_sites([Site(attempt, step)], lambda site: not site.is_broadcast()))
+    sites = list(iter_reached_sites([Site(attempt, step)]))
     work = [each for group in map_work(sites).values() for each in group]
     records = [each.site for each in work if isinstance(each.site.step, Call)]
     records += (s for s in sites if is_marked_as_work(s.step) and is_row_of_input(s))

@@ -28,7 +28,7 @@ def iter_loop_sends(relations: Relations, profile: ServiceProfile, name: str) ->
         site
         for site in attempt.list_sites()
         if isinstance(site.step, Publish | Call) and is_marked_as_work(site.step)
-        if site.step.index in iterations and not (site.step.compensates or site.is_broadcast())
+        if site.step.index in iterations and not site.step.compensates
     ]
     for first, second in combinations(sends, 2):
         own, other = (iterations[each.step.index][-1] for each in (first, second))

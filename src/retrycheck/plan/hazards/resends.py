@@ -296,10 +296,14 @@ def _passes_row(work: Work, row: Row) -> bool:
 
 
 def _can_repeat(first: Site, second: Site) -> bool:
+    """With a broadcast, only the same message counts, and a subscriber's is another event."""
+    if (first.is_broadcast() or second.is_broadcast()) and (
+        get_step_target(first.step) != get_step_target(second.step)
+        or second.attempt.operation.topic
+    ):
+        return False
     return not (
-        first.is_broadcast()
-        or second.is_broadcast()
-        or have_different_literals(first.map_values(), second.map_values())
+        have_different_literals(first.map_values(), second.map_values())
         or any(map(is_new_input, collect_payload(second)))
     )
 

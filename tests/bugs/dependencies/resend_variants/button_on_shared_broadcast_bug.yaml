@@ -1,6 +1,5 @@
 # A request resends without `expired()`, to a topic of nine subscribing and three publishing services.
 # expect payouts.pay/idempotency: not_proven
-# expected failure: Only a timed resend is followed to the subscribers of a broadcast.
 topics:
   commands:
     fields: {command_id: string, payout_id: string}
