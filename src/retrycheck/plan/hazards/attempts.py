@@ -377,8 +377,10 @@ def iter_reached_sites(
         yield site
         if not isinstance(step := site.step, Write | Publish | Call) or not is_followed(site):
             continue
+        # The poller of an outbox table publishes in place of the operation that wrote its row.
+        path = site.list_path()[: -1 if site.attempt.operation.poll else None]
         is_forwarded = isinstance(step, Publish) and site.attempt.source is not None
-        if is_forwarded and any(each.is_broadcast() for each in site.list_path()):
+        if is_forwarded and any(each.is_broadcast() for each in path):
             continue
         if is_send(step):
             values = site.map_values().values()

@@ -16,7 +16,7 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update, Write
-from retrycheck.plan.data_flows import EXISTENCE
+from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
 from retrycheck.plan.footprints import is_send, iter_assignments
 from retrycheck.plan.hazards.cell_accesses import (
     AccessAnalysis,
@@ -225,8 +225,8 @@ class Chains:
     ) -> list[Stage]:
         """Return the stages to which `steps` of `first` lead, through operations of `followed`.
 
-        With `has_leaves`, their other receivers are stages too. Paths that send different literals
-        to one operation, such as kinds of event, stay apart.
+        With `has_leaves`, their other receivers are stages too, also behind a forwarder. Paths that
+        send different literals to one operation, such as kinds of event, stay apart.
         """
         names = None if has_leaves else followed
         stages: dict[object, Stage] = {}
@@ -245,7 +245,8 @@ class Chains:
                             break
                         continue
                     stages[key] = stage
-                    if stage.name in followed - {first.name} and not stage.is_optional:
+                    is_followed = stage.name in followed or (has_leaves and _is_forwarder(stage))
+                    if is_followed and stage.name != first.name and not stage.is_optional:
                         sends = self._list_handoffs(stage.name, names)
                         queue.append((stage, list(filter(stage.can_run, sends))))
         return list(stages.values())
@@ -341,6 +342,12 @@ class Chains:
             operation = self.relations.profiles[get_service_name(name)].service.operations[name]
             groups.setdefault(operation.topic, []).append(name)
         return groups
+
+
+def _is_forwarder(stage: Stage) -> bool:
+    """Tell whether `stage` is a subscriber whose only work is to publish."""
+    work = list(filter(is_marked_as_work, stage.analysis.flow.steps))
+    return stage.analysis.operation.topic is not None and {*map(type, work)} == {Publish}
 
 
 def is_handoff(step: Step) -> bool:

@@ -80,7 +80,8 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
         cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
         for repeat in iter_repeats(get_work(first), get_work(second), is_same_work):
             # Among the many subscribers of a broadcast, two often send a notice alike.
-            if (first.is_broadcast() or second.is_broadcast()) and not is_payment(repeat.second):
+            is_notice = not (repeat.second.column or is_payment(repeat.second))
+            if is_notice and (first.is_broadcast() or second.is_broadcast()):
                 continue
             if all(_is_acyclic(each.site) for each in (repeat.first, repeat.second)):
                 yield from iter_repeat_hazards(name, cause, repeat)

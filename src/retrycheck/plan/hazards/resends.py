@@ -296,11 +296,9 @@ def _passes_row(work: Work, row: Row) -> bool:
 
 
 def _can_repeat(first: Site, second: Site) -> bool:
-    """With a broadcast, only the same message counts, and a subscriber's is another event."""
-    if (first.is_broadcast() or second.is_broadcast()) and (
-        get_step_target(first.step) != get_step_target(second.step)
-        or second.attempt.operation.topic
-    ):
+    """Beside a broadcast, a send to another target is another event."""
+    is_other_target = get_step_target(first.step) != get_step_target(second.step)
+    if is_other_target and (first.is_broadcast() or second.is_broadcast()):
         return False
     return not (
         have_different_literals(first.map_values(), second.map_values())
