@@ -11,7 +11,7 @@ from retrycheck.plan.collisions import ProviderKey, SentMessage
 from retrycheck.plan.feeders import Feeder, iter_feeders
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.profiles import ServiceProfile
-from retrycheck.plan.republished_fields import Republication
+from retrycheck.plan.republished_fields import Republication, list_relay_targets
 
 
 class Contributions(NamedTuple):
@@ -35,6 +35,7 @@ class Contributions(NamedTuple):
     external_keys: Mapping[str, dict[str, list[ProviderKey]]]
     feeders: Mapping[Channel, dict[str, list[Feeder]]]
     forwards: Mapping[str, dict[str, list[Republication]]]
+    relays: Mapping[tuple[str, bool], dict[str, list[str]]]
     null_tests: Mapping[str, dict[str, list[tuple[str, str]]]]
 
 
@@ -84,6 +85,10 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
                 values["acting_subscribers", topic] = True
             values["provider_keys", topic] += profile.provider_keys[name]
             values["forwards", topic] += profile.forwarded_topics.get(name, ())
+            is_publisher = name in profile.forwarded_topics
+            for target in list_relay_targets(profile.get_data_flow(name)) if is_publisher else ():
+                values["relays", (topic, True)].append(target)
+                values["relays", (target, False)].append(topic)
             fields = sorted(profile.collect_nullable_fields(name))
             values["null_tests", topic] += ((field, name) for field in fields)
         elif footprint.is_request:

@@ -36,6 +36,7 @@ class Relations(NamedTuple):
     `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
     `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
     `acting_subscribers` has, by topic, the services with a subscriber that calls or publishes.
+    `relays` has, by topic, those downstream (`True`) or upstream of a forwarding subscriber.
     """
 
     bounds: Mapping[None, Bounds]
@@ -54,6 +55,7 @@ class Relations(NamedTuple):
     acting_subscribers: Mapping[str, Collection[str]]
     feeders: Mapping[Channel, list[Feeder]]
     forwarded_topics: Mapping[str, frozenset[Republication]]
+    relays: Mapping[tuple[str, bool], list[str]]
     null_tests: Mapping[str, dict[str, str]]
     callees: Mapping[str, tuple[str, ...]]
 
@@ -160,6 +162,9 @@ class ModelIndex:
                 old.forwarded_topics,
                 changed["forwards"],
                 lambda topic: frozenset(_join_values(parts.forwards, topic)) or None,
+            ),
+            relays=_update_values(
+                old.relays, changed["relays"], lambda key: _join_values(parts.relays, key) or None
             ),
             null_tests=_update_values(old.null_tests, changed["null_tests"], self._find_null_tests),
             callees=_update_values(

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Fresh, InputField
 from retrycheck.model.steps import If, Insert, Let, Publish, Step, iter_steps
-from retrycheck.plan.data_flows import DataFlow
+from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import get_key
 
 
@@ -39,6 +39,13 @@ def iter_republications(operation: Operation, flow: DataFlow) -> Iterator[Republ
                 for name, value in values.items():
                     if isinstance(value, Fresh) or value == InputField(field):
                         yield Republication(field, publish.topic, name, type(value) is not Fresh)
+
+
+def list_relay_targets(flow: DataFlow) -> list[str]:
+    """Return the topics of a subscriber whose only work is to publish, or else none."""
+    work = list(filter(is_marked_as_work, flow.steps))
+    topics = [step.topic for step in work if isinstance(step, Publish)]
+    return topics if len(topics) == len(work) else []
 
 
 def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:

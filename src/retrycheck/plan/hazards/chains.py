@@ -16,7 +16,7 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update, Write
-from retrycheck.plan.data_flows import EXISTENCE, is_marked_as_work
+from retrycheck.plan.data_flows import EXISTENCE
 from retrycheck.plan.footprints import is_send, iter_assignments
 from retrycheck.plan.hazards.cell_accesses import (
     AccessAnalysis,
@@ -33,6 +33,7 @@ from retrycheck.plan.hazards.preconditions import (
 from retrycheck.plan.hazards.return_paths import ReturnPaths
 from retrycheck.plan.index import Relations
 from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.republished_fields import list_relay_targets
 from retrycheck.schema.requirements import get_service_name
 
 # The origin of a value that differs between any two inputs.
@@ -345,9 +346,7 @@ class Chains:
 
 
 def _is_forwarder(stage: Stage) -> bool:
-    """Tell whether `stage` is a subscriber whose only work is to publish."""
-    work = list(filter(is_marked_as_work, stage.analysis.flow.steps))
-    return stage.analysis.operation.topic is not None and {*map(type, work)} == {Publish}
+    return bool(stage.analysis.operation.topic and list_relay_targets(stage.analysis.flow))
 
 
 def is_handoff(step: Step) -> bool:

@@ -9,6 +9,7 @@ from retrycheck.model.steps import Call, Publish, Read, Write, get_step_target, 
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.footprints import can_reach_end, is_send
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, CellWrite, can_overlap
+from retrycheck.plan.hazards.relays import list_relayed_topics
 from retrycheck.plan.hazards.repeated_jobs import list_subscribers
 from retrycheck.plan.hazards.reread_amounts import analyze_operation
 from retrycheck.plan.hazards.values import Hazard
@@ -55,7 +56,10 @@ def _collect_origins(callee: _Callee, fields: Iterable[str]) -> set[str]:
 
 
 def _list_receivers(relations: Relations, send: Publish | Call) -> list[str]:
-    return [send.target] if isinstance(send, Call) else list_subscribers(relations, send.topic)
+    if isinstance(send, Call):
+        return [send.target]
+    topics = list_relayed_topics(relations, send.topic)
+    return [name for topic in topics for name in list_subscribers(relations, topic)]
 
 
 def _list_callees(relations: Relations, caller: DataFlow, start: Publish | Call) -> list[_Callee]:

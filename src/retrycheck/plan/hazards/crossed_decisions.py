@@ -9,6 +9,7 @@ from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.footprints import Channel
 from retrycheck.plan.hazards.attempts import Attempt, Site, iter_reached_sites
 from retrycheck.plan.hazards.cell_accesses import get_assignments
+from retrycheck.plan.hazards.relays import list_relayed_topics
 from retrycheck.plan.hazards.repeated_work import map_work
 from retrycheck.plan.hazards.successors import create_successor
 from retrycheck.plan.hazards.values import Hazard
@@ -27,12 +28,15 @@ def iter_crossed_decisions(
         is_final = functools.cache(
             functools.partial(_is_final_decision, relations, name, publish, subscriber)
         )
-        senders = relations.sending_services.get(Channel(topic, is_topic=True), ())
-        services = relations.subscribing_services.get(publish.topic, ())
-        for remote in (relations.profiles[each] for each in sorted(services) if each in senders):
-            for rival in remote.senders[Channel(topic, is_topic=True)]:
+        outgoing = list_relayed_topics(relations, publish.topic)
+        incoming = list_relayed_topics(relations, topic, is_downstream=False)
+        channels = [Channel(each, is_topic=True) for each in incoming]
+        senders = {s for each in channels for s in relations.sending_services.get(each, ())}
+        services = {s for each in outgoing for s in relations.subscribing_services.get(each, ())}
+        for remote in (relations.profiles[each] for each in sorted(services & senders)):
+            for rival in (name for each in channels for name in remote.senders.get(each, ())):
                 for reply, receiver, received in get_copies(remote, rival):
-                    if (reply.topic, received) != (topic, publish.topic) or remote is profile:
+                    if reply.topic not in incoming or received not in outgoing or remote is profile:
                         continue
                     if replicates_debit(profile, name, subscriber) and replicates_debit(
                         remote, rival, receiver
