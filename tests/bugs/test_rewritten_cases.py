@@ -24,12 +24,15 @@ GROUPS = {
         "use_pascal_case reverse_declarations qualify_tables",
         FAULTY_VERDICTS,
     ),
-    "additions": (
-        "add_columns add_fields add_logging add_queries add_subscribers",
+    "neutral_names": (
+        "add_columns add_fields add_logging add_queries add_subscribers use_neutral_names",
         GUARDED_VERDICTS,
     ),
-    "neutral_names": ("use_neutral_names", GUARDED_VERDICTS),
+    "busy_topics": ("add_calling_subscribers add_publishers", GUARDED_VERDICTS),
+    "forwarding_hops": ("add_forwarding_hops", GUARDED_VERDICTS),
 }
+# The text without which the rewrites of a group leave a model as it is.
+REQUIRED_TEXTS = {"busy_topics": "topics:", "forwarding_hops": "publish:"}
 RETRY_NAME = "Only its name tells a value that numbers the attempts from one that names other work."
 ABSENCE_NAME = "Only its name tells an outcome for an unknown subject from any other."
 BUSY_TOPIC = "The subscribers of a busy topic are not compared with each other."
@@ -38,7 +41,6 @@ EXPECTED_FAILURES = {
     ("neutral_names", "resend_variants/operator_requeues_bug"): RETRY_NAME,
     ("neutral_names", "resend_variants/requeue_after_timeout_bug"): RETRY_NAME,
     ("neutral_names", "early_call_at_provider/void_at_other_external_bug"): ABSENCE_NAME,
-    ("additions", "double_route_variants/two_subscribers_one_payout_each_bug"): BUSY_TOPIC,
 }
 
 
@@ -56,7 +58,8 @@ def iter_parameters():
                 continue
             name, expected = f"{path.parent.name}/{path.stem}", read_expected_verdicts(path)
             for group, (_, verdicts) in GROUPS.items():
-                if list_faulty_obligations(expected, verdicts):
+                is_rewritten = REQUIRED_TEXTS.get(group, "") in path.read_text()
+                if is_rewritten and list_faulty_obligations(expected, verdicts):
                     reason = EXPECTED_FAILURES.get((group, name))
                     marks = [pytest.mark.xfail(strict=True, reason=reason)] if reason else []
                     yield pytest.param(group, path, marks=marks, id=f"{group}-{name}")

@@ -16,6 +16,7 @@ from retrycheck.plan.hazards.cell_accesses import (
 from retrycheck.plan.hazards.chains import Chains, Stage, is_handoff
 from retrycheck.plan.hazards.effects import get_deduplication_key
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
+from retrycheck.plan.hazards.relays import list_relays
 from retrycheck.plan.hazards.unjudged_reads import iter_sends
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.profiles import ServiceProfile
@@ -53,6 +54,8 @@ def _check_write(chains: Chains, first: Stage, step: Step, write: CellWrite) -> 
             followed |= chains.return_paths.collect_operations(first.name, reader)
             callers = relations.feeders.get(Channel(reader, is_topic=False), ())
             followed.update((reader, *(caller.operation for caller in callers)))
+            for channel in (footprint.input_channel, *(each.input_channel for each in callers)):
+                followed.update(list_relays(relations, channel))
     for handoff in filter(is_handoff, analysis.flow.steps if followed else ()):
         if not analysis.flow.can_both_run(step, handoff):
             continue
