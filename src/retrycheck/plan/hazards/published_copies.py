@@ -18,7 +18,6 @@ from retrycheck.model.expressions import (
 )
 from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Write, get_step_target
 from retrycheck.plan.footprints import Channel
-from retrycheck.plan.hazards.attempts import is_broadcast
 from retrycheck.plan.hazards.cell_accesses import Cell, Key, can_overlap, can_share_row
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.delivery_order import check_delivery_order
@@ -27,6 +26,7 @@ from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.hazards.overtaken_messages import check_early_inputs
 from retrycheck.plan.hazards.projections import iter_sent_cells
+from retrycheck.plan.hazards.relays import list_relayed_topics
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.hazards.version_guards import list_guards
 from retrycheck.plan.profiles import ServiceProfile
@@ -238,7 +238,6 @@ def _iter_sources(
             and not sources
             and isinstance(value, InputField)
             and None not in source_key
-            and not is_broadcast(chains.relations, upstream)
         ):
             relay = (stage.analysis.operation, source_key)
             relays = () if _has_column_guard(stage, publish) else (relay,)
@@ -277,8 +276,15 @@ def _iter_reordered_literals(
 
 def _iter_literal_sources(chains: Chains, copy: StageWrite) -> Iterator[tuple[_Source, Constant]]:
     """Yield each write of a publisher that stores a literal under the key of `copy`."""
-    topic = copy.stage.analysis.operation.topic or ""
-    for stage, publish, key in _list_publishes(chains, topic, copy.cell.key):
+    relations, topic = chains.relations, copy.stage.analysis.operation.topic or ""
+    fields = {part.name for part in copy.cell.key if isinstance(part, InputField)}
+    publishes = (
+        publish
+        for each in list_relayed_topics(relations, topic, is_downstream=False)
+        if each == topic or relations.topics[each].fields.keys() >= fields
+        for publish in _list_publishes(chains, each, copy.cell.key)
+    )
+    for stage, publish, key in publishes:
         for write in chains.list_writes(stage.name):
             if (
                 write.cell.column
