@@ -35,12 +35,29 @@ GROUPS = {
 REQUIRED_TEXTS = {"busy_topics": "topics:", "forwarding_hops": "publish:"}
 RETRY_NAME = "Only its name tells a value that numbers the attempts from one that names other work."
 ABSENCE_NAME = "Only its name tells an outcome for an unknown subject from any other."
-BUSY_TOPIC = "The subscribers of a busy topic are not compared with each other."
+BUSY_TOPIC = "The payments and the publishes of the subscribers of a busy topic are not followed."
+HOP = "The pattern needs the operation that publishes to the topic of the subscriber."
 EXPECTED_FAILURES = {
     ("neutral_names", "resend_variants/attempt_in_values_bug"): RETRY_NAME,
     ("neutral_names", "resend_variants/operator_requeues_bug"): RETRY_NAME,
     ("neutral_names", "resend_variants/requeue_after_timeout_bug"): RETRY_NAME,
     ("neutral_names", "early_call_at_provider/void_at_other_external_bug"): ABSENCE_NAME,
+    ("busy_topics", "resend_variants/timer_tests_other_table_bug"): BUSY_TOPIC,
+    ("busy_topics", "two_subscribers_pay/key_prefixes_bug"): BUSY_TOPIC,
+    ("busy_topics", "two_subscribers_pay/without_amount_bug"): BUSY_TOPIC,
+    ("forwarding_hops", "continuation_foreign_copy/continuation_foreign_copy_bug"): HOP,
+    ("forwarding_hops", "early_input_behind_poller/expiry_poller_overtakes_message_bug"): HOP,
+    ("forwarding_hops", "erased_value_variants/erased_by_subscriber_bug"): HOP,
+    ("forwarding_hops", "erased_value_variants/skipped_by_subscriber_bug"): HOP,
+    ("forwarding_hops", "insert_missed_by_subscriber/batch_summed_by_subscriber_bug"): HOP,
+    ("forwarding_hops", "late_reply_dropped/timer_message_bug"): HOP,
+    ("forwarding_hops", "number_drawn_elsewhere/counter_read_by_subscriber_bug"): HOP,
+    ("forwarding_hops", "reordered_copy_further_variants/snapshot_plus_deltas_bug"): HOP,
+    ("forwarding_hops", "resend_variants/monitor_in_other_service_bug"): HOP,
+    ("forwarding_hops", "second_read_of_value/second_read_in_confirmation_bug"): HOP,
+    ("forwarding_hops", "second_read_of_value/subscriber_rereads_bug"): HOP,
+    ("forwarding_hops", "second_read_of_value/without_recoverability_bug"): HOP,
+    ("forwarding_hops", "threshold_read_by_subscriber/threshold_read_by_subscriber_bug"): HOP,
 }
 
 
