@@ -11,13 +11,14 @@ from typing import Any, TypeVar
 import msgspec
 
 from retrycheck.model.declarations import External, Message, Operation
-from retrycheck.plan.callee_values import iter_shared_values
+from retrycheck.plan.callee_values import is_shared_value
 from retrycheck.plan.collisions import IdentityCollision
 from retrycheck.plan.doubt_sources import iter_doubts
 from retrycheck.plan.doubts import Doubt
 from retrycheck.plan.early_requests import can_be_early, list_ignored_rejections
 from retrycheck.plan.facts import create_replay_fact, is_replay_path, iter_declarable_paths
 from retrycheck.plan.footprints import Channel, Footprint, get_output_channel
+from retrycheck.plan.hazards.call_cycles import list_transitive_callees
 from retrycheck.plan.hazards.collection import iter_hazards
 from retrycheck.plan.hazards.values import Hazard, merge_hazards
 from retrycheck.plan.index import Relations, list_replaced_keys
@@ -41,12 +42,14 @@ class ServiceContext(Value, frozen=True):
 
     `compensations` holds its operations whose requests can be early, with the rejections that a
     caller ignores. `operation_facts` holds those of `facts` that can affect each operation, and the
-    replay facts of its callees.
+    replay facts of its callees. If an operation requires `serialization`, `callee_targets` holds
+    all to which each callee can send work.
     """
 
     externals: dict[str, External]
     callees: dict[str, Callee]
     shared_values: tuple[tuple[str, str], ...]
+    callee_targets: dict[str, list[str]]
     topics: dict[str, Message]
     topic_sources: dict[str, TopicSources]
     facts: dict[FactPath, FactValue]
@@ -89,6 +92,7 @@ def build_service_context(
             for name in profile.called_operations
         },
         shared_values=tuple(sorted(set(_iter_shared_values(relations, profile)))),
+        callee_targets=_map_callee_targets(relations, profile),
         topics={topic: relations.topics[topic] for topic in profile.published_topics},
         topic_sources=topic_sources,
         facts={
@@ -120,10 +124,21 @@ def build_service_context(
 def _iter_shared_values(relations: Relations, profile: ServiceProfile) -> Iterator[tuple[str, str]]:
     """Yield those of the used values of callees that two requests can share."""
     for callee, name in (v for each in profile.footprints.values() for v in each.callee_values):
-        owner = relations.profiles[get_service_name(callee)]
-        operation, flow = owner.service.operations[callee], owner.get_data_flow(callee)
-        if name in iter_shared_values(operation, flow, owner.keys):
+        if is_shared_value(relations, callee, name):
             yield callee, name
+
+
+def _map_callee_targets(relations: Relations, profile: ServiceProfile) -> dict[str, list[str]]:
+    if not any("serialization" in o.requirements for o in profile.service.operations.values()):
+        return {}
+    return {
+        callee: sorted(
+            target
+            for name in list_transitive_callees(relations, callee)
+            for target in relations.profiles[get_service_name(name)].footprints[name].work_targets
+        )
+        for callee in profile.called_operations
+    }
 
 
 def _iter_facts(

@@ -1,7 +1,7 @@
 """What the steps of an operation name: tables, locks, fields, receivers and statuses."""
 
 import functools
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator
 from typing import NamedTuple, TypeGuard
 from weakref import WeakValueDictionary
 
@@ -174,6 +174,31 @@ class Footprint:
     @functools.cached_property
     def callee_values(self) -> set[tuple[str, str]]:
         """The callees and names of the returned values that a step other than a `return` uses."""
+        return self._collect_callee_values(get_expressions)
+
+    @functools.cached_property
+    def identifying_callee_values(self) -> set[tuple[str, str]]:
+        """Those of `callee_values` that are more than a stored value or an external's argument."""
+
+        def list_expressions(step: Step) -> Iterable[Expression]:
+            if isinstance(step, Write | Call) and not is_send(step):
+                return filter(None, (*step.key, getattr(step, "where", None)))
+            return get_expressions(step)
+
+        return self._collect_callee_values(list_expressions)
+
+    @functools.cached_property
+    def work_targets(self) -> set[str]:
+        """The topics, externals and operations to which it sends work."""
+        return {
+            step.topic if isinstance(step, Publish) else step.target
+            for step in self.steps
+            if isinstance(step, Publish | Call) and not step.bookkeeping
+        }
+
+    def _collect_callee_values(
+        self, list_expressions: Callable[[Step], Iterable[Expression]]
+    ) -> set[tuple[str, str]]:
         calls = [
             s for steps in self.sends.values() for s in steps if isinstance(s, Call) and s.binding
         ]
@@ -181,7 +206,7 @@ class Footprint:
             (call.target, node.member)
             for step in (self.steps if calls else ())
             if not isinstance(step, Return)
-            for expression in get_expressions(step)
+            for expression in list_expressions(step)
             for node in iter_subexpressions(expression)
             if isinstance(node, BindingMember) and node.member != "outcome"
             for call in calls

@@ -1,13 +1,12 @@
 """Builds the slice of a goal."""
 
 import sys
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import cast
 
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Model, Operation, Table
-from retrycheck.model.steps import Call, Publish
 from retrycheck.plan.contexts import ServiceContext, build_service_context
 from retrycheck.plan.facts import add_facts, remove_facts
 from retrycheck.plan.footprints import Channel, Footprint
@@ -30,7 +29,7 @@ def create_requirement_goal(
     requirement = operation.requirements[name]
     joined = requirement.joined
     if joined is None and name == "serialization":
-        senders = _list_other_senders(profile, operation)
+        senders = _list_other_senders(profile, context, operation)
         joined = tuple(
             peer.name
             for peer in profile.list_peers(operation, context.externals, senders)
@@ -47,14 +46,14 @@ def create_requirement_goal(
     )
 
 
-def _list_other_senders(profile: ServiceProfile, operation: Operation) -> tuple[str, ...]:
+def _list_other_senders(
+    profile: ServiceProfile, context: ServiceContext, operation: Operation
+) -> tuple[str, ...]:
     """Return the operations that send to a target of `operation`, even under another lock."""
     targets = {
-        name: {
-            step.topic if isinstance(step, Publish) else step.target
-            for step in footprint.steps
-            if isinstance(step, Publish | Call) and not step.bookkeeping
-        }
+        name: footprint.work_targets.union(
+            *(context.callee_targets.get(target, ()) for target in footprint.work_targets)
+        )
         for name, footprint in profile.footprints.items()
     }
     return tuple(name for name in targets if targets[name] & targets[operation.name])
@@ -108,9 +107,10 @@ def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) ->
     )
 
 
-def _describe_callee(context: ServiceContext, name: str, members: Iterable[Footprint]) -> Callee:
-    """The engines treat all values of a result alike, so one that is distinct makes all so."""
-    used = {value for member in members for value in member.callee_values if value[0] == name}
+def _describe_callee(context: ServiceContext, name: str, members: Collection[Footprint]) -> Callee:
+    """The engines treat all values of a result alike, so those that identify something decide."""
+    used = {v for member in members for v in member.identifying_callee_values if v[0] == name}
+    used = used or {v for member in members for v in member.callee_values if v[0] == name}
     has_shared_values = bool(used) and used.issubset(context.shared_values)
     return replace(context.callees[name], has_shared_values=has_shared_values)
 

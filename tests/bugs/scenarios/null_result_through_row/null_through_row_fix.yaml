@@ -1,0 +1,34 @@
+# The corrected twin of null_through_row_bug.yaml.
+# expect geo.enrich/idempotency: proven
+topics:
+  addresses:
+    fields: {address_id: string}
+    identity: [address_id]
+externals:
+  geocoder: {idempotency: read_only, transient_outcomes: throttled}
+  helpdesk: {idempotency: by_key}
+services:
+  geo:
+    tables:
+      results:
+        key: [address_id]
+        columns: {city: string}
+        initial: absent
+        bookkeeping: true
+    operations:
+      enrich:
+        subscribe: addresses
+        steps:
+        - {call: geocoder, key: input.address_id, as: found}
+        - if: found.outcome == throttled
+          then: {fail: throttled}
+        - insert: results
+          key: input.address_id
+          values: {city: found.city}
+          on_conflict: ignore
+        - {read: results, key: input.address_id, as: stored}
+        - if: stored.city == null
+          then: {call: helpdesk, key: input.address_id}
+runtime:
+  operations:
+    geo.enrich: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
