@@ -14,6 +14,8 @@
   the copy if the WAL was all zeros, shorter than its header, or had the header of the previous WAL.
 - **A running server.** The test of the clients' record also zeroed a block of the live WAL. It spanned the newest pages of a table and of its copy, and a
   checkpoint moved both into the database. The store now runs its own checkpoints, after the comparison, which takes at most a tenth of the writer's time.
+  A test of that change found two ways in which no checkpoint ran any more: a full disk, which failed the copy, and a damaged header. The first now
+  moves the commit into the database, and the second starts a repair.
 - **Limits.** A WAL that is deleted or empty looks like a clean shutdown or a truncating checkpoint of another program, after which the copy would
   lay old pages over newer ones. A counter of commits in the database could tell them apart, at the cost of a further page in each commit; not built. The commits of an earlier release are copied with the next write of this one.
 - **Cost.** Each write transaction writes its pages twice, and has a second flush.

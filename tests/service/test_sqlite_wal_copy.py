@@ -138,6 +138,28 @@ def test_damage_to_the_wal_of_a_running_server_loses_no_run(tmp_path, next_event
     assert_has_runs(path, run_ids)
 
 
+def test_damaged_header_of_a_running_server_is_repaired_by_its_next_write(tmp_path):
+    with open_store(tmp_path / "store") as store:
+        store.write(migrate_schema)
+        with (tmp_path / "store-wal").open("r+b") as wal:
+            os.pwrite(wal.fileno(), bytes(4), 24)
+        store.count_rows("runs")
+        headers = [(tmp_path / name).read_bytes()[:32] for name in ("store-wal", "store-wal-copy")]
+        assert headers[0] == headers[1]
+
+
+def test_commit_without_space_for_its_copy_moves_into_the_database(tmp_path, monkeypatch):
+    with open_store(path := tmp_path / "store") as store:
+        store.write(migrate_schema)
+        monkeypatch.setattr(
+            "retrycheck.service.storage.sqlite_wal_copy._open_copy",
+            lambda _: open("/dev/full", "r+b"),  # noqa: SIM115
+        )
+        run_id = store.finish_run([b"report"])
+        assert (tmp_path / "store-wal").stat().st_size == 0
+    assert_has_runs(path, [run_id])
+
+
 def test_damaged_copy_is_written_again(killed_store, tmp_path):
     path, run_ids = killed_store
     edit_file(path, "-wal-copy", zero_block(5 * BLOCK_BYTES))

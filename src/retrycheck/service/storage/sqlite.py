@@ -34,7 +34,12 @@ from retrycheck.service.storage.sqlite_copies import (
     rebuild_file,
 )
 from retrycheck.service.storage.sqlite_lock_holders import resume_stopped_servers
-from retrycheck.service.storage.sqlite_wal_copy import copy_commits, is_wal_different, repair_wal
+from retrycheck.service.storage.sqlite_wal_copy import (
+    copy_commits,
+    delete_copy,
+    is_wal_different,
+    repair_wal,
+)
 from retrycheck.service.storage.transactions import (
     DialectStatement,
     Mode,
@@ -251,6 +256,17 @@ class SqliteSession:
             self._connection.execute("PRAGMA shrink_memory")
         return is_repaired
 
+    def _secure_commit(self, connection: sqlite3.Connection) -> None:
+        """Copy the commit. If the disk has no space for that, move it into the database."""
+        try:
+            if copy_commits(self._path):
+                self._run_checkpoint(connection)
+        except OSError:
+            delete_copy(self._path)
+            ((is_busy, _, _),) = connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
+            if is_busy:
+                raise
+
     def _run_checkpoint(self, connection: sqlite3.Connection) -> None:
         """SQLite verifies no frame for it, and one block can span a table's page and its copy's."""
         if (start_time := time.monotonic()) >= self._next_wal_repair_time:
@@ -305,8 +321,8 @@ class SqliteSession:
                 if self._has_copies:
                     self._comparator.load_schema()
                 result = function(SqliteTransaction(connection, self._comparator))
-            if mode is Mode.WRITE and self._has_copies and copy_commits(self._path):
-                self._run_checkpoint(connection)
+            if mode is Mode.WRITE and self._has_copies:
+                self._secure_commit(connection)
             return result
 
     def _connect(self) -> sqlite3.Connection:

@@ -30,7 +30,7 @@ def copy_commits(path: Path) -> bool:
     """Append the commits that the copy lacks, flush it, and return whether a checkpoint is due."""
     with _get_wal_path(path).open("rb") as wal, _open_copy(path) as copy:
         if not _is_valid_header(header := wal.read(_HEADER_BYTES)):
-            return False
+            return bool(header)
         if copy.read(_HEADER_BYTES) != header:
             copy.truncate(0)
             copy.seek(0)
@@ -77,12 +77,20 @@ def _find_last_commit_end(wal: IO[bytes], copy: IO[bytes], header: bytes, start:
 
 def is_wal_different(path: Path) -> bool:
     """A concurrent writer can cause a wrong `True`."""
-    with contextlib.suppress(FileNotFoundError), _get_copy_path(path).open("rb") as copy:
-        if not _get_wal_path(path).exists():
-            return bool(copy.read(1))
-        with _get_wal_path(path).open("rb") as wal:
-            return any(record != twin for _, record, twin in _iter_records(wal, copy))
+    if not _get_wal_path(path).exists():
+        return _get_copy_path(path).exists()
+    with (
+        contextlib.suppress(FileNotFoundError),
+        _get_wal_path(path).open("rb") as wal,
+        _get_copy_path(path).open("rb") as copy,
+    ):
+        return any(record != twin for _, record, twin in _iter_records(wal, copy))
     return False
+
+
+def delete_copy(path: Path) -> None:
+    """The next commit writes the whole copy again."""
+    _get_copy_path(path).unlink(missing_ok=True)
 
 
 def repair_wal(path: Path) -> bool:
@@ -92,7 +100,7 @@ def repair_wal(path: Path) -> bool:
     """
     if not _get_wal_path(path).exists():
         # The last connection has moved all commits into the database.
-        os.truncate(_get_copy_path(path), 0)
+        delete_copy(path)
         return False
     with _get_wal_path(path).open("r+b") as wal, _open_copy(path) as copy:
         header = previous = b""
