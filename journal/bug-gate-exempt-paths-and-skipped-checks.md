@@ -26,3 +26,17 @@
 - **Tests:** in `tests/bugs/gate`, `work_reaches_exempt_path`, `sender_switches_to_marked_receiver`, `other_operation_gains_lossy_send`,
   `exempt_send_keeps_literal_set`, `edit_behind_skipped_check`, `second_bug_in_cited_step`, `select_hides_exposed_step` and
   `rename_hides_moved_work`; `tests/report/test_skipped_checks.py`, `tests/report/test_ci_jobs.py` and `tests/cli/test_check.py`.
+
+## Further variants
+
+An independent test of these fixes, by a model, found these. The directories are in `tests/bugs/gate`.
+
+| Symptom | Fix | Test |
+|---|---|---|
+| One branch of a checked call moved behind an exemption, or a condition sent other inputs there | An exempt path beside a checked one to the same target counts, and so do the `send_conditions` | `branch_moves_behind_exemption` |
+| The guard of a cited or opted-out step became `lagging`, or ignored the errors of its write | `iter_kept_guards` has both | `cited_guard_weakened` |
+| Such a step started to increment | It has that too | `set_becomes_increment` |
+| An early return on the input, or an unrelated removal beside a new send, exited 3 | Conditions that a guard's write shares with the step do not count, and another input must lose the same target | `harmless_edit_near_exemption` |
+| Removing a submodule whose remote is gone failed each job | Only those in `models/` are required | `tests/report/test_ci_jobs.py` |
+
+A key that moves into a `let` still counts as another key. Resolving it would change the digests that earlier reports have.

@@ -10,6 +10,7 @@
 | A head could exceed the size of a manifest that a server reads | Only uploads were measured | `build_files` measures it too |
 | A subscriber's `bounds.items` lengthened the lists in the steps of other components | Only top-level bounds were restricted | It needs the scope of the project |
 | A copy froze a declaration that its owner had split over two files | A part of a repeated declaration was always foreign | A part that the head has may stay |
+| A later copy of such an external gained the members of the second file, which turned an unknown into a proof | Copies are compared before parts merge | That copy is refused |
 
 - **Open:** a copy of an external, or of a topic's field, keeps its first declarer from changing it, and a component can take a name
   before its owner. Refusing unused copies does not help, because one step uses any. Evicting the copy would drop the checks of its

@@ -235,6 +235,10 @@ def test_base_has_the_models_of_its_submodules(repository, cluster, tmp_path, sc
     shared.commit_model(create_model("proven", "proven"))
     shared.commit_model(create_model("proven"))
     commit = "git add models && git commit --no-gpg-sign -m Edit"
+    commit += " && git rm -q --ignore-unmatch vendor"
+    library = Repository(tmp_path / "library", cluster)
+    repository.run_script(f"git submodule add {library.path} vendor", **variables)
+    library.path.rename(tmp_path / "deleted")
     for command in (
         f"git submodule add {shared.path} models/shared && git -C models/shared checkout HEAD^",
         "git -C models/shared checkout -",

@@ -332,6 +332,8 @@ def test_subscriber_does_not_lengthen_the_lists_of_other_components():
     topic = ORDERS.replace("fields: {", "fields: {lines: {list_of: string}, ")
     texts = [SUBSCRIBING_MAIL.replace("steps:", "bounds: {items: 16}, steps:")]
     assert is_refused([MAIL], texts, [topic, BILLING])
+    lines = "topics: {orders: {fields: {lines: {list_of: string}}}}"
+    assert is_refused([MAIL], texts, [ORDERS, lines, BILLING])
     assert not is_refused(texts, texts, [topic, BILLING])
     assert not is_refused([MAIL], texts, [ORDERS, BILLING])
     assert not is_refused([MAIL], [*texts, topic], [BILLING])
@@ -342,6 +344,15 @@ def test_copy_does_not_freeze_a_declaration_that_spans_two_files():
     assert not is_refused(texts, [f"# moved\n{text}" for text in texts], [ORDERS])
     assert is_refused(texts, [text.replace("int", "string") for text in texts], [ORDERS])
     assert is_refused(texts[:2], texts, [ORDERS])
+
+
+def test_new_copy_of_an_external_gains_no_member_of_another_component():
+    copy, part = (
+        "externals: {psp: {idempotency: by_key}}",
+        "externals: {psp: {on_mismatch: replay}}",
+    )
+    assert is_refused([], [ORDERS, BILLING], [copy, part])
+    assert not is_refused([], [ORDERS, BILLING], [copy])
 
 
 def test_copy_with_many_fields_blocks_no_other_component(cluster):

@@ -31,7 +31,7 @@ from retrycheck.plan.facts import is_replay_path
 from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
-from retrycheck.report.protections import STABLE_VALUES_DIGEST, ProtectionFinder
+from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import get_input_key
 from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.report.step_relations import RelationFinder
@@ -98,19 +98,16 @@ class FindingStepLister:
                 named = {protection.named for protection in protections if protection.named}
                 tested_tables = set[str]().union(*(p.tables for p in protections if p.named))
                 relations = set(self._iter_relations(step, finding, tested_tables, cited_indexes))
-                finder = self._get_definition_finder(operation)
-                definitions = set(finder.iter_write_keys(tested_tables, cited_indexes))
-                # The cited step violates already, so it may get other values, but no weaker guard.
-                guards = named | relations | {NamedDigest(each.digest) for each in protections}
                 named.update(list(self._iter_guard_digests(tables, named)))
                 named.update(self._iter_key_facts(), relations)
-                if finding.kind == "duplicate-work":
-                    guards.update(named, map(NamedDigest, digests))
-                definitions.update(
-                    guards - {NamedDigest(STABLE_VALUES_DIGEST)}
-                    if is_cited
-                    else self._iter_definitions(step, finding, tested_tables, cited_indexes)
-                )
+                finder = self._get_definition_finder(operation)
+                definitions = {*finder.iter_kept_guards(step, cited_indexes), *relations}
+                if not is_cited:
+                    definitions.update(
+                        self._iter_definitions(step, finding, tested_tables, cited_indexes)
+                    )
+                elif finding.kind == "duplicate-work":
+                    definitions.update(named, map(NamedDigest, self._fact_digests))
                 steps[location] = FindingStep(
                     location,
                     tuple(sorted(digests)),

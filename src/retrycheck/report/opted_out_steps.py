@@ -9,7 +9,6 @@ from retrycheck.plan.data_flows import is_marked_as_work
 from retrycheck.plan.planner import ServicePlan
 from retrycheck.report.exposed_steps import iter_delivery_digests
 from retrycheck.report.finding_steps import is_deduplicated
-from retrycheck.report.protections import STABLE_VALUES_DIGEST
 from retrycheck.report.references import get_declaration_key
 from retrycheck.report.step_definitions import DefinitionFinder
 from retrycheck.report.step_signatures import iter_written_steps
@@ -32,10 +31,10 @@ def list_opted_out_steps(
         if not is_deduplicated(step, operation, operation.input.identity, externals):
             digests = {
                 NamedDigest("target", ((get_declaration_key(service.name, step), ""),)),
-                *finder.iter_guard_digests(step, [step.index]),
+                *finder.iter_kept_guards(step, [step.index]),
+                *finder.iter_declaration_digests(step, finder.collect_read_tables(step)),
                 *iter_delivery_digests(plan.context.facts, operation.name),
             }
-            digests.discard(NamedDigest(STABLE_VALUES_DIGEST))
             named = tuple(sorted(digests, key=astuple))
             described.append(FindingStep(locations.steps[step.index], (), False, named))
     return tuple(described)

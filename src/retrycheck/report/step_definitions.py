@@ -9,7 +9,14 @@ from collections.abc import Collection, Iterator, Mapping
 from msgspec.structs import astuple
 
 from retrycheck.model.declarations import External, Operation, Table
-from retrycheck.model.expressions import Binding, Constant, Expired, Expression, iter_nodes
+from retrycheck.model.expressions import (
+    Binding,
+    Constant,
+    Expired,
+    Expression,
+    RowColumn,
+    iter_nodes,
+)
 from retrycheck.model.steps import (
     Fail,
     If,
@@ -28,7 +35,7 @@ from retrycheck.model.steps import (
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.footprints import is_send
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
-from retrycheck.report.protections import ProtectionFinder
+from retrycheck.report.protections import STABLE_VALUES_DIGEST, ProtectionFinder
 from retrycheck.report.references import ReferenceResolver, get_declaration_key, get_input_key
 from retrycheck.report.step_paths import describe_condition, ends_attempt, map_step_paths
 from retrycheck.report.step_relations import RelationFinder
@@ -58,23 +65,17 @@ class DefinitionFinder:
 
     def list_all_digests(self, step: Step) -> tuple[NamedDigest, ...]:
         """Describe `step` with its protections, its guards, and its handlers of faults."""
-        digests = {
-            *self.iter_guard_digests(step),
-            *self.iter_step_digests(step),
-            *self._relations.iter_handler_digests(step),
-        }
-        return tuple(sorted(digests, key=astuple))
-
-    def iter_guard_digests(
-        self, step: Step, ignored_indexes: Collection[int] = ()
-    ) -> Iterator[NamedDigest]:
-        """Describe the protections of `step`, and the declarations and writes that they need."""
         protections = self._protections.collect_protections(step)
         tables = self.collect_read_tables(step).union(*(each.tables for each in protections))
-        yield from (each.named or NamedDigest(each.digest) for each in protections)
-        yield from self.iter_declaration_digests(step, tables)
-        yield from self.iter_write_digests(tables, ignored_indexes, can_gain_columns=True)
-        yield from self._relations.iter_write_digests(step, tables, ignored_indexes)
+        digests = {
+            *(each.named or NamedDigest(each.digest) for each in protections),
+            *self.iter_step_digests(step),
+            *self.iter_declaration_digests(step, tables),
+            *self.iter_write_digests(tables, (), can_gain_columns=True),
+            *self._relations.iter_handler_digests(step),
+            *self._relations.iter_write_digests(step, tables, ()),
+        }
+        return tuple(sorted(digests, key=astuple))
 
     def digest_context(self, tables: Collection[str]) -> NamedDigest:
         """Count the locks, the calls of `expired()`, and the reads of `tables`.
@@ -135,15 +136,31 @@ class DefinitionFinder:
                 references = tuple((key or input_key, name) for key, name in named.references)
                 yield NamedDigest(named.digest, references)
 
-    def iter_write_keys(
-        self, tables: Collection[str], ignored_indexes: Collection[int]
+    def iter_kept_guards(
+        self, step: Step, ignored_indexes: Collection[int]
     ) -> Iterator[NamedDigest]:
-        """Yield the protections of each write to `tables`, with its conditions, but no value."""
-        for step in self._iter_writes(tables, ignored_indexes):
-            parts = [self._parts[step.index][0], *self._paths[step.index].conditions]
-            for protection in self._protections.collect_protections(step):
-                if protection.named:
-                    yield join_digests([protection.named, *parts])
+        """Describe what limits the violations of a `step` that may already have some.
+
+        That is all of its protections, and the reads and writes of its guards, but no value.
+        """
+        protections = self._protections.collect_protections(step)
+        tables = set[str]().union(*(each.tables for each in protections if each.named))
+        for each in (each for each in protections if each.digest != STABLE_VALUES_DIGEST):
+            yield each.named or NamedDigest(each.digest)
+        assignments = (getattr(step, "assignments", None) or {}).values()
+        if not any(isinstance(node, RowColumn) for node in iter_nodes(assignments)):
+            yield NamedDigest("no increment")
+        for read in self._flow.list_dependencies(step):
+            if isinstance(read, Read | PrefixRead) and read.table in tables and not read.lagging:
+                yield NamedDigest("current read", ((get_declaration_key(self._service, read), ""),))
+        own_conditions = self._paths[step.index].conditions
+        for write in self._iter_writes(tables, ignored_indexes):
+            conditions = (c for c in self._paths[write.index].conditions if c not in own_conditions)
+            parts = [self._parts[write.index][0], *conditions]
+            keys = (each.named for each in self._protections.collect_protections(write))
+            for digest in (*filter(None, keys), *self._relations.iter_handler_digests(write)):
+                yield join_digests([digest, *parts])
+        yield from self._relations.iter_write_digests(step, tables, ignored_indexes)
 
     def _iter_writes(
         self, tables: Collection[str], ignored_indexes: Collection[int]

@@ -1,7 +1,7 @@
 """What the summary of an operation says of its steps, which most edits leave as they are."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -9,6 +9,8 @@ from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import BindingMember, RowColumn, iter_subexpressions
 from retrycheck.model.steps import (
     Call,
+    If,
+    Insert,
     PrefixRead,
     Publish,
     Read,
@@ -19,17 +21,20 @@ from retrycheck.model.steps import (
     get_expressions,
     get_step_target,
 )
-from retrycheck.plan.footprints import Column, Footprint
+from retrycheck.plan.footprints import Column, Footprint, is_send
 from retrycheck.report.digests import compute_short_digest, erase_name
 from retrycheck.report.marks import describe_subject, list_step_marks
 from retrycheck.report.references import get_declaration_key, get_input_key
+from retrycheck.report.step_paths import map_step_paths
 from retrycheck.report.step_signatures import (
     digest_field_uses,
     digest_result_members,
     iter_written_steps,
+    join_digests,
     list_flagged_signatures,
 )
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.steps import NamedDigest
 from retrycheck.schema.summaries import OperationSummary
 
 
@@ -93,7 +98,22 @@ def _summarize_steps(operation: Operation, steps: tuple[Step, ...]) -> Operation
         repeated_externals=tuple(sorted((calls - Counter(set(calls))).elements())),
         statement_counts=tuple((reads[key], writes[key]) for key in keys),
         result_members=digest_result_members(operation, steps),
+        send_conditions=tuple(_iter_send_conditions(operation, steps, named)),
     )
+
+
+def _iter_send_conditions(
+    operation: Operation, steps: tuple[Step, ...], keys: Mapping[int, str]
+) -> Iterator[NamedDigest]:
+    """`keys` has a declaration key by step index. It is the first reference of each digest."""
+    sends = [
+        step for step in iter_written_steps(steps) if is_send(step) or isinstance(step, Insert)
+    ]
+    if sends and any(isinstance(step, If) for step in steps):
+        paths = map_step_paths(operation)
+        for step in (each for each in sends if paths[each.index].conditions):
+            target = NamedDigest("", ((keys[step.index], ""),))
+            yield join_digests([target, *paths[step.index].conditions])
 
 
 def _iter_read_columns(operation: Operation, footprint: Footprint) -> Iterator[Column]:

@@ -7,7 +7,7 @@ from functools import cached_property
 import msgspec
 
 from retrycheck.report.comparison.compare import compare_reports
-from retrycheck.report.comparison.exempt_work import map_operations
+from retrycheck.report.comparison.exempt_work import get_level, is_below_default, map_operations
 from retrycheck.report.comparison.weakening import is_mark_applicable
 from retrycheck.report.header import format_count, format_summary
 from retrycheck.report.items import (
@@ -99,12 +99,15 @@ class ReportView(msgspec.Struct, dict=True):
         return list(dict.fromkeys(marks))
 
     def list_exemptions(self) -> list[str]:
-        """Describe each opt-out, `accept` and mark of the model, except those of inboxes."""
+        """Describe each opt-out, `accept`, lower level and mark, except those of inboxes."""
         texts: list[str] = []
-        for name, each in map_operations(self.report.get_whole_report()).items():
+        report = self.report.get_whole_report()
+        for name, each in map_operations(report).items():
             texts += (f"{name} opts out of {requirement}" for requirement in each.opt_outs)
             texts += (f"{name} accepts {e.requirement} on {e.target}" for e in each.acceptances)
             texts += (f"{name} has `{m.kind}` on {m.subject}" for m in each.marks if not m.is_inbox)
+            if is_below_default(level := get_level(report, name), name, each):
+                texts.append(f"{name} has the level {level}")
         return texts
 
     def _list_callees(self, operation: OperationSummary) -> list[OperationSummary]:

@@ -63,7 +63,8 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     of writes or sends for each of `targets`.
     `result_members` pairs each member of a result with a digest
     of the `return` steps that set it. `opted_out_steps` has the steps with work that may repeat,
-    if the operation opts out of idempotency.
+    if the operation opts out of idempotency. `send_conditions` identifies the target and the
+    conditions of each conditional send or insert.
     """
 
     uses: tuple[str, ...]
@@ -92,6 +93,7 @@ class OperationSummary(Record, frozen=True, omit_defaults=True):
     statement_counts: tuple[tuple[int, int], ...] = ()
     result_members: tuple[tuple[str, NamedDigest], ...] = ()
     opted_out_steps: tuple[FindingStep, ...] | None = None
+    send_conditions: tuple[NamedDigest, ...] = ()
 
 
 class ServiceSummary(Record, frozen=True):

@@ -55,16 +55,29 @@ def iter_exempt_paths(report: LazyReport, renames: Renames) -> Iterator[tuple[st
     links = {name: _count_links(each, {}) for name, each in renames.new.items()}
     gained, lost = _subtract_links(links, old_links), _subtract_links(old_links, links)
     polled_keys = {each.targets[0] for each in renames.new.values()}
-    has_new_send = any(
-        key.startswith(("topic ", "operation ")) or key in polled_keys
-        for pairs in gained.values()
-        for _, key in pairs
-    )
+
+    def is_channel(key: str) -> bool:
+        return key.startswith(("topic ", "operation ")) or key in polled_keys
+
+    has_new_send = any(is_channel(key) for pairs in gained.values() for _, key in pairs)
+    rerouted = [pair for pair in _iter_rerouted_sends(renames) if is_channel(pair[1])]
     # Only these need the whole report. `iter_exempt_work` covers a further step with work.
-    if has_new_send or (gained and lost):
+    if has_new_send or (gained and lost) or rerouted:
         input_keys = {key for pairs in (*gained.values(), *lost.values()) for key, _ in pairs}
         comparer = _PathComparer(report.get_whole_report(), renames, old)
         yield from comparer.iter_weakenings(sorted(input_keys), gained)
+        for name, key in rerouted:
+            input_key = get_channel_key(renames.new[name].targets[0])
+            yield from ((name, text) for text in comparer.iter_alternatives(input_key, key))
+
+
+def _iter_rerouted_sends(renames: Renames) -> Iterator[tuple[str, str]]:
+    """Yield each operation with the target of each send that has lost or changed a condition."""
+    for name, old_name in renames.operations.items():
+        old, new = renames.old[old_name].send_conditions, renames.new[name].send_conditions
+        for digest in old if old != new else ():
+            if (renamed := renames.rename_references(old_name, digest)) not in new:
+                yield from ((name, key) for key, _ in renamed.references[:1])
 
 
 def _count_links(
@@ -222,12 +235,12 @@ class _PathComparer:
         edges = [edge for key in reached for edge in self._current.list_edges(key)]
         blamed = dict[str, str]()
         for exemption in sorted({text for edge in edges for text in edge.exempt_counts}):
-            gains, has_net_loss = self._compare_paths(root_keys, exemption)
-            effects = {key for key in gains if has_net_loss or self._is_work(key, exemption)}
+            gains, net_losses, _ = self._compare_paths(root_keys, exemption)
+            effects = {key for key in gains if key in net_losses or self._is_work(key, exemption)}
             # The removal of an exempt path from another input must not offset a new one.
-            for key in gaining_keys & self._base.receivers.keys():
-                gains, has_loss = self._compare_paths([key], exemption)
-                effects |= gains if has_loss or has_net_loss else set()
+            for key in {*gaining_keys, *root_keys} & self._base.receivers.keys():
+                gains, losses, checked_keys = self._compare_paths([key], exemption)
+                effects |= gains if losses else gains & (net_losses | checked_keys)
             for name, pairs in gained.items() if effects else ():
                 if keys := effects & self._current.collect_reached_keys(key for _, key in pairs):
                     text = f"its new step or input leads to work on {min(keys)} under {exemption}"
@@ -251,13 +264,31 @@ class _PathComparer:
             graphs = [(g, reached | g.collect_reached_keys([key])) for g, reached in graphs]
         return root_keys
 
-    def _compare_paths(self, input_keys: Collection[str], exemption: str) -> tuple[set[str], bool]:
-        """Return the effects with more exempt paths, and whether one has fewer other paths."""
-        old, new = (
-            graph.count_paths(input_keys, exemption) for graph in (self._base, self._current)
-        )
-        gains = {key for key, is_exempt in new - old if is_exempt and self._is_effect(key)}
-        return gains, any(not is_exempt and self._is_effect(key) for key, is_exempt in old - new)
+    def iter_alternatives(self, input_key: str, send_key: str) -> Iterator[str]:
+        """Yield a phrase if `send_key` is an exempt path to an effect that has a checked one."""
+        graph = self._current
+        keys = filter(self._is_effect, graph.collect_reached_keys([send_key]))
+        edges = (e for k in graph.collect_reached_keys([input_key]) for e in graph.list_edges(k))
+        effects, exemptions = sorted(keys), {text for e in edges for text in e.exempt_counts}
+        for exemption in sorted(exemptions):
+            old, new = (each.count_paths([input_key], exemption) for each in (self._base, graph))
+            behind = graph.count_paths([send_key], exemption)
+            is_marked = any(
+                edge.target == send_key and exemption in edge.exempt_counts
+                for edge in graph.list_edges(input_key)
+            )
+            for key in effects:
+                is_exempt = new[key, True] and (is_marked or behind[key, True])
+                if is_exempt and old[key, False] > (0 if is_marked else behind[key, False]):
+                    yield f"other inputs may now reach work on {key} under {exemption}"
+
+    def _compare_paths(self, input_keys: Collection[str], exemption: str) -> list[set[str]]:
+        """Return the effects with more exempt paths, with fewer others, and with others before."""
+        old, new = (g.count_paths(input_keys, exemption) for g in (self._base, self._current))
+        return [
+            {key for key, is_exempt in nodes if is_exempt == expected and self._is_effect(key)}
+            for nodes, expected in ((new - old, True), (old - new, False), (old, False))
+        ]
 
     def _is_effect(self, key: str) -> bool:
         if key.startswith("external "):

@@ -40,12 +40,12 @@ def iter_lowered_work(
     new = renames.new[name]
     if (old := renames.old.get(renames.operations.get(name, ""))) and old.shape == new.shape:
         return
-    if not is_below_default(level := _get_level(report, name), name, new):
+    if not is_below_default(level := get_level(report, name), name, new):
         return
     old_counts, counts = _count_work(renames, name)
     for other, old_name in renames.operations.items():
         moved_keys = (counts - old_counts) & operator.sub(*_count_work(renames, other))
-        if moved_keys and _get_level(base, old_name) not in (None, level):
+        if moved_keys and get_level(base, old_name) not in (None, level):
             yield f"work on {min(moved_keys)} moved from {other}, and its level is now {level}"
 
 
@@ -149,7 +149,7 @@ def _collect_lossy_senders(report: LazyReport, *target_keys: str) -> set[tuple[s
     for key in map(get_channel_key, keys):
         for name, sender in senders.pop(key, {}).items():
             keys += sender.targets[:1]
-            if is_below_default(_get_level(report, name), name, sender):
+            if is_below_default(get_level(report, name), name, sender):
                 pairs.add((name, ""))
             if _can_skip_target(report, name, sender, key):
                 pairs.add((name, key))
@@ -181,7 +181,7 @@ def is_below_default(level: str | None, name: str, operation: OperationSummary) 
     return level not in (None, "guaranteed") and not (level == "resumable" and is_request)
 
 
-def _get_level(report: LazyReport, name: str) -> str | None:
+def get_level(report: LazyReport, name: str) -> str | None:
     obligation = report.find_obligations(name).get(f"{name}/recoverability")
     return obligation.requirement.level if obligation else None
 

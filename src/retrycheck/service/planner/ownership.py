@@ -18,7 +18,6 @@ from retrycheck.model.errors import Diagnostic
 from retrycheck.model.facts import get_definition
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT, MAX_ITEM_COUNT
 from retrycheck.model.linking.interfaces import (
-    Export,
     ServiceInterface,
     get_export_key,
     get_text,
@@ -71,6 +70,7 @@ def list_foreign_edits(
         *_list_extensions(
             own, {*map(_get_subject, others)} - _collect_kept_splits(own, head_parts)
         ),
+        *_iter_partial_copies(own, others, head_usage),
         *_iter_foreign_fields(usage, other_usage, head_usage),
         *_iter_raised_item_counts(usage, other_usage, head_usage),
         *_iter_foreign_services(usage, other_usage, head_usage),
@@ -224,6 +224,20 @@ def _iter_service_members(parts: Iterable[Part]) -> Iterator[tuple[str, Node]]:
         )
 
 
+def _iter_partial_copies(
+    own: Sequence[Part], others: Sequence[Part], head: _Usage
+) -> Iterator[Diagnostic]:
+    """A new copy of an external would gain the members that another component has in a part."""
+    parts = {p.fragment.name: p for p in own if p.fragment.section == "externals"}
+    for other in (p for p in others if p.fragment.section == "externals"):
+        name = other.fragment.name
+        is_new_copy = name in parts and ("externals", name) not in head.exports
+        if is_new_copy and not _is_whole("externals", decode_fragment(other.fragment)):
+            message = f"`externals.{name}` has further members in {other.fragment.file}"
+            hint = "use it without a copy, or let that component declare all of it in one file"
+            yield Diagnostic("duplicate-key", message, hint, parts[name].location)
+
+
 def _iter_foreign_fields(own: _Usage, others: _Usage, head: _Usage) -> Iterator[Diagnostic]:
     """A topic has the fields of all copies, so each one takes a name and room from the others."""
     for topic in sorted(own.topics.keys() & others.topics.keys()):
@@ -248,13 +262,10 @@ def _iter_raised_item_counts(own: _Usage, others: _Usage, head: _Usage) -> Itera
             each.item_counts[topic][0] for each in (others, head) if topic in each.item_counts
         ]
         counts += (each.bounds["items"][0] for each in (own, others) if "items" in each.bounds)
-        exports = (each.compiled for each in others.topics.get(topic, ()))
         if (
             count > max([DEFAULT_ITEM_COUNT, *counts])
             and others.reads_facts("topics", topic)
-            and any(
-                isinstance(each, Export) and each.topic and each.topic.lists for each in exports
-            )
+            and any("list_of" in get_entries(node) for node in others.map_fields(topic).values())
         ):
             message = (
                 f"this raises `bounds.items` for each component that uses `{topic}`, and this "
