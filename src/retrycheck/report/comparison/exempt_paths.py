@@ -25,6 +25,7 @@ from retrycheck.schema.summaries import OperationSummary
 
 _BOOKKEEPING = "a `bookkeeping` mark"
 _REPEAT_OPT_OUT = "an opt-out of idempotency"
+_KNOWN_FINDING = "a known or accepted finding of {}"
 _DEFAULT_REQUIREMENTS = ("idempotency", "race_freedom", "recoverability")
 
 # A declaration key, and whether the path to it has the exemption in question.
@@ -205,7 +206,14 @@ class _Graph:
         for requirement, key in keys:
             # A loss on one target can hide that of a later step.
             is_general = requirement == "recoverability" or key.target == name
-            yield f"a known or accepted finding of {requirement}", "" if is_general else key.target
+            yield _KNOWN_FINDING.format(requirement), "" if is_general else key.target
+
+
+def _may_replace(key: str, lost_keys: Collection[str], exemption: str) -> bool:
+    """An `accept` of a duplicate covers every sender, unless it takes over work of its kind."""
+    if exemption != _KNOWN_FINDING.format("idempotency"):
+        return bool(lost_keys)
+    return any(each.partition(" ")[0] == key.partition(" ")[0] for each in lost_keys)
 
 
 def _get_target_name(key: str) -> str:
@@ -240,7 +248,8 @@ class _PathComparer:
             # The removal of an exempt path from another input must not offset a new one.
             for key in {*gaining_keys, *root_keys} & self._base.receivers.keys():
                 gains, losses, checked_keys = self._compare_paths([key], exemption)
-                effects |= gains if losses else gains & (net_losses | checked_keys)
+                effects |= gains & (net_losses | checked_keys)
+                effects |= {each for each in gains if _may_replace(each, losses, exemption)}
             for name, pairs in gained.items() if effects else ():
                 if keys := effects & self._current.collect_reached_keys(key for _, key in pairs):
                     text = f"its new step or input leads to work on {min(keys)} under {exemption}"
