@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator
 
-from retrycheck.model.expressions import InputField
-from retrycheck.model.steps import Call, Lookup, get_expressions
+from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.steps import Call, Lookup, get_expressions, get_step_target
 from retrycheck.plan.data_flows import DataFlow
 from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, collect_sources, locate_lock
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.index import Relations
+from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.plan.skipped_work import can_do_work
 from retrycheck.schema.requirements import get_service_name
 
 
@@ -33,7 +35,7 @@ def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
         can_refuse = len(external.outcomes) > 1
         if external.idempotency == "read_only" or (can_refuse and is_overwrite):
             continue
-        is_keyed = external.idempotency == "by_key" and _has_input_key(flow, work)
+        is_keyed = can_refuse and external.idempotency == "by_key" and _has_input_key(flow, work)
         sent = collect_sources(flow, work.values.values())
         uses = collect_sources(flow, flow.list_conditions(work)) | {
             use for use in sent if use[0] in readers and (is_overwrite or calls[use[0]][0].key)
@@ -47,21 +49,51 @@ def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
                 and fields
                 and fields <= named
                 and not fields >= set(operation.input.identity)
-                and not (is_keyed and flow.collect_fields(work.key) <= fields)
+                and not (
+                    is_keyed
+                    and flow.collect_fields(work.key) <= fields
+                    and len(_collect_first_calls(relations, profile, reader.target)) == 1
+                )
                 and not (can_refuse and _has_amount(analysis, work))
                 and not any(
                     locate_lock(lock, tuple(map(InputField, fields)))
                     for lock in analysis.collect_locks(reader, work)
                 )
             ):
+                remedy = (
+                    "send every call on that answer to one external, with those fields as its `key`"
+                    if can_refuse
+                    else f"declare the outcome with which {work.target} refuses an amount"
+                )
                 reason = (
                     f"Its call of {work.target} depends on what {reader.target} answered for the "
                     f"same {', '.join(sorted(fields))}, and another input can act on that answer "
-                    "too. Hold a `session` lock from the read to the call, or make those fields "
-                    f"the `key` of the call. If {work.target} repeats the test, or the call cannot "
-                    "change the answer, mark the read `bookkeeping`."
+                    f"too. Hold a `session` lock from the read to the call, or {remedy}. If "
+                    f"{work.target} repeats the test, or the call cannot change the answer, mark "
+                    "the read `bookkeeping`."
                 )
                 yield Hazard(name, "repeats_test", work.target, reason)
+
+
+def _collect_first_calls(
+    relations: Relations, profile: ServiceProfile, source: str
+) -> set[tuple[str, tuple[Constant | None, ...]]]:
+    """Return the target and the key's literals of each first call on an answer of `source`."""
+    found = set[tuple[str, tuple[Constant | None, ...]]]()
+    for name in (n for n, each in profile.footprints.items() if source in each.externals):
+        flow = profile.get_data_flow(name)
+        calls = [
+            step
+            for step in flow.steps
+            if isinstance(step, Call) and can_do_work(step, relations.externals)
+            if source in map(get_step_target, flow.list_dependencies(step))
+        ]
+        for position, call in enumerate(calls):
+            if not any(flow.can_both_run(earlier, call) for earlier in calls[:position]):
+                parts = map(flow.resolve_value, call.key)
+                key = tuple(part if isinstance(part, Constant) else None for part in parts)
+                found.add((call.target, key))
+    return found
 
 
 def _has_input_key(flow: DataFlow, call: Call) -> bool:

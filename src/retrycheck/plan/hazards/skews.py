@@ -21,11 +21,12 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.plan.data_flows import EXISTENCE, DataFlow, Use, is_marked_as_work
-from retrycheck.plan.hazards.cell_accesses import Cell, CellWrite, can_overlap
+from retrycheck.plan.hazards.cell_accesses import AccessAnalysis, Cell, CellWrite, can_overlap
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite, is_handoff
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.hazards.missed_writes import find_conditional_steps, is_serializable
+from retrycheck.plan.hazards.projections import has_early_snapshot
 from retrycheck.plan.hazards.values import Hazard
 from retrycheck.plan.hazards.version_checks import find_version_check
 from retrycheck.plan.locks import describe_lock
@@ -47,8 +48,7 @@ def iter_read_skews(chains: Chains, profile: ServiceProfile, name: str) -> Itera
             continue
         for cell, other in product(*map(analysis.list_cells, uses)):
             for change, locked in _iter_moves(chains, cell, other, is_sum):
-                check = find_version_check(chains, analysis, first, cell.column, work)
-                if check and (second.index < check.index or flow.share_transaction(check, second)):
+                if _is_validated(chains, analysis, first, second, cell.column):
                     continue
                 # A key that comes from a row is taken to belong to the lock that both hold.
                 held = {lock[:2] for lock in analysis.collect_locks(first, second)}
@@ -63,6 +63,28 @@ def iter_read_skews(chains: Chains, profile: ServiceProfile, name: str) -> Itera
                 section = CriticalSection(analysis, first, cell, second)
                 rival, target = change.stage.name, get_step_target(work)
                 yield check_section(chains.relations, section, rival, [locked], reason, target)
+
+
+def _is_validated(
+    chains: Chains, analysis: AccessAnalysis, first: Step, second: Step, column: str
+) -> bool:
+    """Tell whether all work on both reads needs `column` of `first` to be unchanged at `second`."""
+    flow = analysis.flow
+    if not isinstance(second, Read | PrefixRead) or second.lagging:
+        return False
+    checks = [
+        find_version_check(chains, analysis, first, column, work)
+        for work in filter(is_marked_as_work, flow.steps)
+        if flow.depends_on(work, first) and flow.depends_on(work, second)
+    ]
+    return bool(checks) and all(
+        check and (second.index < check.index or _is_read_under_lock(flow, check, second))
+        for check in checks
+    )
+
+
+def _is_read_under_lock(flow: DataFlow, check: Step, read: Step) -> bool:
+    return flow.share_transaction(check, read) and not has_early_snapshot(flow, read)
 
 
 def _iter_use_pairs(flow: DataFlow) -> Iterator[tuple[Step, tuple[Use, Use], bool]]:
