@@ -1,7 +1,7 @@
 """What the steps of an operation name: tables, locks, fields, receivers and statuses."""
 
 import functools
-from collections.abc import Callable, Hashable, Iterable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from typing import NamedTuple, TypeGuard
 from weakref import WeakValueDictionary
 
@@ -10,12 +10,14 @@ from msgspec.structs import replace
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
     Binary,
+    Binding,
     BindingMember,
     Constant,
     Expression,
     InputField,
     RowColumn,
     Unary,
+    iter_nodes,
     iter_subexpressions,
 )
 from retrycheck.model.steps import (
@@ -174,18 +176,24 @@ class Footprint:
     @functools.cached_property
     def callee_values(self) -> set[tuple[str, str]]:
         """The callees and names of the returned values that a step other than a `return` uses."""
-        return self._collect_callee_values(get_expressions)
+        steps = (step for step in self.steps if not isinstance(step, Return))
+        return self._collect_callee_values(e for step in steps for e in get_expressions(step))
 
     @functools.cached_property
     def identifying_callee_values(self) -> set[tuple[str, str]]:
         """Those of `callee_values` that are more than a stored value or an external's argument."""
-
-        def list_expressions(step: Step) -> Iterable[Expression]:
-            if isinstance(step, Write | Call) and not is_send(step):
-                return filter(None, (*step.key, getattr(step, "where", None)))
-            return get_expressions(step)
-
-        return self._collect_callee_values(list_expressions)
+        expressions = list[Expression]()
+        # A binding follows its `let`, so in reverse order each use comes first.
+        for step in reversed(self.steps) if self.callee_values else ():
+            if isinstance(step, Let):
+                for name, value in reversed(step.bindings):
+                    if Binding(name) in iter_nodes(expressions):
+                        expressions.append(value)
+            elif isinstance(step, Write | Call) and not is_send(step):
+                expressions += filter(None, (*step.key, getattr(step, "where", None)))
+            elif not isinstance(step, Return):
+                expressions += get_expressions(step)
+        return self._collect_callee_values(expressions)
 
     @functools.cached_property
     def work_targets(self) -> set[str]:
@@ -196,18 +204,13 @@ class Footprint:
             if isinstance(step, Publish | Call) and not step.bookkeeping
         }
 
-    def _collect_callee_values(
-        self, list_expressions: Callable[[Step], Iterable[Expression]]
-    ) -> set[tuple[str, str]]:
+    def _collect_callee_values(self, expressions: Iterable[Expression]) -> set[tuple[str, str]]:
         calls = [
             s for steps in self.sends.values() for s in steps if isinstance(s, Call) and s.binding
         ]
         return {
             (call.target, node.member)
-            for step in (self.steps if calls else ())
-            if not isinstance(step, Return)
-            for expression in list_expressions(step)
-            for node in iter_subexpressions(expression)
+            for node in iter_nodes(expressions if calls else ())
             if isinstance(node, BindingMember) and node.member != "outcome"
             for call in calls
             if call.binding == node.binding
