@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.model.expressions import BindingMember, Constant, InputField
-from retrycheck.model.steps import Call, Fail, Step, Write
+from retrycheck.model.steps import Call, Fail, Return, Step, Write
 from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
 from retrycheck.plan.early_requests import find_excluding_facts
 from retrycheck.plan.facts import sort_facts
@@ -56,13 +56,15 @@ class _ExternalCall(NamedTuple):
         return collect_reached_steps(self.flow, {member: outcome}, self.step)
 
     def list_reactions(self, outcome: str) -> list[Step]:
-        """Return the failures, writes and work that depend on the call, and follow `outcome`."""
+        """Return what fails, abandons, writes or works after `outcome`, depending on the call."""
         reached = self.follow_outcome(outcome)
         return [
             step
             for step in self.flow.steps
             if step.index in reached and not _is_log_write(self.profile, self.name, step)
-            if isinstance(step, Fail | Write) or is_marked_as_work(step)
+            if isinstance(step, Fail | Write)
+            or is_marked_as_work(step)
+            or (isinstance(step, Return) and step.abandoned)
             if self.flow.depends_on(step, self.step)
         ]
 
@@ -78,7 +80,8 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
                 reason = (
                     f"It can call {target} before the call of {other}, and then settles its "
                     f"input on {outcome}. List that in `transient_outcomes` and `fail` on it, "
-                    f"store a tombstone that {other} tests, or declare `early_inputs: excluded`."
+                    f"store a tombstone that {other} tests, or declare `early_inputs: excluded`. "
+                    f"If the two calls are independent, `return` with `abandoned` on {outcome}."
                 )
                 hazard = Hazard(name, "asks_in_order", target, reason)
                 yield from _check_order(relations, call, creator, hazard)

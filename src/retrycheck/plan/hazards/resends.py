@@ -82,7 +82,9 @@ class Resends:
         indexes.update(step.index for step in iter_steps(call.on_timeout or ()))
         cause = f"If its call of {call.target} times out, the first send can have taken effect"
         for send in _list_sends(attempt):
-            if send.step.index in indexes and not _calls_external(send) and self._map_work(send):
+            # The slice has both of two calls of externals.
+            is_hidden = call.calls_operation or not _calls_external(send)
+            if send.step.index in indexes and is_hidden and self._map_work(send):
                 originals = self._map_work(Site(attempt, call))
                 for repeat in (
                     *iter_repeats(originals, self._map_work(send), _can_replace_work),

@@ -110,7 +110,12 @@ def _iter_resends(slice_: Slice) -> Iterator[str]:
                 isinstance(step, Call | Lookup) and step.index > call.index
                 for step in flow.list_dependencies(other)
             )
-            if other.target != call.target and not has_amount(operation, slice_.tables, flow, call):
+            # The planner follows a call of an operation to its work, and a query has none.
+            if other.target != call.target and (
+                call.calls_operation
+                or other.calls_operation
+                or not has_amount(operation, slice_.tables, flow, call)
+            ):
                 continue
             is_repeat = bool(key) and (call.target, key) == (other.target, other_key)
             is_repeat &= get_provider(slice_, call).idempotency != "none"
@@ -119,8 +124,8 @@ def _iter_resends(slice_: Slice) -> Iterator[str]:
                 if not all(other in _list_later_work(slice_, call, each) for each in outcomes):
                     yield (
                         f"After a timeout of {call.target}, it sends the same values again in a "
-                        "call that is no repeat, so both can be applied. Send one key to a "
-                        "`by_key` target, or undo the first call with `compensates`."
+                        f"call of {other.target} that is no repeat, so both can be applied. Send "
+                        "one key to one `by_key` target, or undo the first call with `compensates`."
                     )
 
 
