@@ -29,6 +29,7 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.plan.footprints import can_reach_end, get_key
+from retrycheck.plan.partial_bindings import collect_partial_bindings
 from retrycheck.plan.step_dependencies import StepDependencies
 
 # The member of a use that reads only whether a row exists.
@@ -161,6 +162,17 @@ class DataFlow:
             if len(values := self._values[expression.name]) == 1:
                 expression = values[0]
         return expression
+
+    def resolve_operand(self, operand: Expression) -> Expression:
+        """Like `resolve_binding`, but for a condition: it keeps a binding that can be unset."""
+        resolved = self.resolve_binding(operand)
+        if resolved is operand or not isinstance(operand, Binding):
+            return operand
+        return operand if operand.name in self._partial_bindings else resolved
+
+    @functools.cached_property
+    def _partial_bindings(self) -> frozenset[str]:
+        return collect_partial_bindings(self.top_steps)
 
     def resolve_value(self, expression: Expression) -> Constant | InputField | None:
         """Return the literal or the input field that `expression` is on every path, if any."""

@@ -26,14 +26,14 @@ def decide_condition(flow: DataFlow, condition: Expression, known: KnownValues) 
     """Return the value of `condition`, or `None` if `known` does not determine it."""
 
     def get_constant(expression: Expression) -> Constant | None:
-        expression = flow.resolve_binding(expression)
+        expression = flow.resolve_operand(expression)
         if isinstance(expression, Constant):
             return expression
         return Constant(known[expression]) if expression in known else None
 
     if (constant := get_constant(condition)) is not None:
         return None if constant.value == UNLISTED_VALUE else bool(constant.value)
-    match flow.resolve_binding(condition):
+    match flow.resolve_operand(condition):
         case Unary("not", operand):
             value = decide_condition(flow, operand, known)
             return None if value is None else not value

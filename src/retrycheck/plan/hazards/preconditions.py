@@ -216,7 +216,7 @@ class Preconditions:
         flow = self.analysis.flow
         expanded.append(expression)
         if len(expanded) <= _MAX_NODE_COUNT:
-            expression = flow.resolve_binding(expression)
+            expression = flow.resolve_operand(expression)
             match expression:
                 case Unary("not", operand):
                     return self._convert(operand, not value, write, expanded)
@@ -236,7 +236,7 @@ class Preconditions:
     ) -> Condition | _Atom:
         operand, literal = expression, _TRUE
         if isinstance(expression, Binary) and expression.operator in ("==", "!="):
-            sides = map(self.analysis.flow.resolve_binding, (expression.left, expression.right))
+            sides = map(self.analysis.flow.resolve_operand, (expression.left, expression.right))
             first, second = sorted(sides, key=lambda side: isinstance(side, Constant))
             if isinstance(second, Constant):
                 operand, literal, value = first, second, value == (expression.operator == "==")

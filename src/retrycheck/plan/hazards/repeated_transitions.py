@@ -84,7 +84,6 @@ def _list_work(transition: Site) -> list[Work]:
         site
         for site in attempt.list_sites()
         if isinstance(site.step, Publish | Call) and attempt.flow.can_both_run(site.step, update)
-        if not site.is_broadcast()
     )
     return [work for group in map_relayed_work(sends).values() for work in group]
 

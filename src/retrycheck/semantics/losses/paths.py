@@ -9,16 +9,30 @@ from msgspec.structs import asdict, replace
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
+    Binding,
     BindingMember,
     Constant,
     Expired,
     Expression,
+    Fresh,
     InputField,
     RowColumn,
     Unary,
     iter_nodes,
 )
-from retrycheck.model.steps import Fail, If, Lock, Return, Step, Transaction, get_blocks, iter_steps
+from retrycheck.model.steps import (
+    Fail,
+    If,
+    Let,
+    Lock,
+    Return,
+    Step,
+    Transaction,
+    get_blocks,
+    get_expressions,
+    iter_steps,
+)
+from retrycheck.plan.partial_bindings import collect_partial_bindings
 from retrycheck.schema.values import Value
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
 
@@ -46,7 +60,9 @@ def substitute_variables(node: Any, values: Valuation) -> Any:
 
 def simplify_expression(operation: Operation, value: Expression, known: Valuation) -> Expression:
     """Substitute `known` and the aliases of `operation`, and fold the logic and the equalities."""
-    value = resolve_aliases(operation, value)
+    resolved = resolve_aliases(operation, value)
+    if resolved is not value and not _can_be_unset(operation, value, resolved):
+        value = resolved
     if isinstance(value, Unary):
         operand = simplify_expression(operation, value.operand, known)
         if value.operator == "not" and isinstance(operand, Constant):
@@ -68,6 +84,15 @@ def simplify_expression(operation: Operation, value: Expression, known: Valuatio
     if value.operator in ("<", "<=", ">", ">=") and NULL in (left, right):
         return FALSE
     return replace(value, left=left, right=right)
+
+
+def _can_be_unset(operation: Operation, binding: Expression, resolved: Expression) -> bool:
+    """A `fresh()` decides no condition, so it stands for its binding on every path."""
+    return (
+        isinstance(binding, Binding)
+        and not isinstance(resolved, Fresh)
+        and binding.name in collect_partial_bindings(operation.steps)
+    )
 
 
 def decide_condition(
@@ -142,6 +167,23 @@ def iter_visits(
         return states
 
     return visit_block(operation.steps, {initial_state})
+
+
+def can_be_unset_later(
+    operation: Operation, known: Valuation, advance_state: Callable[[bool, Step], bool], name: str
+) -> bool:
+    """Tell whether a step that `advance_state` counts as later can use `name` without its `let`."""
+
+    def advance_both(state: tuple[bool, bool], step: Step) -> tuple[bool, bool]:
+        is_later, is_set = state
+        sets_name = isinstance(step, Let) and name in dict(step.bindings)
+        return advance_state(is_later, step), is_set or sets_name
+
+    return name in collect_partial_bindings(operation.steps) and any(
+        advance_both(state, step) == (True, False)
+        and Binding(name) in iter_nodes(get_expressions(step))
+        for step, state in iter_visits(operation, known, (False, False), advance_both)
+    )
 
 
 def list_reached_steps(operation: Operation, known: Valuation) -> list[Step]:
