@@ -20,7 +20,7 @@ GROUPS = {
         FAULTY_VERDICTS,
     ),
     "branches_and_spelling": (
-        "return_early nest_conjunctions move_steps_into_else swap_branches "
+        "return_early nest_conjunctions move_steps_into_else swap_branches set_flags "
         "use_pascal_case reverse_declarations qualify_tables",
         FAULTY_VERDICTS,
     ),

@@ -61,6 +61,25 @@ def test_operand_that_can_be_null_or_is_generated_stays(steps, condition):
     assert normalize_condition(steps, condition) == condition
 
 
+@pytest.mark.parametrize(
+    ("else_steps", "condition", "expected"),
+    [
+        ([], "not is_large", "not input.amount > 9"),
+        ({"let": {"is_large": False}}, "is_large == true", "input.amount > 9"),
+        ([], "is_large == false", "is_large == false"),
+        ({"let": {"is_large": "input.is_urgent"}}, "is_large", "is_large"),
+    ],
+)
+def test_flag_stands_for_its_condition_only_as_a_truth_value(else_steps, condition, expected):
+    flag = {"if": "input.amount > 9", "then": {"let": {"is_large": True}}, "else": else_steps}
+    assert normalize_condition([flag], condition).replace("(", "").replace(")", "") == expected
+
+
+def test_flag_of_a_deadline_is_not_tested_again():
+    flag = {"if": "expired()", "then": {"let": {"is_late": True}}}
+    assert normalize_condition([flag], "is_late") == "is_late"
+
+
 def test_negated_order_is_not_reversed():
     assert normalize_condition([READ], "not order.total < 1").startswith("not ")
 

@@ -210,6 +210,21 @@ def compare_with_true(case):
             step["if"] = f"({step['if']}) == true"
 
 
+def set_flags(case):
+    """Let each `if` test a flag that an earlier `if` sets, every other time also to `false`."""
+    for block in case.list_blocks():
+        steps, block[:] = block[:], []
+        for step in steps:
+            if "if" in step and "expired" not in str(step["if"]):
+                name = case.create_name()
+                other_steps = [{"let": {name: False}}] * (next(case.numbers) % 4 // 2)
+                block.append(
+                    {"if": step["if"], "then": [{"let": {name: True}}], "else": other_steps}
+                )
+                step["if"] = name
+            block.append(step)
+
+
 def swap_branches(case):
     for step in case.list_steps():
         if "if" in step:
@@ -437,6 +452,7 @@ REWRITES = {
         swap_operands,
         negate_comparisons,
         compare_with_true,
+        set_flags,
         swap_branches,
         nest_conjunctions,
         merge_conditions,

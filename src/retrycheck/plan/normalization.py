@@ -3,6 +3,8 @@
 No step is added, moved or removed, so indexes and traces hold for the model as it is written.
 """
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation, Poll, Service
@@ -45,8 +47,11 @@ _MIRRORED_OPERATORS: dict[str, BinaryOperator] = {"<": ">", "<=": ">=", ">": "<"
 # The operand with the lower rank is the left one of a commutative operator.
 _RANKS: dict[type, int] = {RowColumn: 0, BindingMember: 1, Constant: 3}
 _DEFAULT_RANK = 2
+_FALSE = Constant(False)
+_FLAG_PREFIX = "if "
 
 # The value of each binding that every path has defined. The Boolean of a write maps to itself.
+# With `_FLAG_PREFIX` before its name, a binding maps to the condition under which it is `true`.
 _Definitions = dict[str, Expression]
 
 
@@ -123,6 +128,10 @@ def _normalize_step(step: Step, definitions: _Definitions, inlined: set[str]) ->
             if name in inlined and _can_inline(value):
                 definitions[name] = value
         return step if tuple(bindings) == step.bindings else replace(step, bindings=tuple(bindings))
+    member = "condition" if isinstance(step, If) else "where"
+    if inlined and (test := getattr(step, member, None)):
+        condition = _inline_flags(test, definitions)
+        step = step if condition == test else replace(step, **{member: condition})
     if any(_normalize_expression(each, definitions) is not each for each in get_expressions(step)):
         step = map_expressions(step, lambda each: _normalize_expression(each, definitions))
     blocks, exits = {}, []
@@ -138,14 +147,52 @@ def _normalize_step(step: Step, definitions: _Definitions, inlined: set[str]) ->
             definitions.update(continuing[0] if len(continuing) == 1 else {})
     elif isinstance(step, Write) and step.binding and not (exits and can_reach_end(exits[0][0])):
         definitions[step.binding] = Binding(step.binding)
-    return replace(step, **blocks) if blocks else step
+    step = replace(step, **blocks) if blocks else step
+    if inlined and isinstance(step, If):
+        definitions.update(_iter_flags(step, definitions, inlined))
+    return step
+
+
+def _iter_flags(
+    branch: If, definitions: _Definitions, inlined: set[str]
+) -> Iterator[tuple[str, Expression]]:
+    """Yield each binding that one block sets to `true`, and the other at most to `false`."""
+    blocks = (branch.then_steps, branch.else_steps)
+    for own, other in (blocks, blocks[::-1]):
+        for name, value in (b for step in own if isinstance(step, Let) for b in step.bindings):
+            if name not in inlined or value != Constant(True):
+                continue
+            is_false_elsewhere = all(
+                getattr(step, "binding", None) != name
+                and dict(getattr(step, "bindings", ())).get(name, _FALSE) == _FALSE
+                for step in iter_steps(other)
+            )
+            if is_false_elsewhere and _can_inline(branch.condition) and can_reach_end(own):
+                negation = _negate_condition(branch.condition, definitions)
+                yield _FLAG_PREFIX + name, branch.condition if own is blocks[0] else negation
+
+
+def _inline_flags(condition: Expression, definitions: _Definitions) -> Expression:
+    """A flag equals its condition only as a truth value, as it can be `null` for `false`."""
+    match condition:
+        case Binding(name):
+            return definitions.get(_FLAG_PREFIX + name, condition)
+        case Unary("not", operand):
+            return Unary("not", _inline_flags(operand, definitions))
+        case Binary("and" | "or" as operator, left, right):
+            left, right = (_inline_flags(each, definitions) for each in (left, right))
+            return Binary(operator, left, right)
+        case Binary("==" | "!=" as operator, Binding() as flag, Constant(True)):
+            if (value := _inline_flags(flag, definitions)) is not flag:
+                return value if operator == "==" else Unary("not", value)
+    return condition
 
 
 def _can_inline(value: Expression) -> bool:
-    """Each evaluation of `fresh()` differs, and no model has the literal `null` in a key."""
+    """Each `fresh()` or `expired()` differs, and no model has the literal `null` in a key."""
     nodes = list(iter_subexpressions(value))
-    has_fresh = any(type(node) is Fresh for node in nodes)
-    return not has_fresh and value != Constant(None) and len(nodes) <= _MAX_INLINED_NODE_COUNT
+    is_volatile = any(type(node) in (Fresh, Expired) for node in nodes)
+    return not is_volatile and value != Constant(None) and len(nodes) <= _MAX_INLINED_NODE_COUNT
 
 
 def _normalize_expression(expression: Expression, definitions: _Definitions) -> Expression:

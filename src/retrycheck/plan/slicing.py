@@ -66,6 +66,7 @@ def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) ->
     peers = profile.list_peers(operation, context.externals, goal.joined)
     operations = (operation, *peers)
     footprints = {member.name: profile.footprints[member.name] for member in operations}
+    normal_footprints = [profile.get_normal_profile().footprints[name] for name in footprints]
     tables = _sort_union(footprint.accessed_tables for footprint in footprints.values())
     externals = _sort_union(footprint.externals for footprint in footprints.values())
     channels = sorted({channel for footprint in footprints.values() for channel in footprint.sends})
@@ -92,7 +93,7 @@ def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) ->
         tables=_admit_tested_nulls(profile, footprints.values(), tables),
         externals={name: context.externals[name] for name in externals},
         callees={
-            c.name: _describe_callee(context, c.name, footprints.values())
+            c.name: _describe_callee(context, c.name, normal_footprints)
             for c in channels
             if not c.is_topic
         },
