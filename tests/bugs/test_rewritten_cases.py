@@ -37,7 +37,11 @@ RETRY_NAME = "Only its name tells a value that numbers the attempts from one tha
 ABSENCE_NAME = "Only its name tells an outcome for an unknown subject from any other."
 BUSY_TOPIC = "The payments and the publishes of the subscribers of a busy topic are not followed."
 HOP = "The pattern needs the operation that publishes to the topic of the subscriber."
+OTHER_PUBLISHER = "Another publisher of the topic is assumed to send the awaited message."
 EXPECTED_FAILURES = {
+    ("busy_topics", "callee_awaits_message/message_after_call_bug"): OTHER_PUBLISHER,
+    ("busy_topics", "callee_awaits_message/relayed_message_bug"): OTHER_PUBLISHER,
+    ("busy_topics", "callee_awaits_message/subscriber_in_between_bug"): OTHER_PUBLISHER,
     ("neutral_names", "resend_variants/attempt_in_values_bug"): RETRY_NAME,
     ("neutral_names", "resend_variants/operator_requeues_bug"): RETRY_NAME,
     ("neutral_names", "resend_variants/requeue_after_timeout_bug"): RETRY_NAME,

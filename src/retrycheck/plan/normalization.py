@@ -83,11 +83,11 @@ def _normalize_steps(steps: tuple[Step, ...]) -> tuple[Step, ...]:
     lets = (step for step in iter_steps(steps) if isinstance(step, Let))
     inlined = {name for step in lets for name, _ in step.bindings}
     inlined &= _collect_used_bindings(steps) if inlined else inlined
-    normalized = _normalize_block(steps, {}, inlined)
-    while inlined and (remaining := inlined & _collect_used_bindings(normalized)):
+    while True:
+        normalized = _remove_bindings(_normalize_block(steps, {}, inlined), inlined)
+        if not (remaining := inlined and inlined & _collect_used_bindings(normalized)):
+            return normalized
         inlined -= remaining
-        normalized = _normalize_block(steps, {}, inlined)
-    return _remove_bindings(normalized, inlined)
 
 
 def _collect_used_bindings(steps: tuple[Step, ...]) -> set[str]:
@@ -130,7 +130,7 @@ def _normalize_step(step: Step, definitions: _Definitions, inlined: set[str]) ->
         return step if tuple(bindings) == step.bindings else replace(step, bindings=tuple(bindings))
     member = "condition" if isinstance(step, If) else "where"
     if inlined and (test := getattr(step, member, None)):
-        condition = _inline_flags(test, definitions)
+        condition = _inline_flags(_normalize_expression(test, definitions), definitions)
         step = step if condition == test else replace(step, **{member: condition})
     if any(_normalize_expression(each, definitions) is not each for each in get_expressions(step)):
         step = map_expressions(step, lambda each: _normalize_expression(each, definitions))

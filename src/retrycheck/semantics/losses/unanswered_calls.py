@@ -39,6 +39,7 @@ from retrycheck.semantics.losses.paths import (
     NULL,
     TRUE,
     Valuation,
+    can_be_unset_later,
     decide_condition,
     iter_valuations,
     iter_visits,
@@ -78,14 +79,15 @@ def _list_work_after(
 
     visits = iter_visits(operation, known, False, advance_state)
     reached = {step.index: step for step, is_later in visits if is_later or step in first_steps}
-    values: dict[Expression, set[Expression]] = defaultdict(set)
+    values: dict[Binding, set[Expression]] = defaultdict(set)
     for let in (step for step in iter_steps(operation.steps) if isinstance(step, Let)):
         for name, value in let.bindings if let.index in reached or let.index < start.index else ():
             values[Binding(name)].add(simplify_expression(operation, value, known))
-    literals = {
+    literals: Valuation = {
         binding: literal
         for binding, (literal, *others) in values.items()
         if isinstance(literal, Constant) and not others and binding not in known
+        if not can_be_unset_later(operation, known, advance_state, binding.name)
     }
     if literals:
         return _list_work_after(slice_, start, handler, {**known, **literals})
