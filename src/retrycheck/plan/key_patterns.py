@@ -196,6 +196,35 @@ def relate_keys(first: KeyPattern, second: KeyPattern) -> KeyRelation:
     return _RELATIONS[min(map(_relate_parts, first, second), default=2)]
 
 
+def can_name_one_entity(first: KeyPattern, second: KeyPattern) -> bool:
+    """Tell whether keys of one length, which can be unrelated, are likely to name one entity.
+
+    Each two parts overlap or hold names of entities. These names are equal, as for a field and a
+    column, or else the keys share a literal, which is their namespace.
+    """
+    pairs = list(zip(first, second, strict=True))
+    has_namespace = any(origin.kind == "literal" for own, other in pairs for origin in own & other)
+    for own, other in pairs:
+        own_names, other_names = _collect_entity_names(own), _collect_entity_names(other)
+        if not (
+            _RELATIONS[_relate_parts(own, other)] == "overlapping"
+            or own_names & other_names
+            or (has_namespace and own_names and other_names)
+        ):
+            return False
+    return True
+
+
+def _collect_entity_names(origins: Origins) -> set[str]:
+    """Return the names of the columns, results and fields, without identifiers of one channel."""
+    names = set[str]()
+    for origin in origins:
+        match origin.name.split() if origin.kind == "source" else ():
+            case ["field" | "cell", name] | ["result", name, *_]:
+                names.add(name.rpartition(".")[2])
+    return names
+
+
 @functools.lru_cache(maxsize=2**16)
 def _relate_parts(first: Origins, second: Origins) -> int:
     """Return the index in `_RELATIONS` of the closest relation between any two origins."""

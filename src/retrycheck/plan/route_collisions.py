@@ -22,6 +22,7 @@ from retrycheck.plan.footprints import Channel
 from retrycheck.plan.key_patterns import (
     KeyPattern,
     Origin,
+    can_name_one_entity,
     is_scoped_field,
     iter_overlapping_pairs,
     relate_keys,
@@ -204,11 +205,14 @@ def find_shared_keys(
     ]
     calls = {index: _get_call(finder, keys[index]) for pair in pairs for index in pair}
     arrivals: list[_Arrival] = []
+    patterns: dict[int, KeyPattern] = {}
     for index, call in sorted(calls.items()):
         name = keys[index].operation
         key, values = (finder.create_terms(name, each) for each in (call.key, call.values.values()))
         routes = finder.list_routes(Route(name, call.index, key, values))
         arrivals += (_Arrival(index, route) for route in routes)
+        if external.idempotency == "overwrite":
+            patterns[index] = _add_sent_origins(finder, keys[index], routes)
     shared = set[SharedKey]()
 
     def add_pair(first: int, second: int, is_derived: bool) -> None:
@@ -229,9 +233,28 @@ def find_shared_keys(
         is_repeat = own.values == other.values and all(
             isinstance(value, Constant) for value in own.values.values()
         )
-        if not is_repeat and relate_keys(*(keys[i].pattern for i in pair)) == "overlapping":
+        if not is_repeat and (
+            relate_keys(*(keys[i].pattern for i in pair)) == "overlapping"
+            or (
+                not own.values.keys().isdisjoint(other.values)
+                and can_name_one_entity(*(patterns[i] for i in pair))
+            )
+        ):
             add_pair(pair[0], pair[1], False)
     return sorted(shared)
+
+
+def _add_sent_origins(finder: RouteFinder, key: ProviderKey, routes: list[Route]) -> KeyPattern:
+    """Return the pattern of `key` with the sources that its senders on `routes` put into it."""
+    parts = [set(part) for part in key.pattern]
+    for route in routes:
+        profile = finder.get_profile(route.operation)
+        operation = profile.service.operations[route.operation]
+        for part, term in zip(parts, route.key, strict=True):
+            if isinstance(term, InputField):
+                (origins,) = profile.keys.describe_key(operation, [term])
+                part.update(origin for origin in origins if origin.kind == "source")
+    return tuple(map(frozenset, parts))
 
 
 def _get_call(finder: RouteFinder, key: ProviderKey) -> Call:

@@ -104,7 +104,11 @@ class AccessAnalysis:
         steps = self.flow.steps
         relied = self.collect_cells(e for step in steps for e in get_expressions(step))
         for step in steps:
-            relied |= self.collect_tests(step)[0] if not isinstance(step, Insert) else set()
+            if not isinstance(step, Insert):
+                relied |= self.collect_tests(step)[0]
+            elif step.where is not None:
+                columns = _collect_row_columns([step.where]) - get_assignments(step).keys()
+                relied.update(self.create_cell(step, column) for column in columns)
             if isinstance(step, Call):
                 relied.update(self._pass_cells(step, self._get_callee(step).relied))
         writes = frozenset(write for step in steps for write in self.iter_writes(step))

@@ -21,6 +21,7 @@ from retrycheck.plan.hazards.loop_sends import iter_loop_sends
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
 from retrycheck.plan.hazards.overtaken_messages import check_early_inputs, iter_blind_statuses
 from retrycheck.plan.hazards.recurring_payments import iter_recurring_payments
+from retrycheck.plan.hazards.rejected_jobs import iter_rejected_jobs
 from retrycheck.plan.hazards.remote_marks import RemoteMarks
 from retrycheck.plan.hazards.remote_reads import RemoteReads
 from retrycheck.plan.hazards.repeated_credits import iter_repeated_credits
@@ -96,6 +97,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from fault_answers.iter_hazards(profile, name)
         yield from iter_reread_amounts(relations.externals, profile, name)
         yield from iter_repeated_jobs(relations, finder, name)
+        yield from iter_rejected_jobs(relations, finder, name)
         yield from resends.iter_hazards(name)
         yield from iter_dropped_retries(relations, profile, name)
         yield from iter_crossed_decisions(relations, profile, name)

@@ -120,15 +120,18 @@ def _check_later_reads(chains: Chains, first: Stage, step: Step, cell: Cell) -> 
 
 
 def _iter_numbered_work(chains: Chains, stage: Stage, cell: Cell) -> Iterator[tuple[Step, Step]]:
+    pairs = iter_number_uses(chains, stage, cell)
+    return (pair for pair in pairs if not _is_marked_read(chains, pair[0], cell))
+
+
+def iter_number_uses(chains: Chains, stage: Stage, cell: Cell) -> Iterator[tuple[Step, Step]]:
     """Yield each read of `cell` with the work that has its value, or needs it to be one number."""
     analysis, flow = stage.analysis, stage.analysis.flow
     for work in (step for step in flow.steps if _is_work_of_input(chains, stage, step, cell)):
         tests = filter(_is_number_test, flow.iter_nodes(flow.list_conditions(work)))
         for use in sorted(flow.collect_uses([*get_expressions(work), *tests])):
             reader, cells = flow.steps[use.step_index], analysis.list_cells(use)
-            if cell in map(stage.translate_cell, cells) and not _is_marked_read(
-                chains, reader, cell
-            ):
+            if cell in map(stage.translate_cell, cells):
                 yield reader, work
 
 

@@ -49,6 +49,7 @@ from retrycheck.plan.hazards.early_invalidations import iter_early_invalidations
 from retrycheck.plan.hazards.exclusions import CriticalSection, check_section
 from retrycheck.plan.hazards.handoffs import list_writers
 from retrycheck.plan.hazards.ignored_misses import iter_ignored_misses
+from retrycheck.plan.hazards.late_closures import iter_late_closures
 from retrycheck.plan.hazards.late_transitions import LateTransitions
 from retrycheck.plan.hazards.missed_writes import (
     can_end_match,
@@ -71,6 +72,7 @@ from retrycheck.plan.hazards.provider_replies import iter_provider_replies
 from retrycheck.plan.hazards.published_copies import iter_reordered_copies, iter_unraised_versions
 from retrycheck.plan.hazards.remote_erasures import iter_erased_cells, iter_erased_results
 from retrycheck.plan.hazards.reversed_amounts import iter_reversed_amounts
+from retrycheck.plan.hazards.separated_draws import iter_separated_draws
 from retrycheck.plan.hazards.shared_arguments import iter_shared_arguments
 from retrycheck.plan.hazards.shared_flags import iter_shared_flags
 from retrycheck.plan.hazards.skews import iter_missed_inserts, iter_read_skews
@@ -101,6 +103,8 @@ _ANALYSES = (
     iter_crossed_settings,
     iter_reversed_amounts,
     iter_drawn_numbers,
+    iter_separated_draws,
+    iter_late_closures,
     iter_late_resets,
     iter_split_handlers,
     iter_late_releases,

@@ -23,8 +23,9 @@ def iter_shared_keys(relations: Relations, profile: ServiceProfile) -> Iterator[
             if relations.externals[external].idempotency == "overwrite":
                 reason = (
                     f"It and {other} can overwrite the same key of {external}, so its repeat can "
-                    "restore a value that the other has replaced. Give each key a prefix, or move "
-                    "both calls into one service, where they are checked together."
+                    "restore a value that the other has replaced. Give each key a prefix of its "
+                    "own, or make both calls in one service with the same fields, where they are "
+                    "checked together."
                 )
                 yield Hazard(name, "owns_keys", external, reason)
 

@@ -102,6 +102,9 @@ class UncommittedRows:
         sends = {c.entry.index for c in called_steps if self._gives_input(c)}
         queued = {c.entry.index for c in called_steps if self._gives_input(c, is_queued=True)}
         writes = [c for c in called_steps if isinstance(c.step, Write)]
+        if any(c.operation != name and isinstance(c.step, Fail) for c in called_steps):
+            send_times = {index: times[index] for index in sends}
+            yield from self._iter_blocked_messages(name, called_steps, send_times)
         for write in writes:
             earlier = {
                 index
@@ -127,6 +130,73 @@ class UncommittedRows:
                         yield from self._iter_blocked_commits(write, change, reaction)
                     if indexes & queued and self._loses_work(reaction):
                         yield from self._iter_lost_jobs(name, indexes, key, write, reaction)
+
+    def _iter_blocked_messages(
+        self, name: str, called_steps: list[CalledStep], send_times: dict[int, float]
+    ) -> Iterator[Hazard]:
+        """Yield each call that fails until a change which only later sends of `name` lead to."""
+        own_operations = {called.operation for called in called_steps}
+        for read in called_steps:
+            call = read.entry
+            if not (isinstance(call, Call) and isinstance(read.step, _Access)):
+                continue
+            later = {index for index, time in send_times.items() if time > call.index}
+            profile = self._finder.get_profile(read.operation)
+            writes = list(_iter_table_writes(profile, [read.step.table] if later else []))
+            for writer, write in writes:
+                if writer in own_operations or not self._needs_sends(writer, name, later, set()):
+                    continue
+                start = Route(writer, write.index, self._finder.create_terms(writer, write.key))
+                for change in self._iter_changes(CalledStep(write, writer, write, {})):
+                    sources = {n for n, step in writes if _can_make_change(profile, step, change)}
+                    if any(
+                        self._blocks_sends(reaction, name, later, start, sources)
+                        for reaction in self._list_reactions(writer, change)
+                        if reaction.fails and reaction.route[:2] == (name, call.index)
+                    ):
+                        reason = (
+                            f"{read.operation} does not succeed before {writer} has written "
+                            f"{write.table}, whose input it sends or commits only after "
+                            f"{call.target} has answered. Send and commit that before the call, "
+                            "or send the callee what it needs."
+                        )
+                        yield Hazard(name, "commits_first", call.target, reason)
+
+    def _blocks_sends(
+        self,
+        reaction: _Reaction,
+        name: str,
+        later: set[int],
+        start: Route,
+        sources: set[str],
+    ) -> bool:
+        """Tell whether the failed call of `reaction` keeps all of `sources` from their inputs.
+
+        `start` is the awaited write of one of them, and `later` holds the sends after the call.
+        """
+        flow = self._finder.get_profile(name).get_data_flow(name)
+        call = flow.steps[reaction.route.step_index]
+        assert isinstance(call, Call)
+        continued = collect_reached_steps(flow, {}, call) if call.on_timeout is not None else ()
+        blocked = {index for index in later if flow.can_both_run(call, flow.steps[index])}
+        blocked -= {*reaction.early, *continued}
+        return all(self._needs_sends(each, name, blocked, set()) for each in sources) and any(
+            self._is_at(route._replace(key=reaction.route.key), name, blocked, route.key)
+            for route in self._finder.list_routes(start)
+        )
+
+    def _needs_sends(self, receiver: str, name: str, indexes: set[int], visited: set[str]) -> bool:
+        """Tell whether the model gives `receiver` inputs, all through those steps of `name`."""
+        if receiver in visited:
+            return True
+        visited.add(receiver)
+        sends = self._finder.list_sends_to(receiver)
+        return bool(sends) and all(
+            send.step.index in indexes
+            if send.operation == name
+            else self._needs_sends(send.operation, name, indexes, visited)
+            for send in sends
+        )
 
     def iter_early_queries(self, name: str, early_inputs: FactValue | None) -> Iterator[Hazard]:
         """Yield each query of the subscriber `name` that can precede the write which it asks for.
