@@ -10,6 +10,7 @@ from retrycheck.plan.hazards.cell_accesses import Cell, can_overlap
 from retrycheck.plan.hazards.chains import Chains, Stage, StageWrite
 from retrycheck.plan.hazards.effects import is_irreversible
 from retrycheck.plan.hazards.handoffs import list_writers
+from retrycheck.plan.hazards.preconditions import OTHER_VALUE
 from retrycheck.plan.profiles import ServiceProfile
 from retrycheck.plan.reachability import collect_reached_steps
 from retrycheck.schema.requirements import get_service_name
@@ -150,7 +151,8 @@ def _iter_conflicts(
     statuses = list_admitted_statuses(chains, transition)
     own_values = {each.value for each in chains.list_writes(name) if each.cell == cell}
     for rival in list_writers(profile, cell.table) if statuses else ():
-        changes = [each for each in chains.list_writes(rival) if can_overlap(each.cell, cell)]
+        writes = (_convert_delete(each, cell.column) for each in chains.list_writes(rival))
+        changes = [each for each in writes if can_overlap(each.cell, cell)]
         # An operation that can store the same status records the same work, as a webhook does.
         if rival == name or (cell.column and any(c.value == transition.value for c in changes)):
             continue
@@ -161,6 +163,14 @@ def _iter_conflicts(
             if change.value is not None and not (is_reply or _can_follow(transition, change.value)):
                 conflicts = (StatusConflict(transition, change, status) for status in statuses)
                 yield from filter(_relies_on_order, conflicts)
+
+
+def _convert_delete(change: StageWrite, column: str) -> StageWrite:
+    """Return a delete as a write of `column` to a status that no step tests for."""
+    if not (column and isinstance(change.step, Delete)):
+        return change
+    write = change.write._replace(cell=change.write.cell._replace(column=column), value=OTHER_VALUE)
+    return change._replace(write=write, cell=change.cell._replace(column=column))
 
 
 def _relies_on_order(conflict: StatusConflict) -> bool:
