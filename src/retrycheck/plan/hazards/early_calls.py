@@ -196,7 +196,8 @@ def _can_create_subject(call: _ExternalCall, other: _ExternalCall, outcome: str)
         )
     if _names_absence(outcome) and other.name != call.name:
         shares_field = bool(call.collect_fields() & other.collect_fields())
-        return shares_field and not other.list_reactions(outcome)
+        # A creator can abandon its input on any failure, and so on `outcome` too.
+        return shares_field and all(isinstance(s, Return) for s in other.list_reactions(outcome))
     has_action = have_different_literals(call.step.values, other.step.values)
     return (
         call.collect_literals() != other.collect_literals()
