@@ -1,0 +1,32 @@
+# The refund has its own key.
+# expect returns.refund/recoverability: proven
+topics:
+  placed:
+    fields: {order_id: string}
+    identity: [order_id]
+  returned:
+    fields: {order_id: string}
+    identity: [order_id]
+externals:
+  psp: {idempotency: by_key}
+services:
+  app:
+    operations:
+      charge:
+        subscribe: placed
+        steps:
+        - call: psp
+          key: input.order_id
+          values: {action: charge}
+  returns:
+    operations:
+      refund:
+        subscribe: returned
+        steps:
+        - call: psp
+          key: [refund, input.order_id]
+          values: {action: refund}
+runtime:
+  operations:
+    app.charge: {delivery: at_least_once, routing: round_robin}
+    returns.refund: {delivery: at_least_once, routing: round_robin}
