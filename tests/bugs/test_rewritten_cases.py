@@ -69,7 +69,7 @@ def list_faulty_obligations(expected, verdicts):
     return [name for name, verdict in expected.items() if "/" in name and verdict in verdicts]
 
 
-def iter_parameters():
+def iter_parameters(is_expected_to_fail):
     for directory in ("bugs", "cases"):
         for path in sorted((TEST_DIRECTORY / directory).rglob("*.yaml")):
             # A rewrite takes one document, and a model that is already proven shows nothing.
@@ -80,14 +80,12 @@ def iter_parameters():
             name, expected = f"{path.parent.name}/{path.stem}", read_expected_verdicts(path)
             for group, (_, verdicts) in GROUPS.items():
                 is_rewritten = REQUIRED_TEXTS.get(group, "") in path.read_text()
-                if is_rewritten and list_faulty_obligations(expected, verdicts):
-                    reason = EXPECTED_FAILURES.get((group, name))
-                    marks = [pytest.mark.xfail(strict=True, reason=reason)] if reason else []
-                    yield pytest.param(group, path, marks=marks, id=f"{group}-{name}")
+                is_selected = ((group, name) in EXPECTED_FAILURES) == is_expected_to_fail
+                if is_selected and is_rewritten and list_faulty_obligations(expected, verdicts):
+                    yield pytest.param(group, path, id=f"{group}-{name}")
 
 
-@pytest.mark.parametrize(("group", "path"), list(iter_parameters()))
-def test_rewritten_fault_is_not_proven(group, path):
+def assert_not_proven(group, path):
     rewrites, verdicts = GROUPS[group]
     case = rewrite_case(path, rewrites.split())
     names = list_faulty_obligations(case.expected, verdicts)
@@ -95,3 +93,14 @@ def test_rewritten_fault_is_not_proven(group, path):
     for obligation in (obligations[name] for name in names):
         assert obligation.verdict != "proven", obligation.id
         assert obligation.cause != "fault" and "A fault prevented" not in obligation.reason
+
+
+@pytest.mark.parametrize(("group", "path"), list(iter_parameters(is_expected_to_fail=False)))
+def test_rewritten_fault_is_not_proven(group, path):
+    assert_not_proven(group, path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See EXPECTED_FAILURES.")
+@pytest.mark.parametrize(("group", "path"), list(iter_parameters(is_expected_to_fail=True)))
+def test_fault_that_a_rewrite_hides_is_not_proven(group, path):
+    assert_not_proven(group, path)
