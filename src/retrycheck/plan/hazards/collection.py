@@ -20,6 +20,7 @@ from retrycheck.plan.hazards.late_copies import iter_late_copies
 from retrycheck.plan.hazards.loop_sends import iter_loop_sends
 from retrycheck.plan.hazards.message_cycles import iter_early_callbacks, iter_message_cycles
 from retrycheck.plan.hazards.overtaken_messages import check_early_inputs, iter_blind_statuses
+from retrycheck.plan.hazards.recreated_counters import iter_recreated_counters
 from retrycheck.plan.hazards.recurring_payments import iter_recurring_payments
 from retrycheck.plan.hazards.rejected_jobs import iter_rejected_jobs
 from retrycheck.plan.hazards.remote_marks import RemoteMarks
@@ -108,6 +109,7 @@ def iter_hazards(relations: Relations, profile: ServiceProfile) -> Iterator[Haza
         yield from iter_repeated_credits(relations, profile, name)
         yield from iter_loop_sends(relations, profile, name)
         yield from _iter_partial_identities(relations, profile, name)
+        yield from iter_recreated_counters(profile, name)
         yield from iter_shared_lookups(relations, name)
         if len(footprint.externals) > 1:
             yield from iter_external_reads(relations, name)
