@@ -89,3 +89,10 @@ python -m benchmarks.pull_requests --legacy --seed 4217 --phases load busiest_to
 | Empty cache | 40, 38 | 6.6, 5.8, 5.1 |
 
 With seed 6553, this release was stopped after 130 s. Each of its other reports had an unknown by a limit.
+
+## After the guards for busy topics
+
+At `15371e4`, two runs of the whole company gave a p50 of 53 and 63 s under the burst, a maximum of 108 and 134 s, 5.9 to 7.0 CPU-seconds of the planner
+for a run, and 450 unknowns. At `5775f8c`, one run gave 103 s, 203 s, 10.3 CPU-seconds and 441 unknowns. On a tenth of the company, the p50 rose from
+0.85-0.98 s at `29ac46e` to 3.4-3.9 s. The guards were not timed one by one. Following busy topics alone raised the planning of the company from 30.3 to 35.3
+CPU-seconds, made a plan read 68 other services instead of 54, and made six more operations unknown.
