@@ -80,9 +80,12 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
                 reason = (
                     f"It can call {target} before the call of {other}, and then settles its "
                     f"input on {outcome}. List that in `transient_outcomes` and `fail` on it, "
-                    f"store a tombstone that {other} tests, or declare `early_inputs: excluded`. "
-                    f"If the two calls are independent, `return` with `abandoned` on {outcome}."
+                    f"store a tombstone that {other} tests, or declare `early_inputs: excluded`."
                 )
+                if not _names_absence(outcome):
+                    reason += (
+                        f" If the calls are independent, `return` with `abandoned` on {outcome}."
+                    )
                 hazard = Hazard(name, "asks_in_order", target, reason)
                 yield from _check_order(relations, call, creator, hazard)
 
@@ -130,11 +133,16 @@ def _list_ignored_outcomes(relations: Relations, call: _ExternalCall) -> list[st
         usual = collect_statuses(call.flow, set[int]().union(*applied))
         return usual.isdisjoint(collect_statuses(call.flow, call.follow_outcome(outcome)))
 
+    def is_handled(outcome: str) -> bool:
+        """An input that abandons an absent subject leaves its later creation in effect."""
+        reactions = call.list_reactions(outcome)
+        return any(not (isinstance(s, Return) and _names_absence(outcome)) for s in reactions)
+
     return [
         outcome
         for outcome in failed
         if not (call.footprint.is_request and is_reported(outcome))
-        if not call.list_reactions(outcome)
+        if not is_handled(outcome)
     ]
 
 
