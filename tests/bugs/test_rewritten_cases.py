@@ -46,6 +46,7 @@ EXPECTED_FAILURES = {
     ("neutral_names", "resend_variants/operator_requeues_bug"): RETRY_NAME,
     ("neutral_names", "resend_variants/requeue_after_timeout_bug"): RETRY_NAME,
     ("neutral_names", "early_call_at_provider/void_at_other_external_bug"): ABSENCE_NAME,
+    ("neutral_names", "early_call_at_provider/cancellation_abandons_bug"): ABSENCE_NAME,
     ("busy_topics", "resend_variants/timer_tests_other_table_bug"): BUSY_TOPIC,
     ("busy_topics", "two_subscribers_pay/key_prefixes_bug"): BUSY_TOPIC,
     ("busy_topics", "two_subscribers_pay/without_amount_bug"): BUSY_TOPIC,
