@@ -19,3 +19,9 @@
   unedited operations against a base of the previous release. The normal form now exists only in `Relations` and inside a check.
 - **Open:** two patterns still need a name: a value that numbers attempts, and an outcome for an unknown subject.
 - **Tests:** `tests/bugs/test_rewritten_cases.py`, `tests/plan/test_normalization.py`.
+
+## Flags with other literals
+
+An independent test of the last changes, by a model, found that only `true` was inlined: `flag == false`, `flag != null` and `state == ready` still hid
+the work behind them, and turned some disproofs into proofs. Each literal that only one block of an `if` gives a binding now stands for that block's
+condition. The tests are in `tests/bugs/races/flag_other_than_true`.

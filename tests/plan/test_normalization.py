@@ -52,7 +52,7 @@ def test_equivalent_conditions_get_one_form(condition, expected):
         ([{"if": "input.is_urgent", "then": UPDATE}], "is_updated == false"),
         ([UPDATE | {"on_error": []}], "is_updated == false"),
         ([{"transaction": UPDATE, "on_error": []}], "is_updated == false"),
-        ([{"if": "input.is_urgent", "then": {"let": {"limit": 1}}}], "limit == 1"),
+        ([{"if": "input.is_urgent", "then": {"let": {"limit": 1}}}], "limit > 0"),
         ([{"lock": "l", "lifetime": "ttl", "steps": {"let": {"n": 1}}, "on_busy": []}], "n == 1"),
         ([{"let": {"token": "fresh()"}}], "token == input.id"),
     ],
@@ -67,6 +67,10 @@ def test_operand_that_can_be_null_or_is_generated_stays(steps, condition):
         ([], "not is_large", "not input.amount > 9"),
         ({"let": {"is_large": False}}, "is_large == true", "input.amount > 9"),
         ([], "is_large == false", "is_large == false"),
+        ([], "is_large == null", "not input.amount > 9"),
+        ({"let": {"is_large": False}}, "is_large == false", "not input.amount > 9"),
+        ({"let": {"is_large": False}}, "is_large == null", "is_large == null"),
+        ({"let": {"is_large": True}}, "is_large", "is_large"),
         ({"let": {"is_large": "input.is_urgent"}}, "is_large", "is_large"),
     ],
 )
@@ -98,7 +102,7 @@ def test_let_keeps_its_step_and_its_arithmetic():
 def test_binding_that_a_branch_chooses_is_inlined_nowhere():
     inner = [{"let": {"limit": 1}}, {"if": "order.total > limit", "then": UPDATE}]
     choice = {"if": "exists(order)", "then": inner, "else": {"let": {"limit": 2}}}
-    service = load_service([READ, choice, {"if": "limit == 1", "then": {"return": "done"}}])
+    service = load_service([READ, choice, {"if": "limit > 1", "then": {"return": "done"}}])
     assert normalize_service(service) is service
 
 

@@ -47,11 +47,10 @@ _MIRRORED_OPERATORS: dict[str, BinaryOperator] = {"<": ">", "<=": ">=", ">": "<"
 # The operand with the lower rank is the left one of a commutative operator.
 _RANKS: dict[type, int] = {RowColumn: 0, BindingMember: 1, Constant: 3}
 _DEFAULT_RANK = 2
-_FALSE = Constant(False)
-_FLAG_PREFIX = "if "
+_NULL = Constant(None)
 
 # The value of each binding that every path has defined. The Boolean of a write maps to itself.
-# With `_FLAG_PREFIX` before its name, a binding maps to the condition under which it is `true`.
+# A result of `_format_flag` maps to the condition under which the binding has that literal.
 _Definitions = dict[str, Expression]
 
 
@@ -156,34 +155,41 @@ def _normalize_step(step: Step, definitions: _Definitions, inlined: set[str]) ->
 def _iter_flags(
     branch: If, definitions: _Definitions, inlined: set[str]
 ) -> Iterator[tuple[str, Expression]]:
-    """Yield each binding that one block sets to `true`, and the other at most to `false`."""
+    """Yield each literal of a binding that only one block gives it, with that block's condition."""
     blocks = (branch.then_steps, branch.else_steps)
     for own, other in (blocks, blocks[::-1]):
         for name, value in (b for step in own if isinstance(step, Let) for b in step.bindings):
-            if name not in inlined or value != Constant(True):
+            if name not in inlined or not isinstance(value, Constant) or value == _NULL:
                 continue
-            is_false_elsewhere = all(
-                getattr(step, "binding", None) != name
-                and dict(getattr(step, "bindings", ())).get(name, _FALSE) == _FALSE
-                for step in iter_steps(other)
-            )
-            if is_false_elsewhere and _can_inline(branch.condition) and can_reach_end(own):
-                negation = _negate_condition(branch.condition, definitions)
-                yield _FLAG_PREFIX + name, branch.condition if own is blocks[0] else negation
+            if any(getattr(step, "binding", None) == name for step in iter_steps(other)):
+                continue
+            lets = (step for step in iter_steps(other) if isinstance(step, Let))
+            others = [each for step in lets for bound, each in step.bindings if bound == name]
+            differs_elsewhere = all(isinstance(each, Constant) and each != value for each in others)
+            if differs_elsewhere and _can_inline(branch.condition) and can_reach_end(own):
+                conditions = (branch.condition, _negate_condition(branch.condition, definitions))
+                own_condition, other_condition = conditions[:: 1 if own is blocks[0] else -1]
+                yield _format_flag(name, value), own_condition
+                if not others:
+                    yield _format_flag(name, _NULL), other_condition
+
+
+def _format_flag(name: str, value: Constant) -> str:
+    return f"{name} == {value.value!r}"
 
 
 def _inline_flags(condition: Expression, definitions: _Definitions) -> Expression:
     """A flag equals its condition only as a truth value, as it can be `null` for `false`."""
     match condition:
         case Binding(name):
-            return definitions.get(_FLAG_PREFIX + name, condition)
+            return definitions.get(_format_flag(name, Constant(True)), condition)
         case Unary("not", operand):
             return Unary("not", _inline_flags(operand, definitions))
         case Binary("and" | "or" as operator, left, right):
             left, right = (_inline_flags(each, definitions) for each in (left, right))
             return Binary(operator, left, right)
-        case Binary("==" | "!=" as operator, Binding() as flag, Constant(True)):
-            if (value := _inline_flags(flag, definitions)) is not flag:
+        case Binary("==" | "!=" as operator, Binding(name), Constant() as literal):
+            if (value := definitions.get(_format_flag(name, literal))) is not None:
                 return value if operator == "==" else Unary("not", value)
     return condition
 
@@ -192,7 +198,7 @@ def _can_inline(value: Expression) -> bool:
     """Each `fresh()` or `expired()` differs, and no model has the literal `null` in a key."""
     nodes = list(iter_subexpressions(value))
     is_volatile = any(type(node) in (Fresh, Expired) for node in nodes)
-    return not is_volatile and value != Constant(None) and len(nodes) <= _MAX_INLINED_NODE_COUNT
+    return not is_volatile and value != _NULL and len(nodes) <= _MAX_INLINED_NODE_COUNT
 
 
 def _normalize_expression(expression: Expression, definitions: _Definitions) -> Expression:
