@@ -25,3 +25,6 @@
 An independent test of the last changes, by a model, found that only `true` was inlined: `flag == false`, `flag != null` and `state == ready` still hid
 the work behind them, and turned some disproofs into proofs. Each literal that only one block of an `if` gives a binding now stands for that block's
 condition. The tests are in `tests/bugs/races/flag_other_than_true`.
+
+Of the 61 rewritten faulty models of that test, 2 are still proven. Their flag holds `expired()`, which cannot be inlined, as each evaluation differs
+(`tests/bugs/lost_work/deadline_flag`; no fix tried). A second test found no change of meaning in 4,339 random models.

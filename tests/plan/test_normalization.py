@@ -68,6 +68,8 @@ def test_operand_that_can_be_null_or_is_generated_stays(steps, condition):
         ({"let": {"is_large": False}}, "is_large == true", "input.amount > 9"),
         ([], "is_large == false", "is_large == false"),
         ([], "is_large == null", "not input.amount > 9"),
+        ([], "is_large != true", "not input.amount > 9"),
+        ({"if": "input.is_urgent", "then": {"let": {"is_large": True}}}, "is_large", "is_large"),
         ({"let": {"is_large": False}}, "is_large == false", "not input.amount > 9"),
         ({"let": {"is_large": False}}, "is_large == null", "is_large == null"),
         ({"let": {"is_large": True}}, "is_large", "is_large"),
