@@ -31,13 +31,13 @@ from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.engines import search_in_order
 from retrycheck.files import read_model_files
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.results import CheckTask, LocalResult
-from retrycheck.plan.searches import FULL_LIMITS, ScenarioSearch, SearchTask
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
+from retrycheck.relations.index import ModelIndex
 from retrycheck.search.engine import Reduction, load_kernel, lower_search
 from retrycheck.search.native.records import Vector
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.results import CheckTask, LocalResult
+from retrycheck.slices.searches import FULL_LIMITS, ScenarioSearch, SearchTask
 
 DIRECTORY = Path(__file__).parent
 HOT_MODEL = DIRECTORY / "hot_operation.yaml"

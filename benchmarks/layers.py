@@ -15,9 +15,9 @@ from retrycheck.checker.local import run_check
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.schema.options import RunOptions
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.results import LocalResult, create_unknown
 from tests.support.executors import TaskExecutor
 
 

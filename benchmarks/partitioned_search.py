@@ -34,9 +34,9 @@ from retrycheck.cluster.partitioned.store import LocalStore
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.searches import ScenarioSearch, SearchResult, SearchTask
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.schema.values import compute_digest
+from retrycheck.slices.searches import ScenarioSearch, SearchResult, SearchTask
 
 PROGRESS_SECONDS = 5.0
 

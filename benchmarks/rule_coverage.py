@@ -10,14 +10,14 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 
 from benchmarks.company import generate_company
+from retrycheck.analysis.footprints import get_input_channel
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.footprints import get_input_channel
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.premises import Premise, create_premise_goal
-from retrycheck.plan.results import RuleProof
-from retrycheck.plan.slices import Slice
-from retrycheck.plan.slicing import build_goal_slice, build_requirement_slice
+from retrycheck.premises.premises import Premise, create_premise_goal
+from retrycheck.premises.slicing import build_goal_slice, build_requirement_slice
+from retrycheck.relations.index import ModelIndex
 from retrycheck.rules.prove import apply_rules
+from retrycheck.slices.results import RuleProof
+from retrycheck.slices.slices import Slice
 
 
 def iter_slices(index: ModelIndex) -> Iterator[Slice]:

@@ -13,10 +13,10 @@ from typing import NamedTuple
 
 from benchmarks.company.wide.services import generate_wide_model
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.searches import ScenarioSearch, SearchTask
-from retrycheck.plan.slices import Slice
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.searches import ScenarioSearch, SearchTask
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.engine import create_solver_engine
 
 

@@ -29,11 +29,11 @@ from retrycheck.cluster.partitioned.store import LocalStore
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.cluster.scheduling.instructions import KeyedResult
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.results import CheckTask
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.relations.index import ModelIndex
 from retrycheck.search.engine import load_kernel
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.results import CheckTask
 
 CHECK_BUDGET = SearchBudget(seconds=3600, memory_bytes=2**30)
 IDLE_SECONDS = 5

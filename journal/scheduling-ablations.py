@@ -12,6 +12,9 @@ import sys
 import time
 
 import msgspec
+from retrycheck.plan.index import ModelIndex
+from retrycheck.plan.results import CheckTask
+from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
 
 from benchmarks.company import generate_company
 from benchmarks.workers import start_workers, sum_cpu_seconds, wait_for_workers
@@ -22,9 +25,6 @@ from retrycheck.cluster.pool import WorkerPool
 from retrycheck.cluster.scheduling.fairness import BatchSizer
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.results import CheckTask
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
 
 
 class FixedSizer(BatchSizer):

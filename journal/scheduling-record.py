@@ -13,6 +13,7 @@ from concurrent.futures import ProcessPoolExecutor
 import msgspec
 from retrycheck.pipeline.task_streams import TaskExecutor
 from retrycheck.plan.options import RunOptions
+from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.search.sweep import load_kernel, lower_sweep
 
 from benchmarks.company import EDIT_KINDS, generate_company, iter_edits
@@ -21,7 +22,6 @@ from retrycheck.checker.local import run_check
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.plan.results import CheckTask, LocalResult
 from retrycheck.search.interfaces import SearchBudget
 
 sweeps = []

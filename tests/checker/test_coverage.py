@@ -2,9 +2,9 @@ import pytest
 from msgspec.structs import replace
 
 from retrycheck.checker.coverage import issue_result, sum_coverage
-from retrycheck.plan.results import LocalResult
-from retrycheck.plan.searches import CoverageRecord, ExplorationSummary, SearchResult
 from retrycheck.schema.traces import Scenario, Trace
+from retrycheck.slices.results import LocalResult
+from retrycheck.slices.searches import CoverageRecord, ExplorationSummary, SearchResult
 
 WHOLE = CoverageRecord(0, 10, 2**64 - 1, True, ExplorationSummary())
 FIRST = CoverageRecord(

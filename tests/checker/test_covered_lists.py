@@ -8,12 +8,12 @@ from msgspec.structs import replace
 
 from retrycheck.checker.covered_lists import compute_list_keys
 from retrycheck.pipeline.memory_cache import MemoryCache
-from retrycheck.plan import widths
-from retrycheck.plan.features import collect_features
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.relations.index import ModelIndex
 from retrycheck.semantics.bounds.input_lists import list_input_lists
+from retrycheck.slices import widths
+from retrycheck.slices.features import collect_features
+from retrycheck.slices.searches import ScenarioSearch
 from retrycheck.solver import engine
 from retrycheck.solver.features import SOLVER_FEATURES
 from tests.support.models import load_document, load_text

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from retrycheck.checker.search_runner import SearchRunner
 from retrycheck.pipeline.memory_cache import MemoryCache
-from retrycheck.plan.searches import ExplorationSummary
+from retrycheck.slices.searches import ExplorationSummary
 from tests.support.models import load_text
 from tests.support.runs import run_model
 

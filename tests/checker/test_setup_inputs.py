@@ -2,7 +2,7 @@
 
 import pytest
 
-from retrycheck.plan import widths
+from retrycheck.slices import widths
 from tests.support.cases import list_mismatches
 from tests.support.models import REPOSITORY_ROOT, load_path
 from tests.support.runs import get_obligations, run_model

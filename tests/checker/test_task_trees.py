@@ -7,10 +7,10 @@ from msgspec.structs import replace
 
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.task_trees import TaskTree
-from retrycheck.plan.engines import create_task_result
-from retrycheck.plan.searches import FULL_LIMITS, ExplorationSummary, SearchLimits, SearchTask
 from retrycheck.schema.traces import Scenario, Trace
 from retrycheck.semantics.bounds.input_lists import MAX_LIST_COUNT
+from retrycheck.slices.engines import create_task_result
+from retrycheck.slices.searches import FULL_LIMITS, ExplorationSummary, SearchLimits, SearchTask
 
 TRACE = Trace(Scenario((), {}), ())
 

@@ -25,9 +25,9 @@ from retrycheck.cluster.scheduling.fairness import Flow, compute_fair_level
 from retrycheck.cluster.scheduling.scheduler import Scheduler
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.transport import TransportError, decode_message
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.results import CheckTask, LocalResult
-from retrycheck.plan.searches import ScenarioSearch, SearchTask
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.results import CheckTask, LocalResult
+from retrycheck.slices.searches import ScenarioSearch, SearchTask
 from tests.support.fuzzing import FIRST_SEED
 from tests.support.scripted_checker import (
     create_result,

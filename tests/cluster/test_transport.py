@@ -12,7 +12,7 @@ from retrycheck.cluster.addresses import split_address
 from retrycheck.cluster.credentials import Credentials, CredentialsError, load_credentials
 from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.cluster.transport import RefusedError, TransportError, VersionMismatchError
-from retrycheck.plan.searches import SearchResult, SearchTask
+from retrycheck.slices.searches import SearchResult, SearchTask
 from tests.support.fuzzing import create_generator, mutate_frame
 from tests.support.scripted_checker import create_result, create_task, run_check
 from tests.support.worker_nodes import SECRET, run_in_event_loop

@@ -19,10 +19,10 @@ from retrycheck.cluster.partitioned.store import LocalStore
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.pipeline.audit import run_single_check
 from retrycheck.pipeline.entries import read_result
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.results import CheckTask
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.schema.values import compute_digest
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.results import CheckTask
 from tests.support.executors import PoolExecutor
 from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_path
 from tests.support.worker_nodes import (
@@ -153,8 +153,8 @@ def start_local_run(use_rules, last_statement):
         from retrycheck.checker.local import check_by_rule
         from retrycheck.cluster.local import open_local_executor
         from retrycheck.pipeline.audit import run_single_check
-        from retrycheck.plan.results import CheckTask
-        from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+        from retrycheck.slices.results import CheckTask
+        from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
         from tests.support.models import CORPUS_PATHS, load_path
 
         async def main():

@@ -6,7 +6,7 @@ at any time between its request and its reply, so the order in real time must be
 
 from typing import NamedTuple
 
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.schema.traces import Scenario, ScenarioInput
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.interpreter import Interpreter

@@ -5,7 +5,7 @@ import random
 import pytest
 import yaml
 
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from tests.differential.test_kernel import RANDOM_STATE_LIMIT, compare_within_limit, list_samples
 from tests.report.test_seeded_edits import EFFECTS, create_document
 from tests.support.model_texts import load_files

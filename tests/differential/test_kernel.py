@@ -11,9 +11,7 @@ from itertools import product
 import pytest
 from msgspec.structs import replace
 
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.search.kernel.points import Conflict
 from retrycheck.search.kernel.tables import NONE, Model
 from retrycheck.search.lowering import model as model_lowering
@@ -22,6 +20,8 @@ from retrycheck.search.lowering.points import PointLowering
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import explore_scenario
 from retrycheck.semantics.traces.replay import ReplayError, replay_trace
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.searches import ScenarioSearch
 from tests.support.focused_slices import FOCUSED_SLICES
 from tests.support.kernel_searches import lower_samples, search_list
 from tests.support.models import CORPUS_PATHS, load_path, read_expected_verdicts

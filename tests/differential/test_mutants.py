@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from benchmarks.rule_coverage import iter_slices
 from retrycheck.model.errors import InvalidModelError
-from retrycheck.plan.index import ModelIndex
+from retrycheck.relations.index import ModelIndex
 from retrycheck.rules.prove import prove_by_rule
 from retrycheck.schema.requirements import Bounds
 from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_document

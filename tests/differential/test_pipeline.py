@@ -15,15 +15,17 @@ from retrycheck.model.facts import resolve_fact
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.plan import checks, contexts, planner, reduction
-from retrycheck.plan.facts import add_facts
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.results import CheckTask
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.planner import planner
+from retrycheck.premises import checks, contexts
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.verification import replay_counterexample
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 from retrycheck.semantics.features import INTERPRETER_FEATURES
+from retrycheck.slices import reduction
+from retrycheck.slices.facts import add_facts
+from retrycheck.slices.results import CheckTask
 from tests.support.dependency_oracle import compute_proven_obligations
 from tests.support.models import load_document
 from tests.support.random_models import (

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import pytest
 
 from benchmarks.rule_coverage import iter_slices
-from retrycheck.plan.index import ModelIndex
+from retrycheck.relations.index import ModelIndex
 from retrycheck.rules import (
     atomicity,
     context,

@@ -9,10 +9,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from retrycheck.plan.features import collect_features
 from retrycheck.schema.requirements import Bounds
 from retrycheck.search.features import KERNEL_FEATURES
 from retrycheck.semantics.traces.replay import ReplayError
+from retrycheck.slices.features import collect_features
 from tests.support.alias_slices import generate_alias_slice
 from tests.support.leaf_comparison import compare_leaves
 from tests.support.random_slices import list_random_slices, list_seed_batches

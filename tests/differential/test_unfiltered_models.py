@@ -11,9 +11,9 @@ import pytest
 from msgspec.structs import replace
 
 from retrycheck.checker import layers
-from retrycheck.plan.features import collect_features
-from retrycheck.plan.searches import SearchLimits
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.slices.features import collect_features
+from retrycheck.slices.searches import SearchLimits
 from tests.differential import test_pipeline as properties
 from tests.support.models import load_document
 from tests.support.random_models import apply_random_edit, generate_random_model

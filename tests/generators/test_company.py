@@ -14,9 +14,9 @@ from benchmarks.company.patterns import PATTERNS, get_pattern_bugs
 from benchmarks.company.summary import compute_statistics
 from benchmarks.company.wide.bugs import WIDE_BUGS
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.contexts import build_service_context
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.slicing import build_slice, create_requirement_goal, iter_obligation_ids
+from retrycheck.premises.contexts import build_service_context
+from retrycheck.premises.slicing import build_slice, create_requirement_goal, iter_obligation_ids
+from retrycheck.relations.index import ModelIndex
 from retrycheck.schema.findings import CHAIN_KIND
 from tests.support.models import REPOSITORY_ROOT
 from tests.support.runs import get_obligations, run_model

@@ -6,7 +6,7 @@ import pytest
 from benchmarks.company.wide.bugs import WIDE_BUGS
 from benchmarks.company.wide.services import generate_wide_model
 from benchmarks.company.wide.specifications import DESIGNS
-from retrycheck.plan.slicing import iter_obligation_ids
+from retrycheck.premises.slicing import iter_obligation_ids
 from tests.support.cases import list_mismatches
 from tests.support.models import REPOSITORY_ROOT, load_text
 

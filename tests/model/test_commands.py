@@ -12,9 +12,9 @@ from retrycheck.model.facts import FACTS
 from retrycheck.model.json_schema import build_json_schema
 from retrycheck.model.presets import BROKERS
 from retrycheck.model.properties import PROPERTIES
-from retrycheck.plan.assumptions import ASSUMPTIONS
-from retrycheck.plan.violations import VIOLATION_KINDS
 from retrycheck.rules.catalog import RULE_EXPLANATIONS
+from retrycheck.slices.assumptions import ASSUMPTIONS
+from retrycheck.slices.violations import VIOLATION_KINDS
 from tests.support.model_texts import load_files
 from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT
 

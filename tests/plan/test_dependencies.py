@@ -6,9 +6,9 @@ import random
 import pytest
 import yaml
 
+from retrycheck.analysis.key_patterns import Origin, iter_overlapping_pairs, relate_keys
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.plan.key_patterns import Origin, iter_overlapping_pairs, relate_keys
 from tests.support.models import REPOSITORY_ROOT, load_document, load_path, read_expected_verdicts
 from tests.support.runs import get_obligations, get_verdicts, run_model
 
@@ -220,8 +220,8 @@ def test_a_receiver_duplicates_only_with_values_that_its_sender_sends(condition,
 @pytest.mark.parametrize(
     ("function", "verdicts"),
     [
-        ("cascades.constrain_sender", {"shop.place/idempotency": "unknown"}),
-        ("hazards.collection.iter_message_cycles", {"shop.place/recoverability": "unknown"}),
+        ("planner.cascades.constrain_sender", {"shop.place/idempotency": "unknown"}),
+        ("lints.collection.iter_message_cycles", {"shop.place/recoverability": "unknown"}),
     ],
 )
 def test_an_error_in_one_analysis_costs_only_the_verdicts_that_need_it(
@@ -232,7 +232,7 @@ def test_an_error_in_one_analysis_costs_only_the_verdicts_that_need_it(
             raise KeyError("defect")
         return ()
 
-    monkeypatch.setattr(f"retrycheck.plan.{function}", raise_error)
+    monkeypatch.setattr(f"retrycheck.{function}", raise_error)
     document = yaml.safe_load(CASCADE.replace("CONDITION", "input.amount > 0"))
     request = {"fields": {"id": "string"}, "identity": "id"}
     document["services"]["audit"] = {

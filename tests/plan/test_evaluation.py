@@ -11,15 +11,15 @@ import pytest
 
 from retrycheck.model.loader import ModelLoader
 from retrycheck.model.steps import Call, Publish, iter_steps
-from retrycheck.plan import cascades, evaluation, fixpoint, graph
-from retrycheck.plan.evaluation import Evaluator
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.planner import Planner
-from retrycheck.plan.premises import filter_relevant_repeats
-from retrycheck.plan.results import Finding, LocalResult, create_unknown
+from retrycheck.planner import cascades, evaluation, fixpoint, graph
+from retrycheck.planner.evaluation import Evaluator
+from retrycheck.planner.planner import Planner
+from retrycheck.premises.premises import filter_relevant_repeats
+from retrycheck.relations.index import ModelIndex
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.traces import Scenario, ScenarioInput, Segment, Symbol, Trace, Violation
+from retrycheck.slices.results import Finding, LocalResult, create_unknown
 from tests.support.models import load_document
 from tests.support.random_slices import list_seed_batches
 

@@ -4,15 +4,15 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.checker.local import check_by_rule
 from retrycheck.model.steps import Fail
-from retrycheck.plan.checks import Check, Layers, SharedSlice
-from retrycheck.plan.facts import add_facts
-from retrycheck.plan.features import collect_features
-from retrycheck.plan.footprints import compute_footprint
-from retrycheck.plan.results import CheckTask
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.checks import Check, Layers, SharedSlice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.schema.facts import Fact
+from retrycheck.slices.facts import add_facts
+from retrycheck.slices.features import collect_features
+from retrycheck.slices.results import CheckTask
 from tests.support.models import load_corpus_model
 from tests.support.runs import check_task
 

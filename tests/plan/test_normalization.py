@@ -2,10 +2,10 @@
 
 import pytest
 
+from retrycheck.analysis.names import convert_to_snake_case
 from retrycheck.model.steps import If, Let, iter_steps
-from retrycheck.plan.names import convert_to_snake_case
-from retrycheck.plan.normalization import normalize_service
 from retrycheck.semantics.traces.phrases import format_expression
+from retrycheck.slices.normalization import normalize_service
 from tests.support.models import load_document
 
 READ = {"read": "orders", "key": "input.id", "as": "order"}

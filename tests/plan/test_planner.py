@@ -9,11 +9,11 @@ import pytest
 
 from benchmarks.company import generate_company
 from benchmarks.company.edits import iter_edits
+from retrycheck.lints import chains
 from retrycheck.model.errors import InvalidModelError
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan import planner as planner_module
-from retrycheck.plan.hazards import chains
-from retrycheck.plan.planner import Planner
+from retrycheck.planner import planner as planner_module
+from retrycheck.planner.planner import Planner
 from retrycheck.schema.options import RunOptions
 from tests.support.models import load_document
 

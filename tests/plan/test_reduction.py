@@ -10,13 +10,13 @@ from msgspec.structs import replace
 
 from benchmarks.company import generate_company, iter_edits
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.planner import Planner
-from retrycheck.plan.reduction import reduce_slice
-from retrycheck.plan.results import CheckTask
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
-from retrycheck.plan.trace_extension import extend_trace
+from retrycheck.planner.planner import Planner
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.schema.options import RunOptions
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.reduction import reduce_slice
+from retrycheck.slices.results import CheckTask
+from retrycheck.slices.trace_extension import extend_trace
 from tests.differential.test_pipeline import generate_document
 from tests.support.models import load_document
 from tests.support.random_slices import list_seed_batches

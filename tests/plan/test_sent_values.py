@@ -3,10 +3,10 @@
 import pytest
 import yaml
 
-from retrycheck.plan.footprints import Channel
-from retrycheck.plan.planner import Planner
-from retrycheck.plan.premises import get_premise
-from retrycheck.plan.static_premises import StaticPremises
+from retrycheck.analysis.footprints import Channel
+from retrycheck.planner.planner import Planner
+from retrycheck.premises.premises import get_premise
+from retrycheck.premises.static_premises import StaticPremises
 from retrycheck.schema.options import RunOptions
 from tests.support.models import load_document
 

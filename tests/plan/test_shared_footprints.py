@@ -2,7 +2,7 @@
 
 import pytest
 
-from retrycheck.plan.index import ModelIndex
+from retrycheck.relations.index import ModelIndex
 from tests.support.bug_cases import BUG_DIRECTORY
 from tests.support.cases import list_mismatches
 from tests.support.models import load_path

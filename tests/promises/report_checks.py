@@ -9,15 +9,15 @@ import msgspec
 from retrycheck.checker.local import run_check
 from retrycheck.checker.version import get_checker_version
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.results import LocalResult
-from retrycheck.plan.slicing import iter_obligation_ids
+from retrycheck.premises.slicing import iter_obligation_ids
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.reading import InvalidReportError, LazyReport, decode_report
 from retrycheck.report.verification import replay_counterexample
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 from retrycheck.semantics.traces.replay import ReplayError
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.results import LocalResult
 from tests.promises.history import History
 from tests.promises.violations import Promise, Violation
 from tests.support.executors import TaskExecutor

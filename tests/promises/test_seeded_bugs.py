@@ -64,13 +64,13 @@ from retrycheck.service.storage import leases
 leases._IS_LEASED = "id = ? AND ? IS NOT NULL AND ? IS NOT NULL"
 """
 CACHE_KEY_WITHOUT_FACTS = """
-from retrycheck.plan.checks import Check
+from retrycheck.premises.checks import Check
 
 Check.accepts_result = lambda self, facts_digest, result: True
 """
 CACHE_KEY_WITHOUT_DEFINITIONS = """
 from retrycheck.schema.values import compute_digest
-from retrycheck.plan.checks import Check
+from retrycheck.premises.checks import Check
 
 initialize = Check.__init__
 

@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.plan.results import create_unknown
 from retrycheck.report.build import render_fault_report
 from retrycheck.report.reading import decode_report
 from retrycheck.schema.options import RunOptions
+from retrycheck.slices.results import create_unknown
 from tests.support.reports import (
     FORMATS,
     NO_REQUIREMENTS,

@@ -4,7 +4,7 @@ import re
 
 import pytest
 
-from retrycheck.plan.results import create_unknown
+from retrycheck.slices.results import create_unknown
 from tests.support.bug_cases import BUG_DIRECTORY
 from tests.support.reports import get_exit_code, render_files
 from tests.support.runs import InlineExecutor

@@ -6,8 +6,8 @@ import re
 import pytest
 import yaml
 
-from retrycheck.plan.results import create_unknown
 from retrycheck.report.comparison.declarations import list_declaration_weakenings
+from retrycheck.slices.results import create_unknown
 from tests.support.reports import (
     compare_reports,
     edit_document,

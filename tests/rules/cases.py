@@ -2,8 +2,8 @@
 
 import yaml
 
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.slicing import build_goal_slice, build_requirement_slice
+from retrycheck.premises.slicing import build_goal_slice, build_requirement_slice
+from retrycheck.relations.index import ModelIndex
 from retrycheck.schema.goals import Goal
 from tests.support.composed_models import EXTERNALS, MESSAGE, TABLES
 from tests.support.models import load_document

@@ -5,12 +5,12 @@ from msgspec.structs import replace
 
 from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import If
-from retrycheck.plan.results import RuleProof
 from retrycheck.rules.catalog import RULE_EXPLANATIONS
 from retrycheck.rules.features import RULE_FEATURES
 from retrycheck.rules.prove import apply_rules
 from retrycheck.rules.writers import can_expire
 from retrycheck.schema.facts import Fact
+from retrycheck.slices.results import RuleProof
 from tests.rules.cases import (
     CHECK_THEN_INSERT,
     INCREMENT,

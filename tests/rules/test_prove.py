@@ -11,13 +11,13 @@ from benchmarks.company import generate_company
 from benchmarks.company.wide.services import generate_wide_model
 from benchmarks.rule_coverage import iter_slices
 from retrycheck.model.loader import ModelLoader
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.results import RuleProof
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
+from retrycheck.relations.index import ModelIndex
 from retrycheck.rules.prove import (
     apply_rules,
     prove_by_rule,
 )
+from retrycheck.slices.results import RuleProof
 from tests.rules.cases import (
     ANNOUNCE,
     CHARGE,

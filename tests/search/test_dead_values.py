@@ -4,10 +4,10 @@ import itertools
 
 import pytest
 
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.search.lowering.dead_values import find_relevance
 from retrycheck.semantics.properties.checks import build_checks
+from retrycheck.slices.searches import ScenarioSearch
 from tests.support import tiny_models
 from tests.support.models import load_document
 from tests.support.search_checks import REDUCTION_SETS, compare_with_plain_search

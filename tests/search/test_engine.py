@@ -10,12 +10,12 @@ from msgspec.structs import replace
 
 from retrycheck.checker.coverage import is_exhaustive, sum_coverage
 from retrycheck.checker.engines import search_in_order
-from retrycheck.plan.searches import FULL_LIMITS, ScenarioSearch, SearchLimits, SearchTask
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.schema.requirements import Bounds
 from retrycheck.search.engine import Reduction, SliceLowering, lower_search
 from retrycheck.search.tasks import TaskSettings
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.searches import FULL_LIMITS, ScenarioSearch, SearchLimits, SearchTask
 from tests.support.alias_slices import generate_alias_slice
 from tests.support.kernel_searches import BUDGET, search_all, search_list
 from tests.support.models import REPOSITORY_ROOT, load_document, load_path

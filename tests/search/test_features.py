@@ -4,10 +4,10 @@ import pytest
 from msgspec.structs import replace
 
 from retrycheck.model.facts import FACTS
-from retrycheck.plan.searches import ScenarioSearch
 from retrycheck.schema.facts import Fact
 from retrycheck.search.engine import Reduction, lower_search
 from retrycheck.search.features import KERNEL_FEATURES, REDUCTION_FEATURES
+from retrycheck.slices.searches import ScenarioSearch
 from tests.support.kernel_searches import search_list
 from tests.support.tiny_models import build_slice
 

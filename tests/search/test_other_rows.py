@@ -2,9 +2,9 @@
 
 import pytest
 
-from retrycheck.plan.searches import ScenarioSearch
 from retrycheck.search.engine import lower_search
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.searches import ScenarioSearch
 from tests.support.kernel_searches import search_all
 from tests.support.tiny_models import build_slice
 

@@ -7,15 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from retrycheck.checker.coverage import is_exhaustive
-from retrycheck.plan.engines import create_task_result
-from retrycheck.plan.searches import ScenarioSearch, SearchTask
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.schema.requirements import Bounds
 from retrycheck.search import state_space
 from retrycheck.search.contexts import capture_context
 from retrycheck.search.engine import Reduction, lower_search
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.engines import create_task_result
+from retrycheck.slices.searches import ScenarioSearch, SearchTask
 from tests.support.alias_slices import generate_alias_slice
 from tests.support.dense_slices import generate_dense_slice
 from tests.support.kernel_searches import lower_samples, search_all, search_first_leaf, search_list

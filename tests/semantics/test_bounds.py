@@ -6,8 +6,8 @@ import pytest
 import yaml
 from msgspec.structs import replace
 
-from retrycheck.plan.footprints import Column
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.analysis.footprints import Column
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.schema.traces import (
     CallResult,
     KeyedRow,

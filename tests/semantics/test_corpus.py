@@ -3,11 +3,11 @@
 import pytest
 
 from retrycheck.checker.guards import check_bounds, find_unreached_step
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.search.engine import lower_search
 from retrycheck.semantics.execution.runtime import resolve_facts
 from retrycheck.semantics.traces.replay import replay_trace, shorten_trace
+from retrycheck.slices.searches import ScenarioSearch
 from tests.support.kernel_searches import search_all
 from tests.support.models import CORPUS_PATHS, load_path, read_expected_verdicts
 from tests.support.sample_scenarios import explore_search

@@ -1,10 +1,10 @@
 import pytest
 from msgspec.structs import replace
 
-from retrycheck.plan.facts import add_facts
-from retrycheck.plan.slices import TopicSources
 from retrycheck.schema.facts import Fact
 from retrycheck.semantics.execution.runtime import Transitions, resolve_facts
+from retrycheck.slices.facts import add_facts
+from retrycheck.slices.slices import TopicSources
 from tests.support.tiny_models import Driver, build_slice, explore_slice, replace_goal
 
 STEPS = "[{read: counters, key: input.id}]"

@@ -6,11 +6,11 @@ import pytest
 import yaml
 
 from retrycheck.checker.coverage import is_exhaustive
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.search.engine import lower_search
 from retrycheck.semantics.bounds.guard_resets import find_unsearched_reset, list_guard_resets
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.searches import ScenarioSearch
 from tests.support.bug_cases import BUG_DIRECTORY
 from tests.support.cases import list_mismatches
 from tests.support.kernel_searches import search_all

@@ -9,11 +9,11 @@ import pytest
 from msgspec.structs import replace
 
 from retrycheck.model.steps import If, iter_steps
-from retrycheck.plan.slicing import build_requirement_slice
-from retrycheck.plan.violations import VIOLATION_KINDS, ViolationCode
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.schema.traces import Action, Segment, Symbol, Trace
 from retrycheck.semantics.traces.phrases import format_expression
 from retrycheck.semantics.traces.replay import ReplayError, replay_trace, shorten_trace
+from retrycheck.slices.violations import VIOLATION_KINDS, ViolationCode
 from tests.support.fuzzing import create_generator, mutate_json
 from tests.support.models import REPOSITORY_ROOT, load_corpus_model
 from tests.support.tiny_models import build_slice, explore_slice

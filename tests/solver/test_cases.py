@@ -4,10 +4,10 @@ from pathlib import Path
 
 import pytest
 
-from retrycheck.plan.features import list_missing_features
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.relations.index import ModelIndex
 from retrycheck.semantics.features import INTERPRETER_FEATURES
+from retrycheck.slices.features import list_missing_features
 from retrycheck.solver.features import SOLVER_FEATURES
 from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_path
 from tests.support.solver_checks import list_solver_mismatches

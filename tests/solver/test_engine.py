@@ -9,11 +9,11 @@ import time
 import pytest
 
 from benchmarks.company.wide.services import generate_wide_model
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.searches import ScenarioSearch, SearchLimits, SearchTask
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.searches import ScenarioSearch, SearchLimits, SearchTask
 from retrycheck.solver.engine import create_solver_engine
 from retrycheck.symbolic.terms import FALSE
 from retrycheck.symbolic.values import Formulas

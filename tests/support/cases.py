@@ -12,7 +12,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from retrycheck.model.errors import InvalidModelError
-from retrycheck.plan.index import ModelIndex
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.verification import replay_counterexample
 from tests.support.models import load_path, read_expected_verdicts
 from tests.support.runs import InlineExecutor, get_obligations, run_model

@@ -2,10 +2,10 @@
 
 import functools
 
-from retrycheck.plan.checks import Outcomes
-from retrycheck.plan.groups import Member
-from retrycheck.plan.planner import Planner
-from retrycheck.plan.static_premises import StaticPremises
+from retrycheck.planner.planner import Planner
+from retrycheck.premises.checks import Outcomes
+from retrycheck.premises.groups import Member
+from retrycheck.premises.static_premises import StaticPremises
 from retrycheck.schema.options import RunOptions
 from tests.support.runs import check_task
 

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 
 from retrycheck.cluster.messages import describe_error, encode_fault, encode_raw
-from retrycheck.plan.results import LocalResult
+from retrycheck.slices.results import LocalResult
 
 
 class TaskExecutor:

@@ -6,9 +6,6 @@ from itertools import combinations, pairwise
 from msgspec.structs import replace
 
 from retrycheck.checker.engines import search_in_order
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.features import collect_features
-from retrycheck.plan.searches import FULL_LIMITS, CoverageRecord, SearchTask, merge_summaries
 from retrycheck.schema.traces import Symbol
 from retrycheck.search.engine import Reduction, lower_search
 from retrycheck.search.symbolic.atoms import LESS, Atom
@@ -17,6 +14,9 @@ from retrycheck.search.symbolic.spaces import ValueSpace
 from retrycheck.search.symbolic.variables import VariableLayout
 from retrycheck.search.tasks import TaskSettings
 from retrycheck.semantics.bounds.value_domains import TableDomain, ValueDomain
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.features import collect_features
+from retrycheck.slices.searches import FULL_LIMITS, CoverageRecord, SearchTask, merge_summaries
 from tests.support.sample_scenarios import iter_samples
 
 BUDGET = SearchBudget(seconds=600, memory_bytes=2 << 30)

@@ -10,7 +10,6 @@ from itertools import islice, product
 
 from msgspec.structs import replace
 
-from retrycheck.plan.searches import ScenarioSearch, SearchLimits, SearchTask
 from retrycheck.schema.traces import CallResult, KeyedRow, Scenario, ScenarioInput, Symbol
 from retrycheck.search import tasks
 from retrycheck.search.engine import lower_search
@@ -22,6 +21,7 @@ from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import explore_scenario
 from retrycheck.semantics.traces.admissibility import find_scenario_error
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.searches import ScenarioSearch, SearchLimits, SearchTask
 from tests.support.kernel_searches import BUDGET
 
 VIOLATION = "violation"

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from typing import NamedTuple
 
-from retrycheck.plan.features import parse_features
+from retrycheck.slices.features import parse_features
 from tests.support.random_handlers import get_message, iter_operations
 
 BLOCK_NAMES = ("steps", "then", "else", "transaction", "on_timeout", "on_busy", "on_error")

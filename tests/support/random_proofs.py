@@ -7,12 +7,12 @@ from unittest.mock import patch
 from msgspec.structs import replace
 
 from benchmarks.rule_coverage import iter_slices
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.results import RuleProof
+from retrycheck.relations.index import ModelIndex
 from retrycheck.rules import path_cache
 from retrycheck.rules.joins import JoiningExecutor
 from retrycheck.rules.prove import apply_rules
 from retrycheck.schema.requirements import Bounds
+from retrycheck.slices.results import RuleProof
 from tests.support.composed_models import generate_composed_model, generate_staged_model
 from tests.support.fault_models import generate_fault_model
 from tests.support.models import load_document

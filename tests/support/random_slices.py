@@ -9,8 +9,12 @@ import random
 from msgspec.structs import replace
 
 from retrycheck.model.steps import Call, Publish, iter_steps
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.slicing import build_goal_slice, build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import (
+    build_goal_slice,
+    build_requirement_slice,
+    iter_obligation_ids,
+)
+from retrycheck.relations.index import ModelIndex
 from retrycheck.schema.goals import Goal, StepReference
 from tests.support.dense_slices import generate_dense_slice
 from tests.support.models import load_document

@@ -11,12 +11,12 @@ from retrycheck.checker.local import run_check
 from retrycheck.checker.search_runner import BudgetSpentError, SearchRunner
 from retrycheck.checker.serial_losses import cover_serial_losses
 from retrycheck.checker.tasks import PendingSearch
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.premises import filter_relevant_repeats
-from retrycheck.plan.results import CheckTask, LocalResult
+from retrycheck.premises.premises import filter_relevant_repeats
 from retrycheck.semantics.bounds.relaxation import admit_later_rows
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import explore_scenario
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.results import CheckTask, LocalResult
 from retrycheck.solver.mixed_values import may_mix_values
 from tests.support.sample_scenarios import list_scenarios
 

@@ -5,10 +5,10 @@ import asyncio
 from retrycheck.checker.local import run_check
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.results import LocalResult, create_unknown
 from retrycheck.report.reading import decode_report
 from retrycheck.schema.options import RunOptions
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.results import LocalResult, create_unknown
 from tests.support import cluster
 from tests.support.executors import TaskExecutor
 

@@ -9,13 +9,13 @@ from msgspec.structs import replace
 
 from retrycheck.model.expressions import Binary, Constant, iter_subexpressions
 from retrycheck.model.steps import get_expressions, iter_steps
-from retrycheck.plan.searches import SearchResult
 from retrycheck.schema.traces import CallResult, Scenario, ScenarioInput, Symbol
 from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import DEFAULT_MAX_STATE_COUNT, explore_scenario
 from retrycheck.semantics.traces.admissibility import find_scenario_error
+from retrycheck.slices.searches import SearchResult
 
 
 class _ValueChooser:

@@ -19,14 +19,14 @@ from retrycheck.cluster.interfaces import WorkerGranted, WorkerMessage, WorkerRe
 from retrycheck.cluster.worker.program import WorkerProgram, WorkerSettings
 from retrycheck.cluster.worker.supervisor import Supervisor
 from retrycheck.model.declarations import Message, Operation
-from retrycheck.plan.engines import TaskResult, create_task_result
-from retrycheck.plan.results import CheckTask, LocalResult
-from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch, SearchLimits, SearchTask
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import Goal
 from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.traces import Scenario, Trace
 from retrycheck.schema.values import compute_digest
+from retrycheck.slices.engines import TaskResult, create_task_result
+from retrycheck.slices.results import CheckTask, LocalResult
+from retrycheck.slices.searches import ExplorationSummary, ScenarioSearch, SearchLimits, SearchTask
+from retrycheck.slices.slices import Slice
 
 _OPERATION = Operation("service.operation", None, Message({}, ()), ())
 

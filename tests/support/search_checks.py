@@ -6,9 +6,7 @@ import random
 from msgspec.structs import replace
 
 from retrycheck.model.steps import Call, Publish, iter_steps
-from retrycheck.plan.features import list_missing_features
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slicing import (
+from retrycheck.premises.slicing import (
     ModelIndex,
     build_goal_slice,
     build_requirement_slice,
@@ -19,6 +17,8 @@ from retrycheck.search.engine import Reduction
 from retrycheck.search.features import KERNEL_FEATURES
 from retrycheck.semantics.properties.findings import REFUSALS
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.features import list_missing_features
+from retrycheck.slices.searches import ScenarioSearch
 from tests.support.kernel_searches import BUDGET, lower_samples, search_list
 from tests.support.sample_scenarios import iter_samples
 

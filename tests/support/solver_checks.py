@@ -13,15 +13,6 @@ from msgspec.structs import replace
 
 from retrycheck.model.expressions import Constant, iter_nodes
 from retrycheck.model.steps import PrefixRead, get_expressions, iter_steps
-from retrycheck.plan.engines import SearchBudget
-from retrycheck.plan.features import list_missing_features
-from retrycheck.plan.searches import (
-    ExplorationSummary,
-    ScenarioSearch,
-    SearchLimits,
-    SearchTask,
-    merge_summaries,
-)
 from retrycheck.schema.traces import (
     CallResult,
     KeyedRow,
@@ -42,6 +33,15 @@ from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.explore import explore_scenario
 from retrycheck.semantics.traces.admissibility import find_scenario_error
 from retrycheck.semantics.traces.replay import ReplayError, replay_trace
+from retrycheck.slices.engines import SearchBudget
+from retrycheck.slices.features import list_missing_features
+from retrycheck.slices.searches import (
+    ExplorationSummary,
+    ScenarioSearch,
+    SearchLimits,
+    SearchTask,
+    merge_summaries,
+)
 from retrycheck.solver.decoding import DecodingError
 from retrycheck.solver.engine import create_solver_engine
 from retrycheck.solver.features import SOLVER_FEATURES

@@ -6,13 +6,13 @@ finds such a constraint also where no property is violated.
 
 from collections import Counter
 
-from retrycheck.plan.searches import ScenarioSearch
 from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.execution.actions import START_KINDS
 from retrycheck.semantics.execution.notes import ReturnNote, StatementNote
 from retrycheck.semantics.execution.state import FAILURE_LIMIT
 from retrycheck.semantics.execution.values import Generated, Truth
+from retrycheck.slices.searches import ScenarioSearch
 from retrycheck.solver.executions import Executions
 from retrycheck.solver.problems import Problem
 from retrycheck.solver.queries import Queries

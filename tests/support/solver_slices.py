@@ -6,7 +6,7 @@ Each family concentrates on one part of it. Keys come from few fields, so they o
 import random
 
 from retrycheck.model.errors import InvalidModelError
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from tests.support.models import load_document
 
 EXTERNALS = {

@@ -3,12 +3,12 @@
 import yaml
 from msgspec.structs import replace
 
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.schema.traces import Action
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.execution.notes import FailureNote, ReturnNote
 from retrycheck.semantics.traces.replay import replay_trace
+from retrycheck.slices.searches import ScenarioSearch
 from tests.support.models import load_document
 from tests.support.sample_scenarios import explore_search, list_scenarios
 

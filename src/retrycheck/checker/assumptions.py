@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator
 
+from retrycheck.analysis.key_patterns import KeyAnalysis, has_call_result
+from retrycheck.lints.losses.coarse_keys import iter_shareable_keys
 from retrycheck.model.steps import (
     Call,
     Delete,
@@ -17,17 +19,15 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
-from retrycheck.plan.assumptions import ASSUMPTIONS, AssumptionCode
-from retrycheck.plan.collisions import is_key_stored
-from retrycheck.plan.key_patterns import KeyAnalysis, has_call_result
-from retrycheck.plan.merged_sends import can_merge_inputs
-from retrycheck.plan.premises import get_sending_step
-from retrycheck.plan.results import LocalResult
-from retrycheck.plan.slices import Slice
+from retrycheck.premises.premises import get_sending_step
+from retrycheck.relations.collisions import is_key_stored
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.verdicts import Assumption
-from retrycheck.semantics.losses.coarse_keys import iter_shareable_keys
 from retrycheck.semantics.properties.checks import find_refusal_steps
+from retrycheck.slices.assumptions import ASSUMPTIONS, AssumptionCode
+from retrycheck.slices.merged_sends import can_merge_inputs
+from retrycheck.slices.results import LocalResult
+from retrycheck.slices.slices import Slice
 
 _COMPARES_TOTALS = ("idempotency", "absorbs_duplicates", "recoverability")
 

@@ -3,9 +3,9 @@
 from itertools import groupby
 from operator import attrgetter
 
-from retrycheck.plan.results import LocalResult, create_unknown
-from retrycheck.plan.searches import CoverageRecord, SearchResult
 from retrycheck.schema.verdicts import Coverage
+from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.searches import CoverageRecord, SearchResult
 
 _DIGEST_MODULUS = 2**64
 

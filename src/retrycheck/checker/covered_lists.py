@@ -14,20 +14,10 @@ from operator import attrgetter
 from msgspec import Struct
 from msgspec.structs import astuple, replace
 
+from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.memo import memoize_step
 from retrycheck.checker.version import get_checker_version
-from retrycheck.plan.engines import TaskResult, create_task_result
-from retrycheck.plan.facts import iter_fact_paths, keep_facts
-from retrycheck.plan.footprints import compute_footprint
-from retrycheck.plan.searches import (
-    CoverageRecord,
-    CoveredList,
-    ScenarioSearch,
-    SearchResult,
-    SearchTask,
-)
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.traces import Semantics
 from retrycheck.schema.values import compute_digest
@@ -35,6 +25,16 @@ from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.execution.environment import resolve_environment
 from retrycheck.semantics.properties.checks import build_checks
+from retrycheck.slices.engines import TaskResult, create_task_result
+from retrycheck.slices.facts import iter_fact_paths, keep_facts
+from retrycheck.slices.searches import (
+    CoverageRecord,
+    CoveredList,
+    ScenarioSearch,
+    SearchResult,
+    SearchTask,
+)
+from retrycheck.slices.slices import Slice
 
 
 class CoveredLists:

@@ -2,14 +2,14 @@
 
 from msgspec.structs import replace
 
-from retrycheck.plan.results import LocalResult, create_unknown
-from retrycheck.plan.slices import Slice
+from retrycheck.lints.losses.unset_columns import map_unset_columns
 from retrycheck.rules.runtime import create_early_input_fact
 from retrycheck.schema.facts import Fact, format_fact_path
 from retrycheck.semantics.bounds.lookups import convert_awaited_calls
 from retrycheck.semantics.execution.environment import resolve_environment
-from retrycheck.semantics.losses.unset_columns import map_unset_columns
 from retrycheck.semantics.properties.early_inputs import convert_sending_pollers, map_awaited_tables
+from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.slices import Slice
 
 _ORDER_ATTRIBUTES = ("ordering", "publish_order", "after_failure", "routing", "pool", "concurrency")
 

@@ -9,10 +9,10 @@ from typing import NamedTuple, assert_never
 from msgspec.structs import replace
 
 from retrycheck.checker.task_trees import TaskTree
-from retrycheck.plan.engines import SearchBudget, SearchEngine, TaskResult
-from retrycheck.plan.searches import ScenarioSearch, SearchLimits, SearchTask
 from retrycheck.schema.values import compute_digest
 from retrycheck.search.engine import SliceLowering
+from retrycheck.slices.engines import SearchBudget, SearchEngine, TaskResult
+from retrycheck.slices.searches import ScenarioSearch, SearchLimits, SearchTask
 from retrycheck.solver.engine import create_solver_engine
 
 

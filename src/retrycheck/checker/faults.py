@@ -3,9 +3,9 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.consumed_facts import list_dependent_paths
-from retrycheck.plan.premises import iter_timing_premises
-from retrycheck.plan.results import LocalResult, create_unknown
-from retrycheck.plan.slices import Slice
+from retrycheck.premises.premises import iter_timing_premises
+from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.slices import Slice
 
 
 def record_fault(slice_: Slice, result: LocalResult, fault: str | None) -> LocalResult:

@@ -5,12 +5,12 @@ from typing import NamedTuple
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import get_definition
-from retrycheck.plan.facts import add_facts, is_replay_path, iter_fact_paths, list_absent_facts
-from retrycheck.plan.slices import UNNAMED_OUTBOXES, Slice
 from retrycheck.schema.facts import Fact, FactPath, FactValue
 from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.traces import Semantics, Trace
 from retrycheck.semantics.traces.replay import Baseline, ReplayError, replay_trace
+from retrycheck.slices.facts import add_facts, is_replay_path, iter_fact_paths, list_absent_facts
+from retrycheck.slices.slices import UNNAMED_OUTBOXES, Slice
 
 _Group = list[FactPath]
 

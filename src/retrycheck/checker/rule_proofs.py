@@ -3,13 +3,13 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.early_inputs import find_early_input_facts
-from retrycheck.plan.results import RuleProof
-from retrycheck.plan.slices import Slice
 from retrycheck.rules.prove import prove_by_rule
 from retrycheck.rules.runtime import create_early_input_fact
 from retrycheck.schema.facts import Fact
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
 from retrycheck.semantics.bounds.outside_results import ResultVariant, admit_outside_results
+from retrycheck.slices.results import RuleProof
+from retrycheck.slices.slices import Slice
 
 
 def prove_variants_by_rule(slice_: Slice) -> RuleProof | None:

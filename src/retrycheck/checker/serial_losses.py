@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
-from retrycheck.plan.results import LocalResult, create_unknown
-from retrycheck.plan.slices import Slice
+from retrycheck.lints.losses.candidates import Candidates, find_candidates
+from retrycheck.lints.losses.unanswered_calls import describe_unanswered_call
 from retrycheck.semantics.execution.runtime import resolve_facts
-from retrycheck.semantics.losses.candidates import Candidates, find_candidates
-from retrycheck.semantics.losses.unanswered_calls import describe_unanswered_call
+from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.slices import Slice
 
 
 def cover_serial_losses(slice_: Slice, result: LocalResult) -> LocalResult:

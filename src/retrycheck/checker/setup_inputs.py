@@ -7,11 +7,11 @@ from functools import cache
 from msgspec.structs import replace
 
 from retrycheck.model.expressions import Constant
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import SampleValue, Scenario, Symbol, Trace
 from retrycheck.semantics.bounds.cell_plans import CellPlanner, Plan
 from retrycheck.semantics.bounds.cell_runs import Cell, CellValue, Marker
 from retrycheck.semantics.bounds.domain_types import create_type_domain
+from retrycheck.slices.slices import Slice
 
 _Row = dict[str, SampleValue] | None
 

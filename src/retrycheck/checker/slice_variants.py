@@ -8,15 +8,15 @@ from msgspec.structs import replace
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.checker.searching import check_by_search
 from retrycheck.checker.verdicts import join_proofs
-from retrycheck.plan.results import Finding, LocalResult, create_unknown
-from retrycheck.plan.slices import Slice
+from retrycheck.lints.losses.patterns import describe_loss_pattern
+from retrycheck.lints.losses.variants import Variant, fix_peer_results, iter_variants
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.bounds.counter_resets import accelerate_counters
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
 from retrycheck.semantics.bounds.outside_results import admit_outside_results
-from retrycheck.semantics.losses.patterns import describe_loss_pattern
-from retrycheck.semantics.losses.variants import Variant, fix_peer_results, iter_variants
 from retrycheck.semantics.properties.baseline import Baseline
+from retrycheck.slices.results import Finding, LocalResult, create_unknown
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.mixed_values import may_mix_values
 
 _EXCUSABLE_KINDS = ("lost-work", "dropped-input", "required-step-skipped", "surplus-work")

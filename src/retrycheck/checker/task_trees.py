@@ -8,8 +8,9 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from retrycheck.plan.engines import TaskResult
-from retrycheck.plan.searches import (
+from retrycheck.semantics.bounds.input_lists import MAX_LIST_COUNT
+from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.searches import (
     CoverageRecord,
     ExplorationSummary,
     SearchLimits,
@@ -18,7 +19,6 @@ from retrycheck.plan.searches import (
     TaskPosition,
     merge_summaries,
 )
-from retrycheck.semantics.bounds.input_lists import MAX_LIST_COUNT
 
 _TOO_MANY_LISTS = (
     f"the bound has more than {MAX_LIST_COUNT:,} lists of inputs, which multiply with "

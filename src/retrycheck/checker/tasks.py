@@ -1,8 +1,8 @@
 """The resumable form of a check, which lets a scheduler spread its searches over workers."""
 
-from retrycheck.plan.engines import SearchEngine, TaskResult
-from retrycheck.plan.searches import ScenarioSearch, SearchResult, SearchTask
 from retrycheck.schema.values import Value
+from retrycheck.slices.engines import SearchEngine, TaskResult
+from retrycheck.slices.searches import ScenarioSearch, SearchResult, SearchTask
 
 
 class PendingSearch(Value, frozen=True):

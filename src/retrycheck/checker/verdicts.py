@@ -3,11 +3,11 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.coverage import sum_coverage
-from retrycheck.plan.premises import filter_relevant_repeats
-from retrycheck.plan.results import Finding, LocalResult, create_unknown
-from retrycheck.plan.searches import SearchResult
-from retrycheck.plan.slices import Slice
+from retrycheck.premises.premises import filter_relevant_repeats
 from retrycheck.schema.verdicts import Method, UnknownCause
+from retrycheck.slices.results import Finding, LocalResult, create_unknown
+from retrycheck.slices.searches import SearchResult
+from retrycheck.slices.slices import Slice
 
 
 def add_findings(rest: LocalResult, findings: list[Finding]) -> LocalResult:

@@ -9,7 +9,12 @@ from pathlib import Path
 _DECIDING_PACKAGES = (
     "schema",
     "model",
-    "plan",
+    "analysis",
+    "slices",
+    "relations",
+    "lints",
+    "premises",
+    "planner",
     "semantics",
     "rules",
     "search",

@@ -7,9 +7,9 @@ import textwrap
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.model.error_catalog import ERROR_CATALOG
 from retrycheck.model.properties import PROPERTIES
-from retrycheck.plan.assumptions import ASSUMPTIONS
-from retrycheck.plan.violations import VIOLATION_KINDS
 from retrycheck.rules.catalog import RULE_EXPLANATIONS
+from retrycheck.slices.assumptions import ASSUMPTIONS
+from retrycheck.slices.violations import VIOLATION_KINDS
 
 _TEXT_WIDTH = 88
 _REQUIREMENT_REFERENCE = "See docs/cookbook.md for patterns, and docs/semantics.md for the rules."

@@ -5,7 +5,7 @@ import argparse
 from retrycheck.cli.evidence import add_evidence_arguments, load_evidence
 from retrycheck.cli.exits import ExitCode
 from retrycheck.model.escaping import escape_controls
-from retrycheck.plan.index import ModelIndex
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import list_findings
 from retrycheck.report.verification import check_verdict, replay_finding
 from retrycheck.semantics.traces.replay import ReplayError

@@ -13,9 +13,9 @@ from typing import Literal, Protocol
 
 from retrycheck.cluster.credentials import Credentials
 from retrycheck.cluster.transport import Connection
-from retrycheck.plan.engines import TaskResult
-from retrycheck.plan.searches import ScenarioSearch, SearchTask
 from retrycheck.schema.values import Value
+from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.searches import ScenarioSearch, SearchTask
 
 
 class WorkerInfo(Value, frozen=True):

@@ -19,7 +19,7 @@ from retrycheck.cluster.limits import count_usable_cores
 from retrycheck.cluster.messages import describe_error, encode_fault, encode_raw
 from retrycheck.cluster.statistics import SearchProgress
 from retrycheck.model.steps import iter_steps
-from retrycheck.plan.results import CheckTask, LocalResult
+from retrycheck.slices.results import CheckTask, LocalResult
 
 if TYPE_CHECKING:
     from retrycheck.cluster.pool import CheckStream, ResultCallback, WorkerPool

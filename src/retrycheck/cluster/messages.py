@@ -15,10 +15,10 @@ import msgspec
 
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.cluster.interfaces import WorkerInfo
-from retrycheck.plan.engines import TaskResult
-from retrycheck.plan.results import LocalResult, create_unknown
-from retrycheck.plan.searches import EngineName, SearchLimits, SearchResult, SearchTask
 from retrycheck.schema.values import Value
+from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.searches import EngineName, SearchLimits, SearchResult, SearchTask
 
 HEARTBEAT_SECONDS = 1.0
 

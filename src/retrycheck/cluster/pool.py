@@ -41,7 +41,7 @@ from retrycheck.cluster.scheduling.scheduler import Scheduler
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.statistics import PoolStatistics, SearchProgress
 from retrycheck.cluster.transport import Connection, Listener, TransportError
-from retrycheck.plan.engines import TaskResult
+from retrycheck.slices.engines import TaskResult
 
 _LOGGER = logging.getLogger(__name__)
 

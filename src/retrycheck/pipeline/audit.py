@@ -12,16 +12,16 @@ from retrycheck.pipeline.entries import read_result
 from retrycheck.pipeline.interfaces import EncodedResult, StreamExecutor
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.plan.facts import is_replay_path, keep_facts
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.reduction import reduce_slice
-from retrycheck.plan.results import CheckTask, LocalResult
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.values import compute_digest
 from retrycheck.schema.verdicts import Coverage
+from retrycheck.slices.facts import is_replay_path, keep_facts
+from retrycheck.slices.reduction import reduce_slice
+from retrycheck.slices.results import CheckTask, LocalResult
 
 
 @dataclass(frozen=True, slots=True)

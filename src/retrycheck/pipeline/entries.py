@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from retrycheck.checker.coverage import issue_result
 from retrycheck.pipeline.interfaces import CacheEntry
-from retrycheck.plan.results import LocalResult, create_unknown
+from retrycheck.slices.results import LocalResult, create_unknown
 
 _DECODER = msgspec.msgpack.Decoder(LocalResult)
 CHECKSUM_BYTES = 16

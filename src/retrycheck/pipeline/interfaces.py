@@ -5,8 +5,8 @@ from typing import Protocol
 
 import msgspec
 
-from retrycheck.plan.results import CheckTask
 from retrycheck.schema.values import Value
+from retrycheck.slices.results import CheckTask
 
 
 class CacheEntry(Value, frozen=True):

@@ -10,6 +10,7 @@ from collections.abc import Iterator, Mapping
 
 from msgspec.structs import astuple, replace
 
+from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.model.declarations import External, Operation, Table
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.facts import DELIVERIES, get_definition
@@ -27,9 +28,6 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
-from retrycheck.plan.facts import is_replay_path
-from retrycheck.plan.nullability import collect_nullable_fields
-from retrycheck.plan.slices import Slice
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import get_input_key
@@ -41,6 +39,8 @@ from retrycheck.schema.findings import FindingReport, FindingStep
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.steps import NamedDigest
+from retrycheck.slices.facts import is_replay_path
+from retrycheck.slices.slices import Slice
 
 # The steps of the kinds whose target is the operation.
 _OPERATION_STEP_TYPES: dict[str, type[Step]] = {

@@ -8,13 +8,11 @@ from msgspec.structs import replace
 
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import OperationLocations
-from retrycheck.plan.blockers import Blocker
-from retrycheck.plan.checks import Outcome
-from retrycheck.plan.planner import ServicePlan
-from retrycheck.plan.premises import Premise, get_repeat_premise
-from retrycheck.plan.results import Finding, LocalResult
-from retrycheck.plan.slicing import build_slice
-from retrycheck.plan.verdicts import ObligationStatus, is_counterexample
+from retrycheck.planner.planner import ServicePlan
+from retrycheck.planner.verdicts import ObligationStatus, is_counterexample
+from retrycheck.premises.checks import Outcome
+from retrycheck.premises.premises import Premise, get_repeat_premise
+from retrycheck.premises.slicing import build_slice
 from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.digests import abbreviate_digest, compute_short_digest
 from retrycheck.report.finding_steps import FindingStepLister
@@ -28,6 +26,8 @@ from retrycheck.schema.findings import (
 )
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.locations import Location
+from retrycheck.slices.blockers import Blocker
+from retrycheck.slices.results import Finding, LocalResult
 
 _Chain = tuple[Outcome, ...]
 # These causes of an unknown say no more than its findings do.

@@ -18,7 +18,7 @@ from retrycheck.model.steps import (
     get_expressions,
     get_step_target,
 )
-from retrycheck.plan.profiles import ServiceProfile
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.schema.locations import Location
 from retrycheck.schema.summaries import Mark

@@ -2,11 +2,11 @@
 
 from msgspec.structs import astuple
 
+from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.model.declarations import Operation
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.steps import Call
-from retrycheck.plan.data_flows import is_marked_as_work
-from retrycheck.plan.planner import ServicePlan
+from retrycheck.planner.planner import ServicePlan
 from retrycheck.report.exposed_steps import iter_delivery_digests
 from retrycheck.report.finding_steps import is_deduplicated
 from retrycheck.report.references import get_declaration_key

@@ -8,6 +8,8 @@ from collections.abc import Collection, Iterator, Mapping
 
 from msgspec.structs import astuple
 
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.footprints import is_send
 from retrycheck.model.declarations import External, Operation, Table
 from retrycheck.model.expressions import (
     Binding,
@@ -32,8 +34,6 @@ from retrycheck.model.steps import (
     get_expressions,
     get_step_target,
 )
-from retrycheck.plan.data_flows import DataFlow, is_marked_as_work
-from retrycheck.plan.footprints import is_send
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
 from retrycheck.report.protections import STABLE_VALUES_DIGEST, ProtectionFinder
 from retrycheck.report.references import ReferenceResolver, get_declaration_key, get_input_key

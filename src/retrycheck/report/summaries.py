@@ -9,9 +9,8 @@ from msgspec.structs import asdict, replace
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.steps import Call, iter_steps
-from retrycheck.plan.facts import sort_facts
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.planner import ServicePlan
+from retrycheck.planner.planner import ServicePlan
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.acceptances import list_accept_entries
 from retrycheck.report.digests import compute_short_digest
 from retrycheck.report.hazard_steps import HazardRole, list_hazard_digests
@@ -22,6 +21,7 @@ from retrycheck.schema.facts import Fact
 from retrycheck.schema.locations import Location
 from retrycheck.schema.summaries import Declaration, OperationSummary, ServiceSummary
 from retrycheck.schema.values import Value
+from retrycheck.slices.facts import sort_facts
 
 
 def map_topic_facts(index: ModelIndex) -> dict[str, list[Fact]]:

@@ -5,13 +5,13 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, fields
 from typing import get_args
 
-from retrycheck.plan.blockers import Blocker
 from retrycheck.report.hazard_steps import HazardRole
 from retrycheck.schema.findings import CHAIN_KIND, AcceptEntry, EffectiveVerdict
 from retrycheck.schema.goals import FindingKey, StepReference
 from retrycheck.schema.options import is_selected
 from retrycheck.schema.report import AssumptionSummary, ObligationReport
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES, Assumption, Verdict
+from retrycheck.slices.blockers import Blocker
 
 
 @dataclass(slots=True)

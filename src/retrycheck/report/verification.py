@@ -4,23 +4,23 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.footprints import get_input_channel, get_output_channel
 from retrycheck.checker.version import get_checker_version
 from retrycheck.model.declarations import Model
-from retrycheck.plan.footprints import get_input_channel, get_output_channel
-from retrycheck.plan.index import ModelIndex
-from retrycheck.plan.normalization import normalize_slice
-from retrycheck.plan.premises import Premise, create_premise_goal, get_sending_step
-from retrycheck.plan.reduction import reduce_slice
-from retrycheck.plan.segments import get_sent_literals
-from retrycheck.plan.slices import Slice
-from retrycheck.plan.slicing import build_goal_slice, build_requirement_slice
-from retrycheck.plan.trace_extension import extend_trace
+from retrycheck.planner.segments import get_sent_literals
+from retrycheck.premises.premises import Premise, create_premise_goal, get_sending_step
+from retrycheck.premises.slicing import build_goal_slice, build_requirement_slice
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import list_findings
 from retrycheck.schema.findings import CHAIN_KIND, FindingReport
 from retrycheck.schema.goals import FindingKey, Goal
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.traces import Segment, Semantics
 from retrycheck.semantics.traces.replay import ReplayError, replay_trace
+from retrycheck.slices.normalization import normalize_slice
+from retrycheck.slices.reduction import reduce_slice
+from retrycheck.slices.slices import Slice
+from retrycheck.slices.trace_extension import extend_trace
 
 
 def replay_counterexample(index: ModelIndex, report: Report, obligation: ObligationReport) -> None:

@@ -4,7 +4,6 @@ from itertools import product, starmap
 
 from retrycheck.model.declarations import Table
 from retrycheck.model.steps import Insert, Write, iter_steps
-from retrycheck.plan.slices import Slice
 from retrycheck.rules.abstractions import RowAbstraction
 from retrycheck.rules.context import GoalContext
 from retrycheck.rules.events import Statement
@@ -13,6 +12,7 @@ from retrycheck.rules.rows import TransitionGraph
 from retrycheck.rules.terms import EXISTS, PathTerm, Reply, is_input_term, list_leaves
 from retrycheck.rules.views import Analysis
 from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.slices.slices import Slice
 
 
 def _can_follow_peer(slice_: Slice) -> bool:

@@ -1,6 +1,6 @@
 """The features that the argument of each rule covers. A rule is skipped for any other feature."""
 
-from retrycheck.plan.features import CORE_FEATURES, Features, parse_features
+from retrycheck.slices.features import CORE_FEATURES, Features, parse_features
 
 _PROPERTIES = frozenset(name for name in CORE_FEATURES if name.startswith("Goal.property="))
 

@@ -8,12 +8,12 @@ import msgspec
 
 from retrycheck.model.declarations import External, Operation
 from retrycheck.model.steps import Call, If, Lookup, iter_steps
-from retrycheck.plan.facts import replays_result
-from retrycheck.plan.slices import Slice
 from retrycheck.rules.events import Paths
 from retrycheck.rules.joins import JoiningExecutor
 from retrycheck.rules.paths import PathExecutor, PathLimitError, Receiver, UnsupportedOperationError
 from retrycheck.schema.facts import FactPath
+from retrycheck.slices.facts import replays_result
+from retrycheck.slices.slices import Slice
 
 _CACHE_SIZE = 256
 # An operation with more `if` steps rarely has few enough paths to keep them apart.

@@ -8,6 +8,7 @@ from collections.abc import Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple, assert_never
 
+from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.model.declarations import External, Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -42,7 +43,6 @@ from retrycheck.model.steps import (
     get_blocks,
     ignores_rejection,
 )
-from retrycheck.plan.nullability import collect_nullable_fields
 from retrycheck.rules.bindings import get_field_binding, resolve_reference
 from retrycheck.rules.events import (
     Acquire,

@@ -2,9 +2,9 @@
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Call, Publish, Write, iter_steps
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.properties.labels import Label, create_work_label
+from retrycheck.slices.slices import Slice
 
 
 def list_shared_work(slice_: Slice) -> list[StepReference]:

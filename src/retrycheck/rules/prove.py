@@ -5,10 +5,6 @@ from functools import partial
 from itertools import chain
 from typing import NamedTuple, assert_never
 
-from retrycheck.plan.facts import sort_facts
-from retrycheck.plan.features import collect_features
-from retrycheck.plan.results import RuleProof
-from retrycheck.plan.slices import Slice
 from retrycheck.rules import runtime
 from retrycheck.rules.context import GoalContext
 from retrycheck.rules.features import RULE_FEATURES
@@ -27,6 +23,10 @@ from retrycheck.semantics.execution.ambiguous_reads import AmbiguousReads, find_
 from retrycheck.semantics.execution.runtime import OperationRuntime
 from retrycheck.semantics.features import INTERPRETER_FEATURES
 from retrycheck.semantics.races.copies import Copies, find_copies
+from retrycheck.slices.facts import sort_facts
+from retrycheck.slices.features import collect_features
+from retrycheck.slices.results import RuleProof
+from retrycheck.slices.slices import Slice
 
 _NO_RULE = RuleMiss(None, "No rule covers this goal under these runtime facts.")
 _PathRule = Callable[[GoalContext], Argument | Gap]

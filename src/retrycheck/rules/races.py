@@ -4,6 +4,8 @@ from collections.abc import Iterator
 from functools import cached_property, lru_cache
 from typing import NamedTuple
 
+from retrycheck.analysis.step_dependencies import StepDependencies
+from retrycheck.analysis.weak_writes import list_weak_writes
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binding, BindingMember, Exists, iter_nodes
 from retrycheck.model.steps import (
@@ -17,9 +19,6 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.plan.slices import Slice
-from retrycheck.plan.step_dependencies import StepDependencies
-from retrycheck.plan.weak_writes import list_weak_writes
 from retrycheck.rules.context import GoalContext
 from retrycheck.rules.effects import does_work
 from retrycheck.rules.events import Commit, Paths, Point, Send, Statement
@@ -41,6 +40,7 @@ from retrycheck.semantics.execution.providers import list_working_steps
 from retrycheck.semantics.properties.checks import build_checks
 from retrycheck.semantics.properties.findings import Executable, get_step_target
 from retrycheck.semantics.races.analysis import RaceAnalysis, get_binding_name
+from retrycheck.slices.slices import Slice
 
 _CACHE_SIZE = 128
 

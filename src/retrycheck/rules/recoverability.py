@@ -1,5 +1,6 @@
 """Rules for the three levels of recoverability."""
 
+from retrycheck.lints.losses.patterns import describe_loss_pattern
 from retrycheck.model.steps import Call, If, Publish, Write, iter_steps
 from retrycheck.rules.atomicity import AtomicityChecker
 from retrycheck.rules.completion import find_completion_gap
@@ -30,7 +31,6 @@ from retrycheck.rules.runtime import create_bounded_wait_fact, create_early_inpu
 from retrycheck.rules.terms import Matched
 from retrycheck.rules.views import ClassView
 from retrycheck.schema.facts import Fact
-from retrycheck.semantics.losses.patterns import describe_loss_pattern
 
 
 def prove_resumed_work(context: GoalContext) -> Argument | Gap:

@@ -5,13 +5,13 @@ from collections.abc import Callable, Collection, Iterable
 from msgspec.structs import replace
 
 from retrycheck.model.steps import Call, Lock, Publish, Step, Transaction, iter_steps
-from retrycheck.plan.facts import is_replay_path
-from retrycheck.plan.slices import Slice
 from retrycheck.rules.terms import Input
 from retrycheck.rules.writers import HeldMutex
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.semantics.execution.runtime import OperationRuntime, resolve_facts
+from retrycheck.slices.facts import is_replay_path
+from retrycheck.slices.slices import Slice
 
 Requirement = Callable[[OperationRuntime], bool]
 

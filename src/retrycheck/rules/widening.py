@@ -2,11 +2,11 @@
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.model.declarations import Operation, Table
-from retrycheck.plan.nullability import collect_nullable_fields
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import Property
 from retrycheck.semantics.bounds.relaxation import admit_later_rows
+from retrycheck.slices.slices import Slice
 
 
 def widen_slice(slice_: Slice) -> Slice:

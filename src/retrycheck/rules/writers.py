@@ -6,9 +6,9 @@ from typing import Literal, NamedTuple, assert_never
 
 import msgspec
 
+from retrycheck.analysis.nullability import collect_null_tested_columns
 from retrycheck.model.declarations import Table
 from retrycheck.model.steps import Delete, Insert, LockLifetime
-from retrycheck.plan.nullability import collect_null_tested_columns
 from retrycheck.rules.abstractions import can_be_null
 from retrycheck.rules.events import SNAPSHOT_LEVELS, Commit, Event, Paths, Point, Statement
 from retrycheck.rules.terms import (

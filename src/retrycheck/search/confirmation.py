@@ -10,12 +10,12 @@ from itertools import islice, permutations
 
 from msgspec.structs import replace
 
-from retrycheck.plan.searches import ScenarioSearch
 from retrycheck.schema.traces import Action, Scenario, Trace
 from retrycheck.semantics.execution.actions import LAG
 from retrycheck.semantics.execution.evaluation import NotAnIntegerError
 from retrycheck.semantics.execution.state import State
 from retrycheck.semantics.traces.replayer import Replayer, ReplayError
+from retrycheck.slices.searches import ScenarioSearch
 
 _MAX_SCENARIO_COUNT = 32
 

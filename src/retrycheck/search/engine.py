@@ -6,9 +6,6 @@ from collections.abc import Iterable
 from cachetools import LRUCache
 from msgspec.structs import replace
 
-from retrycheck.plan.engines import SearchBudget, TaskResult
-from retrycheck.plan.searches import FULL_LIMITS, ScenarioSearch, SearchLimits, SearchTask
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.traces import Semantics
 from retrycheck.search.contexts import decode_context, encode_context
@@ -23,6 +20,9 @@ from retrycheck.search.tasks import TaskSearch, TaskSettings
 from retrycheck.search.workspace import borrow_workspace
 from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
+from retrycheck.slices.engines import SearchBudget, TaskResult
+from retrycheck.slices.searches import FULL_LIMITS, ScenarioSearch, SearchLimits, SearchTask
+from retrycheck.slices.slices import Slice
 
 __all__ = ["KernelEngine", "Reduction", "SliceLowering", "load_kernel", "lower_search"]
 

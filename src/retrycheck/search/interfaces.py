@@ -5,10 +5,10 @@ from typing import Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from retrycheck.plan.engines import SearchBudget as SearchBudget
-from retrycheck.plan.searches import ExplorationSummary, SearchTask
 from retrycheck.schema.traces import Trace
 from retrycheck.schema.values import Value
+from retrycheck.slices.engines import SearchBudget as SearchBudget
+from retrycheck.slices.searches import ExplorationSummary, SearchTask
 
 # A C-contiguous array of packed states, of shape (state count, word count).
 States = NDArray[np.uint64]

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from retrycheck.plan.searches import ExplorationSummary
 from retrycheck.schema.traces import Trace
 from retrycheck.search.confirmation import find_replaying_trace
 from retrycheck.search.decoding import decode_actions, decode_summary
@@ -20,6 +19,7 @@ from retrycheck.search.symbolic.counterexamples import iter_scenarios
 from retrycheck.search.symbolic.spaces import Leaf, ValueSpace
 from retrycheck.search.symbolic.work_lists import LeafMode, SymmetryLevel
 from retrycheck.search.workspace import Workspace
+from retrycheck.slices.searches import ExplorationSummary
 
 
 def list_operation_indexes(space: ValueSpace) -> list[int]:

@@ -11,8 +11,6 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
-from retrycheck.plan.engines import SearchBudget, TaskResult, create_task_result
-from retrycheck.plan.searches import SearchTask
 from retrycheck.schema.traces import Trace
 from retrycheck.schema.values import Value
 from retrycheck.search.decoding import LIMIT_REASONS, UNREALIZED_ROWS_LIMIT
@@ -30,6 +28,8 @@ from retrycheck.search.symbolic.spaces import Leaf, ValueSpace
 from retrycheck.search.symbolic.work_lists import LeafMode
 from retrycheck.search.visited import DIGEST_MASK
 from retrycheck.search.workspace import Workspace
+from retrycheck.slices.engines import SearchBudget, TaskResult, create_task_result
+from retrycheck.slices.searches import SearchTask
 
 UNDECIDED_CONSTRAINTS_LIMIT = "the constraints on the values of a scenario were too hard to solve"
 _MAX_HINT_NAME_COUNT = 5

@@ -6,15 +6,15 @@ from collections.abc import Hashable
 
 from msgspec.structs import replace
 
-from retrycheck.plan.searches import (
-    CoverageRecord,
-    ExplorationSummary,
-)
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.traces import Action, Trace
 from retrycheck.semantics.execution.evaluation import NotAnIntegerError
 from retrycheck.semantics.execution.interpreter import Interpreter
 from retrycheck.semantics.execution.state import State
+from retrycheck.slices.searches import (
+    CoverageRecord,
+    ExplorationSummary,
+)
 
 DEFAULT_MAX_STATE_COUNT = 2_000_000
 

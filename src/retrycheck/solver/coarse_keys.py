@@ -2,12 +2,12 @@
 
 from msgspec.structs import replace
 
+from retrycheck.lints.losses.coarse_keys import CoarseKey
+from retrycheck.lints.losses.serial_slices import create_serial_slice
 from retrycheck.model.steps import Call
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import InputList
-from retrycheck.semantics.losses.coarse_keys import CoarseKey
-from retrycheck.semantics.losses.serial_slices import create_serial_slice
 from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity
 from retrycheck.solver.serial_runs import SerialRuns, has_finished, list_outputs, list_work
 from retrycheck.symbolic.terms import FALSE, Term

@@ -3,19 +3,19 @@
 from collections.abc import Iterator
 from itertools import product
 
+from retrycheck.lints.losses.serial_slices import create_serial_slice
+from retrycheck.lints.losses.unset_columns import UnsetColumn
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Write
 from retrycheck.model.targets import get_qualified_target
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import InputList
-from retrycheck.semantics.losses.serial_slices import create_serial_slice
-from retrycheck.semantics.losses.unset_columns import UnsetColumn
 from retrycheck.semantics.properties.early_inputs import (
     find_order_condition,
     is_handling_return,
     map_awaited_tables,
 )
 from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.serial_runs import (
     Output,
     SerialRuns,

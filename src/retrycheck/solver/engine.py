@@ -5,11 +5,11 @@ import time
 from collections.abc import Callable
 
 from retrycheck.model.linking.memo import pause_garbage_collection
-from retrycheck.plan.engines import SearchBudget, SearchEngine, TaskResult, create_task_result
-from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch, SearchTask
 from retrycheck.semantics.bounds.input_lists import InputList, list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.execution.ambiguous_reads import AmbiguousReads, find_ambiguous_reads
+from retrycheck.slices.engines import SearchBudget, SearchEngine, TaskResult, create_task_result
+from retrycheck.slices.searches import ExplorationSummary, ScenarioSearch, SearchTask
 from retrycheck.solver.executions import Executions
 from retrycheck.solver.problems import Problem
 from retrycheck.solver.queries import Queries

@@ -6,9 +6,6 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.model.steps import Write
-from retrycheck.plan.features import list_missing_features, parse_features
-from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Scenario, Semantics, Trace
 from retrycheck.semantics.bounds.input_lists import InputList, list_input_lists
 from retrycheck.semantics.bounds.relaxation import admit_later_rows
@@ -25,6 +22,9 @@ from retrycheck.semantics.properties.findings import build_masks
 from retrycheck.semantics.properties.first_attempts import (
     run_first_attempt,
 )
+from retrycheck.slices.features import list_missing_features, parse_features
+from retrycheck.slices.searches import ExplorationSummary, ScenarioSearch
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity
 from retrycheck.solver.attempts import Attempt
 from retrycheck.solver.choices import Chooser, FreeChooser

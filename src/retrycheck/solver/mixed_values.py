@@ -6,13 +6,13 @@ from itertools import permutations
 
 from msgspec.structs import replace
 
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.traces import Trace
 from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.semantics.bounds.value_domains import SliceDomains
 from retrycheck.semantics.properties.mixed_values import SharedValue, list_shared_values
+from retrycheck.slices.searches import ScenarioSearch
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity
 from retrycheck.solver.executions import Executions
 from retrycheck.solver.problems import Problem

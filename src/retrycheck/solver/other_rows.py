@@ -6,12 +6,12 @@ from collections.abc import Callable
 from functools import cache, partial
 from typing import NamedTuple
 
+from retrycheck.analysis.footprints import Column
+from retrycheck.analysis.nullability import collect_null_tested_columns
 from retrycheck.model.declarations import Table
 from retrycheck.model.expressions import RowColumn
-from retrycheck.plan.footprints import Column
-from retrycheck.plan.nullability import collect_null_tested_columns
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.domain_types import ValueDomain, create_type_domain
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.row_conditions import add_key_columns, holds_for_row
 from retrycheck.symbolic.prefix_reads import add_aggregates, count_row, covers_key
 from retrycheck.symbolic.records import EXISTENCE, Aggregate, PrefixAccess, Row

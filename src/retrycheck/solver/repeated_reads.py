@@ -1,9 +1,9 @@
 """Finds two steps of one input that use two values of one cell (docs/serial-runs.md)."""
 
-from retrycheck.plan.slices import Slice
+from retrycheck.lints.losses.repeated_reads import RepeatedRead
 from retrycheck.semantics.bounds.input_lists import InputList
-from retrycheck.semantics.losses.repeated_reads import RepeatedRead
 from retrycheck.semantics.properties.findings import get_step_target
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity, is_read_only
 from retrycheck.solver.serial_runs import Output, SerialRuns, has_finished, list_outputs
 from retrycheck.symbolic.terms import FALSE, Term

@@ -4,9 +4,9 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Call, Insert, iter_steps
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.execution.providers import get_provider
 from retrycheck.semantics.properties.checks import Checks
+from retrycheck.slices.slices import Slice
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import Event, Site
 

@@ -4,6 +4,12 @@ from collections.abc import Iterator
 from itertools import chain, product
 from typing import Literal, NamedTuple
 
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import get_key
+from retrycheck.lints.losses.candidates import Candidates, Sweeper, has_arithmetic
+from retrycheck.lints.losses.serial_slices import create_serial_slice
+from retrycheck.lints.losses.shared_marks import Rival, erases_read
+from retrycheck.lints.remote_marks import is_guarded_by
 from retrycheck.model.expressions import Fresh
 from retrycheck.model.steps import (
     Call,
@@ -16,16 +22,10 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.model.targets import get_qualified_target
-from retrycheck.plan.data_flows import DataFlow
-from retrycheck.plan.footprints import get_key
-from retrycheck.plan.hazards.remote_marks import is_guarded_by
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import InputList
-from retrycheck.semantics.losses.candidates import Candidates, Sweeper, has_arithmetic
-from retrycheck.semantics.losses.serial_slices import create_serial_slice
-from retrycheck.semantics.losses.shared_marks import Rival, erases_read
 from retrycheck.semantics.properties.findings import get_step_target
 from retrycheck.semantics.properties.labels import create_work_label
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity, is_read_only
 from retrycheck.solver.coarse_keys import describe_coarse_key
 from retrycheck.solver.repeated_reads import describe_repeated_read

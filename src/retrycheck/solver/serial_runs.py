@@ -5,10 +5,10 @@ from typing import NamedTuple
 
 from retrycheck.model.steps import Call, Publish, Write
 from retrycheck.model.targets import get_qualified_target
-from retrycheck.plan.searches import ScenarioSearch
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.input_lists import InputList
 from retrycheck.semantics.bounds.value_domains import SliceDomains
+from retrycheck.slices.searches import ScenarioSearch
+from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity, is_read_only, is_write_committed
 from retrycheck.solver.attempts import Attempt
 from retrycheck.solver.choices import FreeChooser

@@ -1,7 +1,7 @@
 """The steps that some execution reaches, and the messages that some execution repeats."""
 
 from retrycheck.model.steps import Call, Publish, Write
-from retrycheck.plan.searches import ExplorationSummary
+from retrycheck.slices.searches import ExplorationSummary
 from retrycheck.solver.baselines import build_return_witness
 from retrycheck.solver.executions import Executions
 from retrycheck.solver.properties.direct import collect_repeats

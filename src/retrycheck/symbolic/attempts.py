@@ -5,10 +5,10 @@ from typing import assert_never
 
 from retrycheck.model import steps as syntax
 from retrycheck.model.expressions import Binding, Expired, Expression, iter_subexpressions
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.execution.flatten import is_compensating
 from retrycheck.semantics.execution.program import IMPLICIT_RETURN_INDEX
+from retrycheck.slices.slices import Slice
 from retrycheck.symbolic.calls import is_key_used, run_call
 from retrycheck.symbolic.control import Control, ErrorScope
 from retrycheck.symbolic.environment import Environment

@@ -11,9 +11,9 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import Step, get_expressions, iter_steps
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.races.analysis import get_binding_name
+from retrycheck.slices.slices import Slice
 from retrycheck.symbolic.environment import Environment
 from retrycheck.symbolic.records import (
     Acquisition,

@@ -4,9 +4,9 @@ from typing import assert_never
 
 from retrycheck.model import steps as syntax
 from retrycheck.model.expressions import Binding, Exists
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.execution.ambiguous_reads import waits_for_row_lock
+from retrycheck.slices.slices import Slice
 from retrycheck.symbolic.control import Control
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.expressions import StepEvaluator

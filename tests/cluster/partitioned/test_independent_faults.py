@@ -21,8 +21,8 @@ from retrycheck.cluster.partitioned.messages import (
     SavedLog,
 )
 from retrycheck.cluster.partitioned.tracing import BrokenPathError, PathSearch
-from retrycheck.plan.results import LocalResult
-from retrycheck.plan.searches import CoverageRecord, ExplorationSummary, SearchResult
+from retrycheck.slices.results import LocalResult
+from retrycheck.slices.searches import CoverageRecord, ExplorationSummary, SearchResult
 from tests.cluster.test_scheduler import Harness, start_search
 from tests.support.partitioned import simulated_nodes
 from tests.support.partitioned.grid_space import Grid

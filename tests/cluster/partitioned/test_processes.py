@@ -8,10 +8,10 @@ import pytest
 
 from retrycheck.checker.coverage import is_exhaustive, sum_coverage
 from retrycheck.cluster.interfaces import PartitionedTask
-from retrycheck.plan.searches import ScenarioSearch, SearchResult, SearchTask
-from retrycheck.plan.slicing import build_requirement_slice
+from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.schema.values import compute_digest
 from retrycheck.search.engine import lower_search
+from retrycheck.slices.searches import ScenarioSearch, SearchResult, SearchTask
 from tests.support.cluster import wait_until
 from tests.support.kernel_searches import search_first_leaf
 from tests.support.models import REPOSITORY_ROOT, load_path

@@ -15,8 +15,8 @@ from retrycheck.cluster.partitioned.resident import ResidentSearch
 from retrycheck.cluster.partitioned.rounds import RoundSearch
 from retrycheck.cluster.partitioned.stealing import WorkStealing
 from retrycheck.cluster.partitioned.worker import Worker
-from retrycheck.plan.engines import TaskResult
 from retrycheck.search.interfaces import Expansion
+from retrycheck.slices.engines import TaskResult
 from tests.support.partitioned import simulated_nodes
 from tests.support.partitioned.grid_space import Grid
 from tests.support.partitioned.oracle import verify_records

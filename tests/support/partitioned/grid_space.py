@@ -12,13 +12,13 @@ import msgspec
 import numpy as np
 
 from retrycheck.cluster.interfaces import PartitionedTask
-from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch, SearchTask
-from retrycheck.plan.slicing import build_requirement_slice, iter_obligation_ids
+from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.traces import Action, Scenario, Trace
 from retrycheck.schema.values import Value, compute_digest
 from retrycheck.search.interfaces import Expansion
 from retrycheck.search.visited import PackedStateSet
+from retrycheck.slices.searches import ExplorationSummary, ScenarioSearch, SearchTask
 from tests.support.models import load_corpus_model
 
 COORDINATE_BITS = 8

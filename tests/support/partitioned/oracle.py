@@ -5,7 +5,7 @@ import zstandard
 
 from retrycheck.checker.coverage import is_exhaustive, sum_coverage
 from retrycheck.cluster.partitioned import segments
-from retrycheck.plan.searches import SearchResult
+from retrycheck.slices.searches import SearchResult
 from tests.support.partitioned.grid_space import GridSpace, open_final_space, search_grid
 
 

@@ -24,11 +24,11 @@ from retrycheck.cluster.pool import WorkerPool
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.worker.process import run_worker
 from retrycheck.cluster.worker.program import WorkerSettings, load_program
-from retrycheck.plan.searches import CoverageRecord
 from retrycheck.search.engine import lower_search
 from retrycheck.service.storage.migrations import migrate_schema
 from retrycheck.service.storage.searches import SqlSearchStore
 from retrycheck.service.storage.urls import open_database
+from retrycheck.slices.searches import CoverageRecord
 from tests.support.cluster import wait_until
 from tests.support.partitioned import phase_triggers
 from tests.support.partitioned.grid_space import lower_grid_search

@@ -5,9 +5,9 @@ from collections.abc import Iterable
 import msgspec
 from msgspec.structs import replace
 
-from retrycheck.plan.engines import TaskResult
-from retrycheck.plan.searches import ExplorationSummary, merge_summaries
 from retrycheck.schema.values import Value
+from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.searches import ExplorationSummary, merge_summaries
 
 
 class SearchContext(Value, frozen=True):

@@ -21,8 +21,8 @@ from retrycheck.cluster.partitioned.placement import Holders, is_unbalanced
 from retrycheck.cluster.partitioned.reports import InconsistentReportsError, create_partial_result
 from retrycheck.cluster.partitioned.supervision import RunningEpoch
 from retrycheck.cluster.partitioned.tracing import BrokenPathError, PathSearch
-from retrycheck.plan.engines import TaskResult
-from retrycheck.plan.searches import ExplorationSummary
+from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.searches import ExplorationSummary
 
 _LOGGER = logging.getLogger(__name__)
 # Errors that no fault of a machine explains are likely to repeat, so this many end the search.

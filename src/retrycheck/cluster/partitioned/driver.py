@@ -20,8 +20,8 @@ from retrycheck.cluster.partitioned.coordinator import Coordinator, Phase
 from retrycheck.cluster.partitioned.settings import Settings
 from retrycheck.cluster.partitioned.store import NO_EPOCH, SearchStore
 from retrycheck.cluster.transport import decode_message
-from retrycheck.plan.engines import TaskResult
 from retrycheck.schema.values import compute_digest
+from retrycheck.slices.engines import TaskResult
 
 _LOGGER = logging.getLogger(__name__)
 _STORE_RETRY_SECONDS = 0.5

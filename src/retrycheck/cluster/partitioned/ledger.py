@@ -22,7 +22,7 @@ from retrycheck.cluster.partitioned.checkpoints import (
     merge_leaf_summaries,
 )
 from retrycheck.cluster.partitioned.messages import Cut, SavedLog
-from retrycheck.plan.searches import ExplorationSummary
+from retrycheck.slices.searches import ExplorationSummary
 
 # A save that takes longer than this many verified cuts keeps the base of the previous one.
 _MAX_CUT_COUNT = 1024

@@ -11,9 +11,9 @@ import msgspec
 from retrycheck.cluster.interfaces import PartitionedTask
 from retrycheck.cluster.partitioned.checkpoints import SearchContext
 from retrycheck.cluster.partitioned.settings import Settings
-from retrycheck.plan.searches import ExplorationSummary
 from retrycheck.schema.traces import Trace
 from retrycheck.schema.values import Value
+from retrycheck.slices.searches import ExplorationSummary
 
 # The NumPy type and the `struct` format of an element of `Topology.owners`.
 OWNER_TYPE = "<H"

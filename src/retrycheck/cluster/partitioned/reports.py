@@ -7,8 +7,8 @@ from msgspec.structs import replace
 
 from retrycheck.cluster.partitioned.checkpoints import merge_leaf_summaries
 from retrycheck.cluster.partitioned.messages import FinalReport, Totals
-from retrycheck.plan.engines import TaskResult, create_task_result
-from retrycheck.plan.searches import ExplorationSummary, SearchTask
+from retrycheck.slices.engines import TaskResult, create_task_result
+from retrycheck.slices.searches import ExplorationSummary, SearchTask
 
 _Entry = TypeVar("_Entry")
 

@@ -6,8 +6,8 @@ from retrycheck.cluster.partitioned.partitions import Partition, Progress
 from retrycheck.cluster.partitioned.segments import SegmentDirectory
 from retrycheck.cluster.partitioned.settings import Settings
 from retrycheck.cluster.partitioned.spaces import SpaceFactory
-from retrycheck.plan.searches import ExplorationSummary
 from retrycheck.search.interfaces import StateSpace
+from retrycheck.slices.searches import ExplorationSummary
 
 # The verified cut is a few rounds old. A worker that has forgotten it restores its partitions.
 _MAX_CUT_COUNT = 10_000

@@ -18,9 +18,9 @@ from retrycheck.cluster.partitioned.ports import EpochPort
 from retrycheck.cluster.partitioned.replay import Replay
 from retrycheck.cluster.partitioned.routing import Routes
 from retrycheck.cluster.partitioned.stealing import WorkStealing
-from retrycheck.plan.searches import ExplorationSummary
 from retrycheck.search.interfaces import Expansion, States, StateSpace
 from retrycheck.search.native.records import WORD_BYTES
+from retrycheck.slices.searches import ExplorationSummary
 
 # A worker sends a round early once one in this many rows has delivered a full one. A slow worker
 # then delays nobody, and its frontier grows until others steal from it.

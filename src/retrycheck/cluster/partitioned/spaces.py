@@ -7,8 +7,8 @@ import zstandard
 
 from retrycheck.cluster.interfaces import PartitionedTask
 from retrycheck.cluster.partitioned.checkpoints import SearchContext
-from retrycheck.plan.searches import ScenarioSearch
 from retrycheck.search.interfaces import PartitionableEngine, StateSpace
+from retrycheck.slices.searches import ScenarioSearch
 
 SearchLowering = Callable[[ScenarioSearch], PartitionableEngine]
 

@@ -11,8 +11,8 @@ from retrycheck.cluster.partitioned.membership import choose_suspects
 from retrycheck.cluster.partitioned.outliers import OutlierDetector, Outliers
 from retrycheck.cluster.partitioned.planning import EpochPlan
 from retrycheck.cluster.partitioned.settings import Settings
-from retrycheck.plan.engines import TaskResult
-from retrycheck.plan.searches import SearchTask
+from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.searches import SearchTask
 
 # The first report of an unreachable peer is followed by others within this many ticks.
 _ACCUSATION_TICKS = 2

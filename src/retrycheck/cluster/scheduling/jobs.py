@@ -13,8 +13,8 @@ from retrycheck.cluster.scheduling.fairness import Flow
 from retrycheck.cluster.scheduling.leases import Lease
 from retrycheck.cluster.scheduling.slots import Worker
 from retrycheck.cluster.statistics import SearchProgress
-from retrycheck.plan.engines import TaskResult
-from retrycheck.plan.searches import SearchTask, TaskPosition
+from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.searches import SearchTask, TaskPosition
 
 # The estimate of a task until one has ended, and the least estimate.
 _INITIAL_TASK_SECONDS = 0.02

@@ -31,9 +31,9 @@ from retrycheck.cluster.scheduling.jobs import (
 from retrycheck.cluster.scheduling.leases import Lease, LeaseTable
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.scheduling.slots import SlotTable, Worker
-from retrycheck.plan.engines import TaskResult, create_task_result
-from retrycheck.plan.searches import ExplorationSummary, ScenarioSearch
 from retrycheck.schema.values import compute_digest
+from retrycheck.slices.engines import TaskResult, create_task_result
+from retrycheck.slices.searches import ExplorationSummary, ScenarioSearch
 
 # Partitioning restarts a leaf and slows each worker, so it needs this many slots to gain time.
 _SLOTS_FOR_PROMOTION = 4

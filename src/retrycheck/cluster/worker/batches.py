@@ -32,9 +32,9 @@ from retrycheck.cluster.messages import (
     encode_outcome,
 )
 from retrycheck.cluster.worker.program import WorkerProgram
-from retrycheck.plan.engines import ProgressSource, SearchBudget, SearchEngine, TaskResult
-from retrycheck.plan.results import CheckTask
-from retrycheck.plan.searches import ScenarioSearch
+from retrycheck.slices.engines import ProgressSource, SearchBudget, SearchEngine, TaskResult
+from retrycheck.slices.results import CheckTask
+from retrycheck.slices.searches import ScenarioSearch
 
 _TASK_DECODER = msgspec.msgpack.Decoder(CheckTask)
 _SEARCH_DECODER = msgspec.msgpack.Decoder(ScenarioSearch)

@@ -8,9 +8,9 @@ from pathlib import Path
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.cluster.credentials import Credentials
 from retrycheck.cluster.interfaces import PartitionHost, WorkerEnvironment
-from retrycheck.plan.engines import SearchBudget, SearchEngine
-from retrycheck.plan.results import CheckTask, LocalResult
-from retrycheck.plan.searches import ScenarioSearch, SearchResult
+from retrycheck.slices.engines import SearchBudget, SearchEngine
+from retrycheck.slices.results import CheckTask, LocalResult
+from retrycheck.slices.searches import ScenarioSearch, SearchResult
 
 _WARM_UP_UNITS = 10**6
 

@@ -7,7 +7,6 @@ from urllib.parse import quote, urlencode
 import msgspec
 
 from retrycheck.model.escaping import escape_controls
-from retrycheck.plan.violations import VIOLATION_KINDS
 from retrycheck.report.diagnostics import ModelErrors
 from retrycheck.report.formats.wording import iter_notes, iter_report_notes, locate_step
 from retrycheck.report.items import Item
@@ -15,6 +14,7 @@ from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import ReportView
 from retrycheck.schema.locations import Location
 from retrycheck.schema.traces import Event, Segment
+from retrycheck.slices.violations import VIOLATION_KINDS
 
 _Object = dict[str, Any]
 

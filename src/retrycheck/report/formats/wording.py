@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from msgspec.structs import asdict
 
-from retrycheck.plan.violations import VIOLATION_KINDS
 from retrycheck.report.facts import format_fact, iter_declaration_lines, list_accept_lines
 from retrycheck.report.header import format_count
 from retrycheck.report.items import Item
@@ -18,6 +17,7 @@ from retrycheck.schema.goals import StepReference
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.traces import Segment
+from retrycheck.slices.violations import VIOLATION_KINDS
 
 _LISTED_COUNT = 5
 _RUN_AGAIN = "Run the check again; this result is not cached."

@@ -6,7 +6,6 @@ from collections.abc import Iterable, Iterator, Mapping
 import msgspec
 
 from retrycheck.model.facts import FACTS, SECONDS_BY_UNIT
-from retrycheck.plan.violations import VIOLATION_KINDS
 from retrycheck.report.diagnostics import ModelErrors
 from retrycheck.report.formats.wording import describe_change, iter_notes, list_executions
 from retrycheck.report.items import LABELS, Item
@@ -15,6 +14,7 @@ from retrycheck.report.view import ReportView, create_view
 from retrycheck.report.web.documents import REPORT_SCRIPT, read_asset, render_document, render_head
 from retrycheck.rules.catalog import RULE_EXPLANATIONS
 from retrycheck.schema.pending import PendingNames
+from retrycheck.slices.violations import VIOLATION_KINDS
 
 
 def render_run_page(

@@ -6,9 +6,9 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Call, Step
-from retrycheck.plan.facts import replays_result
 from retrycheck.rules.induction.cells import RESULT_SHAPE, Cell, CellFunctions, Origin
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
+from retrycheck.slices.facts import replays_result
 from retrycheck.symbolic import records
 from retrycheck.symbolic.attempts import evaluate_attempt
 from retrycheck.symbolic.errors import UndecidedError

@@ -3,11 +3,11 @@
 from collections.abc import Hashable, Iterable, Iterator
 from typing import Literal, NamedTuple
 
+from retrycheck.analysis.nullability import collect_null_tested_columns, collect_nullable_fields
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Delete, Insert, Update, iter_steps
-from retrycheck.plan.nullability import collect_null_tested_columns, collect_nullable_fields
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.value_domains import ValueDomain, create_type_domain
+from retrycheck.slices.slices import Slice
 from retrycheck.symbolic.records import EXISTENCE
 from retrycheck.symbolic.shapes import get_domain_shape, infer_column_shapes
 from retrycheck.symbolic.terms import FALSE, TRUE, Term

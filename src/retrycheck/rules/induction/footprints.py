@@ -6,10 +6,10 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Delete, Insert, Lock, Read, Step, Transaction, get_blocks
-from retrycheck.plan.slices import Slice
 from retrycheck.rules.induction.attempts import Attempt
 from retrycheck.rules.induction.cells import Cell, CellFunctions, ColumnName, Origin
 from retrycheck.rules.writers import can_expire
+from retrycheck.slices.slices import Slice
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.records import EXISTENCE, Statement
 from retrycheck.symbolic.statements import SNAPSHOT_LEVELS

@@ -1,8 +1,8 @@
 """Finds the columns that never hold `null`, although a write copies a value that could be one."""
 
-from retrycheck.plan.slices import Slice
 from retrycheck.rules.induction.cells import ColumnName
 from retrycheck.rules.induction.footprints import Footprints
+from retrycheck.slices.slices import Slice
 from retrycheck.symbolic.solving import Budget, Solver
 from retrycheck.symbolic.terms import FALSE
 

@@ -2,7 +2,6 @@
 
 from retrycheck.model import steps as syntax
 from retrycheck.model.declarations import Operation
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.search.kernel.points import Node, Point
 from retrycheck.search.kernel.tables import NONE, Call, Outcome, RaceStep, Step, Violation
@@ -16,6 +15,7 @@ from retrycheck.semantics.execution.flatten import build_programs
 from retrycheck.semantics.properties.checks import build_checks
 from retrycheck.semantics.properties.findings import Executable, build_masks
 from retrycheck.semantics.properties.labels import Label
+from retrycheck.slices.slices import Slice
 
 _OPTIONAL_POINT_MEMBERS = (
     "other_point",

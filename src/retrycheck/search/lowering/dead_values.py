@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
+from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.model import steps as syntax
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -23,8 +24,6 @@ from retrycheck.model.expressions import (
     iter_subexpressions,
 )
 from retrycheck.model.steps import Step, iter_steps
-from retrycheck.plan.nullability import collect_nullable_fields
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.values import Value, compute_digest
 from retrycheck.search.lowering.inert_writes import find_inert_steps, find_unobserved_tables
@@ -33,6 +32,7 @@ from retrycheck.semantics.execution.environment import find_late_targets
 from retrycheck.semantics.execution.providers import get_provider
 from retrycheck.semantics.properties.checks import Checks
 from retrycheck.semantics.races.analysis import RaceAnalysis, Use
+from retrycheck.slices.slices import Slice
 
 
 class _Register(NamedTuple):

@@ -3,6 +3,8 @@
 from collections import defaultdict
 from collections.abc import Container
 
+from retrycheck.analysis.footprints import Column
+from retrycheck.analysis.nullability import collect_null_tested_columns, collect_nullable_fields
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -22,12 +24,10 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
-from retrycheck.plan.footprints import Column
-from retrycheck.plan.nullability import collect_null_tested_columns, collect_nullable_fields
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.properties.checks import Checks, list_operations
+from retrycheck.slices.slices import Slice
 
 _Access = tuple[Operation, Write]
 

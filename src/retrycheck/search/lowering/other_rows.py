@@ -7,6 +7,7 @@ scenario has values for these, but not all values have a scenario (docs/kernel.m
 from collections.abc import Container
 from typing import NamedTuple
 
+from retrycheck.analysis.nullability import collect_null_tested_columns
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -19,11 +20,10 @@ from retrycheck.model.expressions import (
     iter_subexpressions,
 )
 from retrycheck.model.steps import PrefixRead, TableStatement, iter_steps
-from retrycheck.plan.nullability import collect_null_tested_columns
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.values import Value
 from retrycheck.semantics.bounds.counters import Column, is_fixed
 from retrycheck.semantics.bounds.domain_types import ValueDomain, create_type_domain
+from retrycheck.slices.slices import Slice
 
 _MAX_BOUND = 1 << 16
 

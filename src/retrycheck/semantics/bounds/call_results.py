@@ -7,6 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator, Sequence
 from typing import NamedTuple
 
+from retrycheck.analysis.footprints import Column
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -32,11 +33,10 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.plan.footprints import Column
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.bounds.memo import memoize_analysis
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
+from retrycheck.slices.slices import Slice
 
 
 class _Member(NamedTuple):

@@ -29,10 +29,10 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.cell_runs import Cell, CellRun, CellValue, Marker
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.bounds.domain_types import create_type_domain
+from retrycheck.slices.slices import Slice
 
 _MAX_ENABLING_DEPTH = 2
 

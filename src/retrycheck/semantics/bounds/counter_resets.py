@@ -5,16 +5,16 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.footprints import iter_assignments
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import Binary, Constant, Expression, InputField
 from retrycheck.model.steps import Insert, Step, Update, map_steps
-from retrycheck.plan.footprints import iter_assignments
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.call_results import list_consumers
 from retrycheck.semantics.bounds.cell_plans import CellPlanner
 from retrycheck.semantics.bounds.cell_runs import Cell
 from retrycheck.semantics.bounds.generated_keys import add_input_fields
 from retrycheck.semantics.bounds.guard_resets import REPEAT_PROPERTIES
+from retrycheck.slices.slices import Slice
 
 
 def accelerate_counters(slice_: Slice) -> Slice | None:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 from itertools import islice, product
 from typing import NamedTuple
 
+from retrycheck.analysis.footprints import Column
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -28,10 +29,9 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.plan.footprints import Column
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.values import Scalar
 from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.slices.slices import Slice
 
 _COMPARISONS = frozenset(("==", "!=", "<", "<=", ">", ">="))
 # Branches can give each name of a sum several definitions. Further combinations are dropped.

@@ -2,6 +2,7 @@
 
 from collections import Counter
 
+from retrycheck.analysis.footprints import Column as Column
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -22,7 +23,6 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
-from retrycheck.plan.footprints import Column as Column
 
 
 def get_updates(step: Step) -> dict[str, Expression]:

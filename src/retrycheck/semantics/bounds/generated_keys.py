@@ -5,6 +5,8 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.continuations import map_effect_times
+from retrycheck.analysis.key_patterns import KeyAnalysis, Origin
 from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import Binary, Expression, Fresh, InputField, iter_nodes
 from retrycheck.model.rewriting import substitute_operands
@@ -20,12 +22,10 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
-from retrycheck.plan.continuations import map_effect_times
-from retrycheck.plan.key_patterns import KeyAnalysis, Origin
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import FindingKey
 from retrycheck.semantics.bounds.call_results import list_consumers
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
+from retrycheck.slices.slices import Slice
 
 # No model can declare a field that begins like this.
 _FIELD_PREFIX = "fresh() "

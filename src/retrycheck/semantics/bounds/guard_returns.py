@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 from retrycheck.model.expressions import BindingMember, InputField, RowColumn, iter_nodes
 from retrycheck.model.steps import Delete, Read, get_expressions
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.bounds.cell_plans import CellPlanner, Edge
 from retrycheck.semantics.bounds.cell_runs import Cell, CellValue, Marker
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.bounds.memo import memoize_analysis
+from retrycheck.slices.slices import Slice
 
 
 @memoize_analysis

@@ -2,17 +2,17 @@
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.footprints import Column
+from retrycheck.analysis.nullability import collect_null_tested_columns
 from retrycheck.model.declarations import Table
 from retrycheck.model.steps import Insert, iter_steps
-from retrycheck.plan.footprints import Column
-from retrycheck.plan.nullability import collect_null_tested_columns
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Semantics
 from retrycheck.schema.values import Scalar
 from retrycheck.semantics.bounds.counter_starts import ColumnUse, collect_column_uses
 from retrycheck.semantics.bounds.domain_types import TableDomain, ValueDomain, create_type_domain
 from retrycheck.semantics.bounds.guard_resets import list_enabling_tables
 from retrycheck.semantics.bounds.memo import memoize_analysis
+from retrycheck.slices.slices import Slice
 
 _PRESENCES = {"absent": (False,), "present": (True,), "any": (False, True)}
 

@@ -5,12 +5,10 @@ from itertools import combinations, islice
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.continuations import map_effect_times
+from retrycheck.analysis.weak_writes import collect_skew_tables, list_weak_writes
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Call, Publish, Write, iter_steps
-from retrycheck.plan.continuations import map_effect_times
-from retrycheck.plan.slices import Slice
-from retrycheck.plan.weak_writes import collect_skew_tables, list_weak_writes
-from retrycheck.plan.widths import has_wide_operation
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.values import Value
@@ -21,6 +19,8 @@ from retrycheck.semantics.bounds.guard_resets import (
 )
 from retrycheck.semantics.bounds.guard_returns import list_aba_operations
 from retrycheck.semantics.bounds.lookups import list_awaited_callers
+from retrycheck.slices.slices import Slice
+from retrycheck.slices.widths import has_wide_operation
 
 MAX_LIST_COUNT = 20_000
 _SKEW_PROPERTIES = ("race_freedom", "serialization")

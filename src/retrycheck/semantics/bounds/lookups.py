@@ -2,13 +2,13 @@
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.key_patterns import KeyAnalysis, relate_keys
 from retrycheck.model.declarations import FieldType, Operation, Table
 from retrycheck.model.expressions import BindingMember, Constant, Expression, iter_nodes
 from retrycheck.model.rewriting import NO_INDEX, expand_steps, renumber_steps
 from retrycheck.model.steps import Call, Insert, Lookup, Read, Step, get_expressions, iter_steps
-from retrycheck.plan.key_patterns import KeyAnalysis, relate_keys
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
+from retrycheck.slices.slices import Slice
 
 
 def list_callers(slice_: Slice, operation: Operation, lookup: Lookup) -> list[Operation]:

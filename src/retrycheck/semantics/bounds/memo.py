@@ -7,8 +7,8 @@ from typing import Concatenate, ParamSpec, TypeVar
 from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.values import compute_digest
+from retrycheck.slices.slices import Slice
 
 _MAX_ENTRY_COUNT = 16
 

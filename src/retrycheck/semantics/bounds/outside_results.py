@@ -13,6 +13,8 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.footprints import iter_assignments
+from retrycheck.analysis.nullability import iter_null_tests
 from retrycheck.model.declarations import FieldType, Message, Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -36,9 +38,6 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.plan.footprints import iter_assignments
-from retrycheck.plan.nullability import iter_null_tests
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.semantics.bounds.call_results import can_repeat_values
@@ -48,6 +47,7 @@ from retrycheck.semantics.bounds.lookups import list_callers, name_call_table
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
+from retrycheck.slices.slices import Slice
 
 # Beyond this many combinations, the members of a target vary alone or all together.
 _MAX_ALTERNATIVE_COUNT = 8

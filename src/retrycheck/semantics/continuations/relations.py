@@ -2,14 +2,14 @@
 
 from typing import NamedTuple
 
+from retrycheck.analysis.continuations import does_same_job, list_feeding_steps
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import Update, Write, iter_steps
-from retrycheck.plan.continuations import does_same_job, list_feeding_steps
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.execution.providers import list_working_steps
 from retrycheck.semantics.properties.labels import Label, create_work_label
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
+from retrycheck.slices.slices import Slice
 
 
 class Consumer(NamedTuple):

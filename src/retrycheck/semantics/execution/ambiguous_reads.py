@@ -15,9 +15,9 @@ from retrycheck.model.steps import (
     Update,
     iter_steps,
 )
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.values import Value
+from retrycheck.slices.slices import Slice
 
 
 class AmbiguousReads(Value, frozen=True):

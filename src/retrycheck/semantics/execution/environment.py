@@ -14,8 +14,6 @@ from retrycheck.model.steps import (
     get_blocks,
     iter_steps,
 )
-from retrycheck.plan.facts import replays_result
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.traces import Semantics
 from retrycheck.schema.values import Value
@@ -25,6 +23,8 @@ from retrycheck.semantics.properties.checks import (
     get_monitor_kind,
     list_operations,
 )
+from retrycheck.slices.facts import replays_result
+from retrycheck.slices.slices import Slice
 
 
 class Environment(Value, frozen=True):

@@ -17,7 +17,6 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import Call, Step, get_expressions, ignores_rejection, iter_steps
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.execution.dataflow import compute_live_registers, find_abandoning_points
 from retrycheck.semantics.execution.program import (
@@ -48,6 +47,7 @@ from retrycheck.semantics.execution.providers import get_provider, get_status, i
 from retrycheck.semantics.properties.checks import Checks, build_checks, list_static_parts
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import find_source_cell, resolve_aliases
+from retrycheck.slices.slices import Slice
 
 OUTCOME_MEMBER = "outcome"
 

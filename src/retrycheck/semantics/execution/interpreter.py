@@ -2,7 +2,6 @@
 
 from collections.abc import Iterator
 
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Action, Scenario, Semantics
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.attempt_actions import AttemptActions
@@ -20,6 +19,7 @@ from retrycheck.semantics.properties.invariants import InvariantMonitor
 from retrycheck.semantics.properties.recoverability import RecoverabilityMonitor
 from retrycheck.semantics.properties.serialization import SerializationMonitor
 from retrycheck.semantics.races.monitor import RaceMonitor
+from retrycheck.slices.slices import Slice
 
 _MONITORS_WITHOUT_BASELINE: dict[str, type[monitors.Monitor]] = {
     "result_replay": monitors.ResultReplayMonitor,

@@ -3,11 +3,11 @@
 from typing import Literal, NamedTuple
 
 from retrycheck.model.steps import Call, If, Lock, PrefixRead, Publish, Return, Step, TableStatement
-from retrycheck.plan.violations import ViolationCode
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.execution.state import HeldLock, Row, RowId, Version
 from retrycheck.semantics.execution.values import Data, NamedData
 from retrycheck.semantics.properties.labels import Label
+from retrycheck.slices.violations import ViolationCode
 
 FailureCause = Literal[
     "fail",

@@ -2,7 +2,7 @@
 
 from retrycheck.model.declarations import External, Operation
 from retrycheck.model.steps import Call, Publish, Write, iter_steps
-from retrycheck.plan.slices import Slice
+from retrycheck.slices.slices import Slice
 
 # Tells a rejection from a success that has the same status.
 _REJECTION_SUFFIX = " (rejected)"

@@ -9,12 +9,12 @@ from typing import NamedTuple
 
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import resolve_delivery, resolve_fact
-from retrycheck.plan.routing_keys import find_mutable_column, find_nullable_field
-from retrycheck.plan.slices import Slice, TopicSources
 from retrycheck.schema.facts import FactPath, FactValue, KeyFields
 from retrycheck.schema.traces import ScenarioInput, Semantics
 from retrycheck.schema.values import Value
 from retrycheck.semantics.execution.values import convert_sample
+from retrycheck.slices.routing_keys import find_mutable_column, find_nullable_field
+from retrycheck.slices.slices import Slice, TopicSources
 
 # Pairs of a field of one input and a field of another. The condition holds if each pair is equal,
 # so `()` holds for any two inputs. `None` holds for none.

@@ -6,7 +6,6 @@ import copy
 from typing import cast
 
 from retrycheck.model.steps import Publish, Write, map_iterations
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import SampleValue, Scenario, ScenarioInput, Symbol
 from retrycheck.semantics.continuations.lineage import ArisenInput, Lineage
 from retrycheck.semantics.execution.flatten import build_programs
@@ -20,6 +19,7 @@ from retrycheck.semantics.properties.checks import (
 from retrycheck.semantics.properties.findings import Executable, build_masks
 from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.semantics.properties.provider_keys import get_owner_key
+from retrycheck.slices.slices import Slice
 
 
 class ScenarioContext:

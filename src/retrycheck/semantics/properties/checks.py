@@ -16,7 +16,6 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import Goal
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.traces import Scenario
@@ -36,6 +35,7 @@ from retrycheck.semantics.properties.provider_keys import CallPair, KeyRelation,
 from retrycheck.semantics.races.alternatives import map_rival_targets
 from retrycheck.semantics.races.analysis import RaceAnalysis
 from retrycheck.semantics.races.copies import Copies, find_copies
+from retrycheck.slices.slices import Slice
 
 MonitorKind = Literal[
     "idempotency",

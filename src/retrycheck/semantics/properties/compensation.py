@@ -5,10 +5,10 @@ from typing import NamedTuple
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Constant, InputField, iter_subexpressions
 from retrycheck.model.steps import Call, iter_steps
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.execution.providers import is_keyed_call
 from retrycheck.semantics.properties.findings import Executable
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
+from retrycheck.slices.slices import Slice
 
 
 class Compensation(NamedTuple):

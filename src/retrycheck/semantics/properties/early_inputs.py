@@ -5,6 +5,9 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.continuations import find_continuations, map_effect_times
+from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.lints.losses.shared_work import is_joined_with
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -30,15 +33,12 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
-from retrycheck.plan.continuations import find_continuations, map_effect_times
-from retrycheck.plan.footprints import compute_footprint
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Semantics
 from retrycheck.semantics.bounds.cell_plans import CellPlanner
 from retrycheck.semantics.bounds.cell_runs import Cell
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.runtime import Condition, resolve_facts
-from retrycheck.semantics.losses.shared_work import is_joined_with
+from retrycheck.slices.slices import Slice
 
 
 class AwaitedTable(NamedTuple):

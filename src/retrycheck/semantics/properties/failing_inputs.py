@@ -11,6 +11,7 @@ from typing import NamedTuple, assert_never
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.model import steps as syntax
 from retrycheck.model.expressions import (
     Binary,
@@ -22,12 +23,11 @@ from retrycheck.model.expressions import (
     InputField,
     Unary,
 )
-from retrycheck.plan.nullability import collect_nullable_fields
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.execution import program as points
 from retrycheck.semantics.execution.dataflow import list_point_expressions
 from retrycheck.semantics.execution.flatten import build_programs
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
+from retrycheck.slices.slices import Slice
 
 _TRUE, _FALSE, _NULL = Constant(True), Constant(False), Constant(None)
 # A point that is reached in more ways forgets its registers, so the analysis stays linear.

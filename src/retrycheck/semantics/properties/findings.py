@@ -6,12 +6,12 @@ from typing import get_args
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Call, Publish, Write, iter_steps, map_iterations
 from retrycheck.model.targets import collect_namespaces, get_qualified_target
-from retrycheck.plan.slices import Slice
-from retrycheck.plan.violations import ViolationCode
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import Value
 from retrycheck.semantics.properties.labels import Label
+from retrycheck.slices.slices import Slice
+from retrycheck.slices.violations import ViolationCode
 
 Executable = Write | Publish | Call
 # The target, the namespace and the part of the findings that a label can cause.

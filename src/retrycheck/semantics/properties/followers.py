@@ -5,10 +5,10 @@ from collections.abc import Iterable, Iterator, Mapping
 from msgspec.structs import replace
 
 from retrycheck.model.steps import Call, Transaction, Write, iter_steps
-from retrycheck.plan.slices import Slice
 from retrycheck.semantics.execution.providers import get_provider, list_working_steps
 from retrycheck.semantics.properties.findings import Executable
 from retrycheck.semantics.properties.labels import Label, create_outcome_label, create_work_label
+from retrycheck.slices.slices import Slice
 
 Labels = frozenset[Label]
 

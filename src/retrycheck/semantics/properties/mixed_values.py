@@ -11,7 +11,6 @@ from typing import NamedTuple
 from retrycheck.model import expressions as ast
 from retrycheck.model import steps as syntax
 from retrycheck.model.declarations import Operation
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
@@ -24,6 +23,7 @@ from retrycheck.semantics.properties.findings import Executable, build_masks, ge
 from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
 from retrycheck.semantics.races.analysis import get_binding_name
+from retrycheck.slices.slices import Slice
 
 
 class SharedValue(NamedTuple):

@@ -5,7 +5,6 @@ report no work, execution, access or effect. Other modules have the other monito
 """
 
 from retrycheck.model.steps import Call, Fail, Lock, Publish, Return, Step, Write
-from retrycheck.plan.violations import ViolationCode
 from retrycheck.semantics.execution.notes import MonitorViolation, PrefixNote, StatementNote
 from retrycheck.semantics.execution.program import Aggregate, Statement
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
@@ -14,6 +13,7 @@ from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.execution.values import Data, NamedData
 from retrycheck.semantics.properties.findings import Executable, FindingMasks, get_step_target
 from retrycheck.semantics.properties.labels import Label
+from retrycheck.slices.violations import ViolationCode
 
 
 class Monitor:

@@ -2,14 +2,14 @@
 
 from typing import NamedTuple
 
+from retrycheck.analysis.key_patterns import KeyAnalysis, relate_keys
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binding, BindingMember, Expression
 from retrycheck.model.steps import Call, Let, Read, Step, iter_steps, map_iterations
-from retrycheck.plan.key_patterns import KeyAnalysis, relate_keys
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import Value
+from retrycheck.slices.slices import Slice
 
 
 class SourceCell(Value, frozen=True):

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.step_dependencies import StepDependencies
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -42,11 +43,10 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.plan.slices import Slice
-from retrycheck.plan.step_dependencies import StepDependencies
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import list_working_steps
 from retrycheck.semantics.races.claims import map_unclaimed_work
+from retrycheck.slices.slices import Slice
 
 EXISTENCE = 0
 # A poller's selection is a read with this binding and index, and an `if` around all of its steps.

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
+from retrycheck.analysis.step_dependencies import StepDependencies
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import RowColumn, iter_nodes
 from retrycheck.model.steps import (
@@ -14,13 +15,12 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
-from retrycheck.plan.hazards.missed_writes import find_conditional_steps
-from retrycheck.plan.slices import Slice
-from retrycheck.plan.step_dependencies import StepDependencies
-from retrycheck.plan.violations import ViolationCode
+from retrycheck.relations.missed_writes import find_conditional_steps
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.execution.providers import get_provider, list_working_steps
 from retrycheck.semantics.properties.findings import Executable, get_step_target
+from retrycheck.slices.slices import Slice
+from retrycheck.slices.violations import ViolationCode
 
 
 def map_unclaimed_work(

@@ -23,11 +23,11 @@ from retrycheck.model.steps import (
     Write,
     iter_steps,
 )
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.values import Value
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
 from retrycheck.semantics.races.analysis import RaceAnalysis, Use, get_position, is_increment
+from retrycheck.slices.slices import Slice
 
 _Key = tuple[Expression, ...]
 

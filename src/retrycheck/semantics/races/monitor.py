@@ -19,7 +19,6 @@ from retrycheck.model.steps import (
     Transaction,
     Write,
 )
-from retrycheck.plan.violations import ViolationCode
 from retrycheck.semantics.execution.notes import LateClaimNote
 from retrycheck.semantics.execution.program import Aggregate, Statement
 from retrycheck.semantics.execution.rows import RowId, covers_row
@@ -42,6 +41,7 @@ from retrycheck.semantics.races.copy_monitor import CopyMonitor
 from retrycheck.semantics.races.staleness import Staleness
 from retrycheck.semantics.races.state import Cell, RaceState, Touch, Visit
 from retrycheck.semantics.races.touches import TouchRecorder, iter_cell_changes, update_race_state
+from retrycheck.slices.violations import ViolationCode
 
 
 class RaceMonitor(CopyMonitor):

@@ -7,13 +7,13 @@ from msgspec.structs import replace
 
 from retrycheck.model.declarations import Table
 from retrycheck.model.expressions import Constant, RowColumn, iter_subexpressions
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import SampleValue, Scenario, Symbol
 from retrycheck.semantics.bounds.domain_types import TableDomain
 from retrycheck.semantics.execution.row_conditions import holds_for_row
 from retrycheck.semantics.execution.rows import RowId
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.values import convert_sample
+from retrycheck.slices.slices import Slice
 
 _MAX_CANDIDATE_COUNT = 10_000
 

@@ -1,12 +1,12 @@
 """Replay and shorten traces."""
 
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Segment, Semantics, Trace
 from retrycheck.semantics.properties.baseline import Baseline
 from retrycheck.semantics.traces.descriptions import build_segment
 from retrycheck.semantics.traces.hints import iter_alternative_hints
 from retrycheck.semantics.traces.replayer import Replayer, ReplayError
 from retrycheck.semantics.traces.shortening import shorten_actions
+from retrycheck.slices.slices import Slice
 
 __all__ = ["Baseline", "ReplayError", "explain_may_only", "replay_trace", "shorten_trace"]
 

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 
-from retrycheck.plan.slices import Slice
 from retrycheck.schema.traces import Action, Scenario, Semantics
 from retrycheck.semantics.execution.evaluation import NotAnIntegerError
 from retrycheck.semantics.execution.interpreter import Interpreter
@@ -17,6 +16,7 @@ from retrycheck.semantics.properties.mixed_values import (
     list_shared_values,
 )
 from retrycheck.semantics.traces.admissibility import find_scenario_error
+from retrycheck.slices.slices import Slice
 
 
 class ReplayError(Exception):

@@ -14,8 +14,8 @@ import zstandard
 from retrycheck.cluster import pool
 from retrycheck.cluster.messages import encode_raw
 from retrycheck.pipeline.interfaces import EncodedResult, ResultCallback
-from retrycheck.plan.results import CheckTask
 from retrycheck.service.planner.channel import Channel
+from retrycheck.slices.results import CheckTask
 
 # These bound the encoded tasks that one run keeps in its server, yet occupy 1,000 workers while
 # the planner evaluates the run.

@@ -4,9 +4,9 @@ from collections.abc import Iterable, Iterator
 from itertools import combinations
 
 from retrycheck.model.steps import Call, Fail, Publish, iter_steps
-from retrycheck.plan.premises import get_sending_step
-from retrycheck.plan.violations import ViolationCode
+from retrycheck.premises.premises import get_sending_step
 from retrycheck.schema.goals import StepReference
+from retrycheck.slices.violations import ViolationCode
 from retrycheck.solver.activities import Activity, Effect
 from retrycheck.solver.compensations import is_reset_between
 from retrycheck.solver.executions import Executions

@@ -2,9 +2,9 @@
 
 from functools import cached_property
 
-from retrycheck.plan.violations import ViolationCode
 from retrycheck.schema.traces import Trace
 from retrycheck.semantics.properties.labels import Label
+from retrycheck.slices.violations import ViolationCode
 from retrycheck.solver.baselines import (
     Baseline,
     FreeBaseline,

@@ -1,0 +1,1 @@
+"""Static analyses of single operations: data flow, path conditions and accesses."""

@@ -1,0 +1,208 @@
+"""What the steps of one operation use of the rows and results that earlier steps bound."""
+
+import functools
+from collections import defaultdict
+from collections.abc import Hashable, Iterable, Iterator
+from typing import NamedTuple
+
+from retrycheck.analysis.footprints import can_reach_end, get_key
+from retrycheck.analysis.partial_bindings import collect_partial_bindings
+from retrycheck.analysis.step_dependencies import StepDependencies
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    Fresh,
+    InputField,
+    iter_subexpressions,
+)
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Insert,
+    Let,
+    Publish,
+    Step,
+    TableStatement,
+    Write,
+    get_expressions,
+    iter_steps,
+)
+
+# The member of a use that reads only whether a row exists.
+EXISTENCE = ""
+
+
+class Use(NamedTuple):
+    """A `member` of what the step with `index` binds."""
+
+    step_index: int
+    member: str
+
+
+def is_marked_as_work(step: Step) -> bool:
+    return isinstance(step, Write | Publish | Call) and not step.bookkeeping
+
+
+class DataFlow:
+    """`steps` is in index order."""
+
+    def __init__(self, operation: Operation) -> None:
+        self.top_steps = operation.steps
+        self.steps = tuple(iter_steps(operation.steps))
+        analysis = StepDependencies(operation.steps, is_marked_as_work)
+        self._dependencies, self._transactions = analysis.work_dependencies, analysis.transactions
+        self._values: dict[str, list[Expression]] = defaultdict(list)
+        self._definitions: dict[str, list[int]] = defaultdict(list)
+        self._uses: dict[Expression, tuple[Use, ...]] = {}
+        self._sources: dict[Expression, tuple[frozenset[str], bool]] = {}
+        self._dependency_lists: dict[int, list[Step]] = {}
+        # By step index, a bit for each later step that no path has with it.
+        self._exclusions: dict[int, int] = {}
+        # The memos of `reachability.py`.
+        self.reached_steps: dict[Hashable, tuple[int, ...]] = {}
+        self.branch_values: dict[int, bool | None] = {}
+        for step in self.steps:
+            for name, value in step.bindings if isinstance(step, Let) else ():
+                self._values[name].append(value)
+            if binding := getattr(step, "binding", None):
+                self._definitions[binding].append(step.index)
+
+    def list_dependencies(self, step: Step) -> list[Step]:
+        if (steps := self._dependency_lists.get(step.index)) is None:
+            steps = [self.steps[index] for index in sorted(self._dependencies[step.index])]
+            self._dependency_lists[step.index] = steps
+        return steps.copy()
+
+    @functools.cached_property
+    def branch_expressions(self) -> dict[int, frozenset[Expression]]:
+        """By the index of each `if`, all expressions whose values can decide it."""
+        branches = (step for step in self.steps if isinstance(step, If))
+        return {step.index: frozenset(self.iter_nodes([step.condition])) for step in branches}
+
+    @functools.cached_property
+    def tested_expressions(self) -> frozenset[Expression]:
+        return frozenset[Expression]().union(*self.branch_expressions.values())
+
+    def list_work_dependencies(self, step: Step) -> list[Step]:
+        return list(filter(is_marked_as_work, self.list_dependencies(step)))
+
+    def depends_on(self, step: Step, other: Step) -> bool:
+        return other.index in self._dependencies[step.index]
+
+    def is_guarded(self, step: Step) -> bool:
+        """Tell whether `step` depends on a table statement, or commits with a plain insert."""
+        transaction = self._transactions.get(step.index)
+        return any(
+            isinstance(each, TableStatement) for each in self.list_dependencies(step)
+        ) or any(
+            isinstance(each, Insert) and each.on_conflict == "fail"
+            for each in iter_steps(transaction.steps if transaction else ())
+        )
+
+    def share_transaction(self, step: Step, other: Step) -> bool:
+        return self._transactions.get(step.index, step) is self._transactions.get(other.index)
+
+    def can_both_run(self, step: Step, other: Step) -> bool:
+        """Tell whether one path can have both steps, whatever the conditions are."""
+        first, second = sorted((step.index, other.index))
+        if (excluded := self._exclusions.get(first)) is None:
+            excluded = 0
+            for indexes, else_indexes, is_final in self._branches:
+                if first in indexes:
+                    own = sum(1 << index for index in indexes)
+                    excluded |= ~own & (-1 if is_final else sum(1 << i for i in else_indexes))
+            self._exclusions[first] = excluded
+        return not excluded >> second & 1
+
+    @functools.cached_property
+    def _branches(self) -> list[tuple[set[int], set[int], bool]]:
+        """The steps of each block of an `if`, those of its `else`, and whether it always exits."""
+        return [
+            (
+                {step.index for step in iter_steps(block)},
+                {step.index for step in iter_steps(branch.else_steps)},
+                not can_reach_end(block),
+            )
+            for branch in self.steps
+            if isinstance(branch, If)
+            for block in (branch.then_steps, branch.else_steps)
+            if block
+        ]
+
+    def list_conditions(self, step: Step) -> list[Expression]:
+        """Return the condition of each `if` on which `step` depends."""
+        return [each.condition for each in self.list_dependencies(step) if isinstance(each, If)]
+
+    def iter_nodes(self, expressions: Iterable[Expression]) -> Iterator[Expression]:
+        """Yield each subexpression of `expressions`, and of the `let` bindings that they use."""
+        pending, followed = list(expressions), set()
+        while pending:
+            for node in iter_subexpressions(pending.pop()):
+                yield node
+                if isinstance(node, Binding) and node.name not in followed:
+                    followed.add(node.name)
+                    pending += self._values.get(node.name, ())
+
+    def collect_uses(self, expressions: Iterable[Expression]) -> set[Use]:
+        return set[Use]().union(*map(self._get_uses, expressions))
+
+    def _get_uses(self, expression: Expression) -> tuple[Use, ...]:
+        if (uses := self._uses.get(expression)) is None:
+            uses = self._uses[expression] = tuple(
+                Use(index, node.member if isinstance(node, BindingMember) else EXISTENCE)
+                for node in self.iter_nodes([expression])
+                if isinstance(node, BindingMember | Exists)
+                for index in self._definitions[node.binding]
+            )
+        return uses
+
+    def collect_fields(self, expressions: Iterable[Expression]) -> set[str]:
+        return {node.name for node in self.iter_nodes(expressions) if isinstance(node, InputField)}
+
+    def get_sources(self, expression: Expression) -> tuple[frozenset[str], bool]:
+        """Return the input fields that determine `expression`, and whether a `fresh()` does.
+
+        They include those in the key, or else the values, of each step whose result it uses.
+        """
+        if expression not in self._sources:
+            nodes = set(self.iter_nodes([expression]))
+            for use in self.collect_uses([expression]):
+                step = self.steps[use.step_index]
+                nodes.update(self.iter_nodes(get_key(step) or get_expressions(step)))
+            fields = frozenset(node.name for node in nodes if isinstance(node, InputField))
+            self._sources[expression] = fields, any(isinstance(node, Fresh) for node in nodes)
+        return self._sources[expression]
+
+    def resolve_binding(self, expression: Expression) -> Expression:
+        """Follow `expression` through each binding that only one `let` defines."""
+        followed = set()
+        while isinstance(expression, Binding) and expression.name not in followed:
+            followed.add(expression.name)
+            if len(values := self._values[expression.name]) == 1:
+                expression = values[0]
+        return expression
+
+    def resolve_operand(self, operand: Expression) -> Expression:
+        """Like `resolve_binding`, but for a condition: it keeps a binding that can be unset."""
+        resolved = self.resolve_binding(operand)
+        if resolved is operand or not isinstance(operand, Binding):
+            return operand
+        return operand if operand.name in self._partial_bindings else resolved
+
+    @functools.cached_property
+    def _partial_bindings(self) -> frozenset[str]:
+        return collect_partial_bindings(self.top_steps)
+
+    def resolve_value(self, expression: Expression) -> Constant | InputField | None:
+        """Return the literal or the input field that `expression` is on every path, if any."""
+        expression = self.resolve_binding(expression)
+        return expression if isinstance(expression, Constant | InputField) else None
+
+    def find_definition(self, binding: str) -> Step | None:
+        """Return the step whose `as` is `binding`, unless several are."""
+        indexes = self._definitions[binding]
+        return self.steps[indexes[0]] if len(indexes) == 1 else None

@@ -1,0 +1,66 @@
+"""The publishes of a subscriber that nothing but an inbox can stop."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.footprints import get_key
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import Fresh, InputField
+from retrycheck.model.steps import If, Insert, Let, Publish, Step, iter_steps
+
+
+class Republication(NamedTuple):
+    """A message with a new value in `field` leads to one of `topic` with one in `sent_field`.
+
+    An empty field stands for any message. With `is_passed_on`, the two fields hold one value.
+    """
+
+    field: str
+    topic: str
+    sent_field: str
+    is_passed_on: bool = False
+
+
+def iter_republications(operation: Operation, flow: DataFlow) -> Iterator[Republication]:
+    """A publish that needs a fault, as that to a retry topic does, ends when the faults do."""
+    handlers = (
+        getattr(step, member, None) or ()
+        for step in flow.steps
+        for member in ("on_timeout", "on_error", "on_busy")
+    )
+    handled = {step.index for handler in handlers for step in iter_steps(handler)}
+    for publish in (s for s in flow.steps if isinstance(s, Publish) and s.index not in handled):
+        guards = _list_guards(flow, publish)
+        values = {name: flow.resolve_binding(value) for name, value in publish.values.items()}
+        for field in ("", *operation.input.fields):
+            if all(_admits_new_value(flow, guard, InputField(field)) for guard in guards):
+                yield Republication(field, publish.topic, "")
+                for name, value in values.items():
+                    if isinstance(value, Fresh) or value == InputField(field):
+                        yield Republication(field, publish.topic, name, type(value) is not Fresh)
+
+
+def list_relay_targets(flow: DataFlow) -> list[str]:
+    """Return the topics of a subscriber whose only work is to publish, or else none."""
+    work = list(filter(is_marked_as_work, flow.steps))
+    topics = [step.topic for step in work if isinstance(step, Publish)]
+    return topics if len(topics) == len(work) else []
+
+
+def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:
+    """Return each `if` of `publish` with its dependencies, and each insert that can fail it."""
+    branches = (step for step in flow.list_dependencies(publish) if isinstance(step, If))
+    return [each for branch in branches for each in (branch, *flow.list_dependencies(branch))] + [
+        step
+        for step in flow.steps
+        if isinstance(step, Insert) and step.on_conflict == "fail"
+        if Fresh not in map(type, flow.iter_nodes(step.key))
+        if step.index < publish.index or flow.share_transaction(step, publish)
+    ]
+
+
+def _admits_new_value(flow: DataFlow, guard: Step, field: InputField) -> bool:
+    if isinstance(guard, If):
+        return not flow.collect_fields([guard.condition])
+    return isinstance(guard, Let) or field in map(flow.resolve_binding, get_key(guard))

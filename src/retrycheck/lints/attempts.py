@@ -1,0 +1,418 @@
+"""Follows the values of one input through callees, subscribers, polled rows and stored cells.
+
+Two values are equal only if the steps show that. Each write that an attempt can reach is taken to
+be applied, so a key that some branch replaces counts as replaced.
+"""
+
+from __future__ import annotations
+
+import functools
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+from retrycheck.analysis.cell_accesses import get_assignments
+from retrycheck.analysis.continuations import collect_polled_columns
+from retrycheck.analysis.data_flows import EXISTENCE, DataFlow
+from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
+from retrycheck.analysis.reachability import (
+    collect_reached_steps,
+    collect_statuses,
+    decide_condition,
+)
+from retrycheck.lints.repeated_jobs import list_subscribers
+from retrycheck.lints.version_guards import is_column, list_guards
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    InputField,
+    RowColumn,
+)
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Insert,
+    Publish,
+    Read,
+    Return,
+    Step,
+    Update,
+    Write,
+    get_step_target,
+)
+from retrycheck.relations.index import Relations
+from retrycheck.relations.views import derive_relation
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import Scalar
+
+# A topic with more services than both limits is a broadcast. Following the publishes of its
+# subscribers reads much of a model. Only the subscribers that call or publish count.
+_MAX_SUBSCRIBER_COUNT = 8
+_MAX_PUBLISHER_COUNT = 2
+
+
+class Row(NamedTuple):
+    service: str
+    table: str
+    key: tuple[TracedValue, ...]
+
+
+class StoredValue(NamedTuple):
+    """What `column` of `row` holds before the first traced attempt."""
+
+    row: Row
+    column: str
+
+
+class OpaqueValue(NamedTuple):
+    """A value that `attempt` generates, or gets from outside the trace."""
+
+    attempt: Attempt
+    expression: Expression
+
+
+class ComputedValue(NamedTuple):
+    function: str
+    operands: tuple[TracedValue, ...]
+
+
+TracedValue = Constant | InputField | StoredValue | OpaqueValue | ComputedValue
+
+
+class Site(NamedTuple):
+    attempt: Attempt
+    step: Step
+
+    def __hash__(self) -> int:
+        return hash((self.attempt, self.step.index))
+
+    def resolve_values(self, expressions: Iterable[Expression]) -> tuple[TracedValue, ...]:
+        return tuple(self.attempt.resolve_value(each, self.step) for each in expressions)
+
+    def map_values(self) -> dict[str, TracedValue]:
+        values: dict[str, Expression] = getattr(self.step, "values", {})
+        return dict(zip(values, self.resolve_values(values.values()), strict=True))
+
+    def get_row(self) -> Row:
+        assert isinstance(self.step, Read | Write)
+        service = self.attempt.profile.service.name
+        return Row(service, self.step.table, self.resolve_values(self.step.key))
+
+    def is_broadcast(self) -> bool:
+        attempt, step = self
+        return isinstance(step, Publish) and is_broadcast(attempt.relations, step.topic)
+
+    def list_path(self) -> list[Site]:
+        """Return the sends that lead to this step, and then the step."""
+        path = [self]
+        while source := path[-1].attempt.source:
+            path.append(source)
+        return path[::-1]
+
+
+class Attempt:
+    """An attempt of the operation `name`, whose input has `fields` and opaque values otherwise.
+
+    `source` is the step that has sent that input. Without one, the attempt starts on the rows that
+    the write `previous` has left, if that is given.
+    """
+
+    def __init__(
+        self,
+        relations: Relations,
+        name: str,
+        fields: Mapping[str, TracedValue] | None = None,
+        source: Site | None = None,
+        previous: Site | None = None,
+    ) -> None:
+        self.relations, self.name, self.source, self.previous = relations, name, source, previous
+        self.profile = relations.profiles[get_service_name(name)]
+        self.operation = self.profile.service.operations[name]
+        self.flow = self.profile.get_data_flow(name)
+        self._fields = fields
+        origin = source or previous
+        # The value of each cell that only its first write can set, shared by the whole trace.
+        self._first_values: dict[StoredValue, TracedValue] = (
+            origin.attempt._first_values if origin else {}
+        )
+        # A row can change while a message is queued, so it decides no condition of a subscriber.
+        self._knows_rows: bool = previous is not None or (
+            source is not None and isinstance(source.step, Call) and source.attempt._knows_rows
+        )
+        self._values: dict[tuple[Expression, int], TracedValue] = {}
+        self._receivers: dict[int, list[Attempt]] = {}
+        self._find_reached_steps()
+
+    def _find_reached_steps(self) -> None:
+        known: dict[Expression, Scalar] = {
+            InputField(name): value.value
+            for name, value in (self._fields or {}).items()
+            if isinstance(value, Constant)
+        }
+        self._reached = collect_reached_steps(self.flow, known)
+        for step in self.flow.steps if self._knows_rows else ():
+            if step.index in self._reached and (bound := self._evaluate_step(step, known)):
+                known |= bound
+                self._reached &= collect_reached_steps(self.flow, known)
+
+    def _evaluate_step(
+        self, step: Step, known: dict[Expression, Scalar]
+    ) -> dict[Expression, Scalar]:
+        """Return the literals that `step` binds. A write that misses counts as not reached."""
+        binding = getattr(step, "binding", None) or ""
+        if isinstance(step, Call) and binding:
+            for callee in self.list_receivers(step):
+                if len(statuses := collect_statuses(callee.flow, callee._reached)) == 1:
+                    return {BindingMember(binding, "outcome"): statuses.pop()}
+        if not isinstance(step, Read | Write) or getattr(step, "lagging", False):
+            return {}
+        row, names = Site(self, step).get_row(), (EXISTENCE, *self._list_tested_columns(step.table))
+        literals = map_literals({name: self.get_cell(row, name, step) for name in names})
+        exists = literals.pop(EXISTENCE, None)
+        if isinstance(step, Read):
+            members: dict[Expression, Scalar] = {
+                BindingMember(binding, name): value for name, value in literals.items()
+            }
+            return members if exists is None else members | {Exists(binding): exists}
+        columns = known | {RowColumn(name): value for name, value in literals.items()}
+        misses = step.where and decide_condition(self.flow, step.where, columns) is False
+        if isinstance(step, Insert) and step.on_conflict != "update":
+            misses = bool(exists) and self.profile.service.tables[step.table].unique
+            if misses and step.on_conflict == "fail" and step.on_error is None:
+                self._reached -= {
+                    each.index
+                    for each in self.flow.steps
+                    if self.flow.share_transaction(step, each)
+                    or (each.index > step.index and self._is_implied(step, each))
+                }
+        if not misses and (exists is not False or isinstance(step, Insert)):
+            return {}
+        self._reached.discard(step.index)
+        return {Binding(binding): False}
+
+    def _list_tested_columns(self, table: str) -> list[str]:
+        return [c for c in self.profile.service.tables[table].columns if c in self._tested_names]
+
+    @functools.cached_property
+    def _tested_names(self) -> set[str]:
+        nodes = self.flow.iter_nodes(list_tests(self.flow))
+        return {getattr(node, "member", None) or getattr(node, "name", "") for node in nodes}
+
+    def _is_implied(self, step: Step, later: Step) -> bool:
+        return {*self.flow.list_conditions(step)} <= {*self.flow.list_conditions(later)}
+
+    def list_sites(self) -> list[Site]:
+        return [Site(self, step) for step in self.flow.steps if step.index in self._reached]
+
+    def get_field(self, name: str) -> TracedValue:
+        if self._fields is None:
+            return InputField(name)
+        return self._fields.get(name) or OpaqueValue(self, InputField(name))
+
+    def resolve_value(self, expression: Expression, step: Step) -> TracedValue:
+        if (key := (expression, step.index)) not in self._values:
+            self._values[key] = OpaqueValue(self, expression)  # For a `let` that uses itself.
+            self._values[key] = self._compute_value(self.flow.resolve_binding(expression), step)
+        return self._values[key]
+
+    def _compute_value(self, expression: Expression, step: Step) -> TracedValue:
+        match expression:
+            case Constant():
+                return expression
+            case InputField(name):
+                return self.get_field(name)
+            case RowColumn(column):
+                return self.get_cell(Site(self, step).get_row(), column, step)
+            case Binary(operator, left, right):
+                return ComputedValue(operator, Site(self, step).resolve_values((left, right)))
+            case BindingMember(binding, member):
+                definition = self.flow.find_definition(binding)
+                if isinstance(definition, Read):
+                    return self.get_cell(Site(self, definition).get_row(), member, definition)
+                if isinstance(definition, Call) and (value := self._get_result(definition, member)):
+                    return value
+        return OpaqueValue(self, expression)
+
+    def _get_result(self, call: Call, member: str) -> TracedValue | None:
+        if call.key and self.relations.externals[call.target].idempotency == "by_key":
+            key = Site(self, call).resolve_values(call.key)
+            return ComputedValue(f"{call.target}.{member}", key)
+        values = {
+            callee.resolve_value(step.values[member], step)
+            for callee in self.list_receivers(call)
+            for _, step in callee.list_sites()
+            if isinstance(step, Return) and member in step.values
+        }
+        return values.pop() if len(values) == 1 else None
+
+    def map_row(self, row: Row, step: Step, is_after: bool = False) -> dict[str, TracedValue]:
+        table = self.relations.profiles[row.service].service.tables[row.table]
+        columns = (EXISTENCE, *table.key, *table.columns)
+        return {column: self.get_cell(row, column, step, is_after) for column in columns}
+
+    def get_cell(self, row: Row, column: str, step: Step, is_after: bool = False) -> TracedValue:
+        """Return the value before `step`, or with `is_after` at the commit of `step`."""
+        key = self.relations.profiles[row.service].service.tables[row.table].key
+        if column in key:
+            return row.key[key.index(column)]
+        cell = StoredValue(row, column)
+        for earlier in self._list_writing_steps(cell):
+            is_applied = earlier.index < step.index or (
+                is_after and (earlier is step or self.flow.share_transaction(earlier, step))
+            )
+            if is_applied and self.flow.can_both_run(earlier, step):  # noqa: SIM102
+                if value := self._get_written_value(earlier, cell):
+                    return value
+        if (
+            is_after
+            and not column
+            and isinstance(step, Update)
+            and Site(self, step).get_row() == row
+        ):
+            return Constant(True)
+        if origin := self.source or self.previous:
+            return origin.attempt.get_cell(row, column, origin.step, type(origin.step) is not Call)
+        # A column and a field of one name are taken to have one source.
+        return InputField(column) if column in self.operation.input.fields else cell
+
+    def _list_writing_steps(self, cell: StoredValue) -> list[Step]:
+        """Return the writes of the column of `cell` and the calls of operations, last first."""
+        return [
+            step
+            for step in reversed(self.flow.steps)
+            if step.index in self._reached
+            if (isinstance(step, Call) and step.calls_operation)
+            or (
+                isinstance(step, Write)
+                and step.table == cell.row.table
+                and (not isinstance(step, Update) or cell.column in step.assignments)
+            )
+        ]
+
+    def _get_written_value(self, step: Step, cell: StoredValue) -> TracedValue | None:
+        if not isinstance(step, Write):
+            values = (
+                callee._get_written_value(each, cell)
+                for callee in self.list_receivers(step)
+                for each in callee._list_writing_steps(cell)
+            )
+            return next(filter(None, values), None)
+        assigned = get_assignments(step).get(cell.column)
+        expression = assigned or getattr(step, "values", {}).get(cell.column)
+        if (cell.column and not expression) or Site(self, step).get_row() != cell.row:
+            return None
+        if not expression:
+            return Constant(not isinstance(step, Delete))
+        value = self.resolve_value(expression, step)
+        exists = None if assigned else self.get_cell(cell.row, EXISTENCE, step)
+        if exists == Constant(True):
+            return None
+        is_kept = self._tests_null(step, cell.column) if assigned else exists != Constant(False)
+        if not is_kept or Constant in (type(value), type(self.get_cell(*cell, step))):
+            return value
+        return self._first_values.setdefault(cell, value)
+
+    def _tests_null(self, write: Write, column: str) -> bool:
+        tests = (
+            n for n in self.flow.iter_nodes(list_guards(self.flow, write)) if type(n) is Binary
+        )
+        return any(is_column(each.left, column) and each.right == Constant(None) for each in tests)
+
+    def list_receivers(self, step: Step) -> list[Attempt]:
+        """Return an attempt of each callee, subscriber or poller to which `step` gives an input."""
+        if step.index not in self._receivers:
+            self._receivers[step.index] = list(self._iter_receivers(Site(self, step)))
+        return self._receivers[step.index]
+
+    def _iter_receivers(self, site: Site) -> Iterator[Attempt]:
+        step = site.step
+        if is_send(step):
+            target = get_step_target(step)
+            names = [target] if isinstance(step, Call) else list_subscribers(self.relations, target)
+            fields = site.map_values()
+        elif names := self._list_pollers(step):
+            fields = self.map_row(site.get_row(), step, is_after=True)
+            names = [name for name in names if can_poll(self.relations, name, fields)]
+        # The first attempt can get an input again, as a receiver does from its own dispatcher.
+        visited = {each.attempt.name for each in site.list_path()[1:]} if names else ()
+        yield from (Attempt(self.relations, n, fields, site) for n in names if n not in visited)
+
+    def _list_pollers(self, step: Step) -> list[str]:
+        return [
+            name
+            for name, poller in self.profile.pollers.items()
+            if poller.poll and isinstance(step, Insert | Update) and poller.poll.table == step.table
+            if name != self.name
+            if isinstance(step, Insert) or collect_polled_columns(poller) & step.assignments.keys()
+        ]
+
+
+def list_tests(flow: DataFlow) -> list[Expression]:
+    """Return each condition of an `if` and each `where`."""
+    tests = (getattr(s, "condition", None) or getattr(s, "where", None) for s in flow.steps)
+    return list(filter(None, tests))
+
+
+def map_literals(values: Mapping[str, object]) -> dict[str, Scalar]:
+    return {name: value.value for name, value in values.items() if isinstance(value, Constant)}
+
+
+def can_poll(relations: Relations, name: str, row: Mapping[str, TracedValue]) -> bool:
+    """Tell whether the columns `row` can match the `where` of the poller `name`."""
+    profile = relations.profiles[get_service_name(name)]
+    poll = profile.service.operations[name].poll
+    known: dict[Expression, Scalar] = {RowColumn(n): v for n, v in map_literals(row).items()}
+    where = (poll and poll.where) or Constant(True)
+    exists = row[EXISTENCE] != Constant(False)
+    return exists and decide_condition(profile.get_data_flow(name), where, known) is not False
+
+
+def iter_reached_sites(
+    starts: Iterable[Site], is_followed: Callable[[Site], bool] = lambda site: True
+) -> Iterator[Site]:
+    """Yield `starts`, and the steps of the receivers of each step that `is_followed`.
+
+    Of the messages of one topic that differ only in generated values, the first stands for all.
+    """
+    pending, messages = list(starts), set()
+    for site in pending:
+        yield site
+        if not isinstance(step := site.step, Write | Publish | Call) or not is_followed(site):
+            continue
+        # The poller of an outbox table publishes in place of the operation that wrote its row.
+        path = site.list_path()[: -1 if site.attempt.operation.poll else None]
+        is_forwarded = isinstance(step, Publish) and site.attempt.source is not None
+        if is_forwarded and any(each.is_broadcast() for each in path):
+            continue
+        if is_send(step):
+            values = site.map_values().values()
+            fields = (each if isinstance(each, Constant | InputField) else None for each in values)
+            message = (get_output_channel(step), *fields)
+            if message in messages:
+                continue
+            messages.add(message)
+        for receiver in site.attempt.list_receivers(step):
+            pending += receiver.list_sites()
+
+
+@derive_relation()
+def _classify_topic(relations: Relations, topic: str) -> Mapping[str, bool]:
+    has_many = len(relations.acting_subscribers.get(topic, ())) > _MAX_SUBSCRIBER_COUNT
+    publisher_count = len(relations.sending_services.get(Channel(topic, True), ()))
+    return {"many": has_many, "broadcast": has_many and publisher_count > _MAX_PUBLISHER_COUNT}
+
+
+def has_many_subscribers(relations: Relations, topic: str) -> bool:
+    return _classify_topic(relations, topic)["many"]
+
+
+def is_broadcast(relations: Relations, topic: str) -> bool:
+    return _classify_topic(relations, topic)["broadcast"]
+
+
+def iter_called_sites(attempt: Attempt) -> Iterator[Site]:
+    """Yield the steps of `attempt` and of its callees."""
+    return iter_reached_sites(attempt.list_sites(), lambda site: isinstance(site.step, Call))

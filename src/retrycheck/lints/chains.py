@@ -1,0 +1,405 @@
+"""Follows one input through the subscribers, pollers and callees that act on it later."""
+
+import functools
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+from retrycheck.analysis.cell_accesses import (
+    AccessAnalysis,
+    Cell,
+    CellWrite,
+    get_assignments,
+)
+from retrycheck.analysis.data_flows import EXISTENCE
+from retrycheck.analysis.footprints import is_send, iter_assignments
+from retrycheck.analysis.preconditions import (
+    Condition,
+    Preconditions,
+    Subject,
+    get_written_value,
+)
+from retrycheck.analysis.republished_fields import list_relay_targets
+from retrycheck.lints.return_paths import ReturnPaths
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    Constant,
+    Expression,
+    InputField,
+    RowColumn,
+    iter_conjuncts,
+    iter_nodes,
+)
+from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update, Write
+from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
+
+# The origin of a value that differs between any two inputs.
+GENERATED = "(generated)"
+
+
+class Term(NamedTuple):
+    """A value in terms of the first input. It is a function of the fields in `origins`."""
+
+    value: Constant | InputField | None
+    origins: frozenset[str]
+
+
+_UNKNOWN = Term(None, frozenset())
+_Rows = Mapping[tuple[str, tuple[Term, ...]], Mapping[str, Term]]
+
+
+class Stage(NamedTuple):
+    """An operation that works for the first input, or the operation of that input.
+
+    `rows` has what earlier stages wrote, by qualified table and key. Since the first stage, those
+    have tested `tested`, and of that they have also written `claimed`. A stage `is_deferred` if it
+    can run after the first has returned, and `is_optional` if only a row links it to that.
+    """
+
+    analysis: AccessAnalysis
+    preconditions: Preconditions
+    fields: Mapping[str, Term]
+    rows: _Rows
+    tested: frozenset[Cell] = frozenset()
+    claimed: frozenset[Cell] = frozenset()
+    is_deferred: bool = False
+    is_optional: bool = False
+
+    @property
+    def name(self) -> str:
+        return self.analysis.operation.name
+
+    def qualify_table(self, table: str) -> str:
+        return f"{get_service_name(self.name)}.{table}"
+
+    def resolve_term(self, expression: Expression) -> Term:
+        flow = self.analysis.flow
+        match expression := flow.resolve_binding(expression):
+            case Constant():
+                return Term(expression, frozenset())
+            case InputField(name):
+                return self.fields.get(name, _UNKNOWN)
+            case BindingMember(binding, member):
+                read = flow.find_definition(binding)
+                if isinstance(read, Read) and not flow.collect_uses(read.key):
+                    key = tuple(map(self.resolve_term, read.key))
+                    if term := self.rows.get((self.qualify_table(read.table), key), {}).get(member):
+                        return term
+        fields, is_generated = flow.get_sources(expression)
+        origins = [self.fields.get(name, _UNKNOWN).origins for name in fields]
+        return Term(None, frozenset([GENERATED] * is_generated).union(*origins))
+
+    def collect_origins(self, expressions: Iterable[Expression]) -> frozenset[str]:
+        return frozenset[str]().union(*(self.resolve_term(each).origins for each in expressions))
+
+    def translate_cell(self, cell: Cell) -> Cell:
+        """Return `cell` with its key in terms of the first input."""
+        return cell._replace(key=tuple(part and self.resolve_term(part).value for part in cell.key))
+
+    def get_condition(self, step: Step) -> Condition:
+        return self.preconditions.get_condition(step)
+
+    def can_run(self, step: Step) -> bool:
+        """Tell whether the literals that earlier stages have sent admit `step`."""
+
+        def get_value(subject: Subject) -> Constant | None:
+            value = self.resolve_term(subject).value if isinstance(subject, InputField) else None
+            return value if isinstance(value, Constant) else None
+
+        return self.get_condition(step).admits_values(get_value)
+
+    def iter_writes(self) -> Iterator["StageWrite"]:
+        for step in self.analysis.flow.steps:
+            if isinstance(step, Write) and self.can_run(step):
+                key = tuple(self.resolve_term(part).value for part in step.key)
+                for write in self.preconditions.get_writes(step):
+                    yield StageWrite(self, step, write, write.cell._replace(key=key))
+
+    def collect_tests(self, step: Step) -> frozenset[Cell]:
+        """Return what has been tested for `step` since the first stage, in terms of its input."""
+        return self.tested.union(map(self.translate_cell, self.preconditions.get_tests(step)))
+
+    def has_test(self, step: Step, cell: Cell) -> bool:
+        """Tell whether `collect_tests` has `cell`. The test of one row does not cover a prefix."""
+        cells = self.collect_tests(step)
+        return any(is_same_cell(cell, each) and len(each.key) <= len(cell.key) for each in cells)
+
+    def collect_claims(self, step: Step) -> frozenset[Cell]:
+        """Return those of `collect_tests` that the testing stage also writes."""
+        get_writes = self.preconditions.get_writes
+        written = {write.cell for each in self.analysis.flow.steps for write in get_writes(each)}
+        cells = written & self.preconditions.get_tests(step)
+        return self.claimed.union(map(self.translate_cell, cells))
+
+
+class StageWrite(NamedTuple):
+    """`cell` is that of `write` in terms of the first input of `stage`."""
+
+    stage: Stage
+    step: Write
+    write: CellWrite
+    cell: Cell
+
+    @property
+    def value(self) -> Constant | None:
+        value = get_written_value(self.write)
+        sent = self.write.value and self.stage.resolve_term(self.write.value).value
+        return value or (sent if isinstance(sent, Constant) else None)
+
+    @property
+    def is_overwrite(self) -> bool:
+        """Whether the write sets the cell to a value that does not use its old one."""
+        analysis, value = self.stage.analysis, get_assignments(self.step).get(self.cell.column)
+        return self.write.kind == "set" and (
+            value is None
+            or not (
+                RowColumn(self.cell.column) in analysis.flow.iter_nodes([value])
+                or self.write.cell in analysis.collect_cells([value])
+            )
+        )
+
+    @property
+    def is_increment(self) -> bool:
+        """Whether each run of the write changes the cell again, as an append does too."""
+        return self.write.kind != "insert" and not self.is_overwrite
+
+    @property
+    def sign(self) -> str | None:
+        """The operator of an increment, which a negative literal inverts."""
+        value = get_assignments(self.step).get(self.cell.column)
+        if not (isinstance(value, Binary) and self.is_increment):
+            return None
+        is_negative = isinstance(value.right, Constant) and str(value.right.value).startswith("-")
+        return "-" if (value.operator == "-") != is_negative else "+"
+
+    @property
+    def amount_origins(self) -> frozenset[str]:
+        """The fields of the first input from which the write computes the cell."""
+        value = get_assignments(self.step).get(self.cell.column)
+        fields = self.stage.analysis.flow.collect_fields([value] if value else [])
+        return self.stage.collect_origins(map(InputField, fields))
+
+    def ignores_value(self, value: Constant | None) -> bool:
+        """Tell whether the test of the written column passes if that column holds `value`."""
+        cell, stage = self.write.cell, self.stage
+        return (
+            bool(cell.column)
+            and value is not None
+            and not any(is_same_cell(self.cell, each) for each in stage.tested)
+            and not stage.get_condition(self.step).can_fail_after(cell, value)
+        )
+
+    def has_test(self, cell: Cell) -> bool:
+        return self.stage.has_test(self.step, cell)
+
+
+def is_same_cell(first: Cell, second: Cell) -> bool:
+    """Both are in terms of one input. An unknown part of a key can equal any other."""
+    return (first.table, first.column) == (second.table, second.column) and all(
+        a == b or None in (a, b) for a, b in zip(first.key, second.key, strict=False)
+    )
+
+
+class Chains:
+    def __init__(
+        self, relations: Relations, get_preconditions: Callable[[str], Preconditions]
+    ) -> None:
+        self.relations = relations
+        self._get_preconditions = get_preconditions
+        self.get_first_stage = functools.cache(self._create_first_stage)
+        self.list_writes = functools.cache(lambda n: list(self.get_first_stage(n).iter_writes()))
+        self._list_handoffs = functools.cache(self._find_handoffs)
+        self._get_subscribers = functools.cache(self._group_by_topic)
+        self.return_paths = ReturnPaths(relations)
+
+    def _create_first_stage(self, name: str) -> Stage:
+        preconditions = self._get_preconditions(name)
+        analysis = preconditions.analysis
+        fields = {n: Term(InputField(n), frozenset([n])) for n in analysis.operation.input.fields}
+        return Stage(analysis, preconditions, fields, {})
+
+    def list_stages(
+        self, first: Stage, steps: Iterable[Step], followed: frozenset[str], has_leaves: bool
+    ) -> list[Stage]:
+        """Return the stages to which `steps` of `first` lead, through operations of `followed`.
+
+        With `has_leaves`, their other receivers are stages too, also behind a forwarder. Paths that
+        send different literals to one operation, such as kinds of event, stay apart.
+        """
+        names = None if has_leaves else followed
+        stages: dict[object, Stage] = {}
+        queue = [(first, list(steps))]
+        for source, source_steps in queue:
+            for step in source_steps:
+                rows: _Rows | None = None
+                for stage in self._iter_successors(source, step, source is first, names):
+                    literals = (t.value for t in stage.fields.values() if type(t.value) is Constant)
+                    key = (stage.name, stage.is_deferred, stage.is_optional, next(literals, None))
+                    if key not in stages:
+                        rows = self._map_rows(source, step) if rows is None else rows
+                        stage = stage._replace(rows=rows)
+                    elif (stage := _join_stages(stages[key], stage)) is stages[key]:
+                        if is_send(step):  # Its other receivers have had the same inputs.
+                            break
+                        continue
+                    stages[key] = stage
+                    is_followed = stage.name in followed or (has_leaves and _is_forwarder(stage))
+                    if is_followed and stage.name != first.name and not stage.is_optional:
+                        sends = self._list_handoffs(stage.name, names)
+                        queue.append((stage, list(filter(stage.can_run, sends))))
+        return list(stages.values())
+
+    def feeds_any(self, first: Stage, step: Step, names: frozenset[str]) -> bool:
+        return any(self._iter_receivers(first, step, True, names))
+
+    def _find_handoffs(self, name: str, names: frozenset[str] | None) -> list[Step]:
+        """Return the steps of the operation `name` that feed one of `names`, or any operation."""
+        stage = self.get_first_stage(name)
+        steps = filter(is_handoff, stage.analysis.flow.steps)
+        return [step for step in steps if any(self._iter_receivers(stage, step, False, names))]
+
+    def _iter_successors(
+        self, source: Stage, step: Step, is_first: bool, names: frozenset[str] | None
+    ) -> Iterator[Stage]:
+        """Yield the stages that `step` feeds, without their `rows`."""
+        receivers = list(self._iter_receivers(source, step, is_first, names))
+        if not receivers:
+            return
+        tested = frozenset() if is_first else source.collect_tests(step)
+        claimed = frozenset() if is_first else source.collect_claims(step)
+        for name, fields, is_optional in receivers:
+            is_deferred = source.is_deferred or not isinstance(step, Call)
+            stage = self.get_first_stage(name)._replace(
+                fields=fields, claimed=claimed, is_deferred=is_deferred
+            )
+            selected = map(stage.translate_cell, self._list_selected_cells(name))
+            yield stage._replace(tested=tested.union(selected), is_optional=is_optional)
+
+    def _map_rows(self, source: Stage, step: Step) -> _Rows:
+        """Return the rows of `source`, with those that it can write on a path with `step`."""
+        rows = dict(source.rows)
+        for write in source.analysis.flow.steps:
+            if isinstance(write, Insert | Update) and source.analysis.flow.can_both_run(
+                write, step
+            ):
+                row = (
+                    source.qualify_table(write.table),
+                    tuple(map(source.resolve_term, write.key)),
+                )
+                rows[row] = {**rows.get(row, {}), **self._map_columns(source, write)}
+        return rows
+
+    def _list_selected_cells(self, name: str) -> list[Cell]:
+        """The search of a poller covers what it does with the row that it has selected."""
+        analysis = self.get_first_stage(name).analysis
+        if analysis.operation.poll is None:
+            return []
+        fields = self.relations.profiles[get_service_name(name)].footprints[name].read_fields
+        columns = {EXISTENCE, *_collect_polled_columns(analysis.operation), *fields}
+        return list(map(analysis.create_polled_cell, columns))
+
+    def _map_columns(self, source: Stage, write: Insert | Update) -> dict[str, Term]:
+        table = self.relations.profiles[get_service_name(source.name)].service.tables[write.table]
+        values = [*zip(table.key, write.key, strict=True), *iter_assignments(write, table)]
+        return {column: source.resolve_term(value) for column, value in values}
+
+    def _iter_receivers(
+        self, source: Stage, step: Step, is_first: bool, names: frozenset[str] | None
+    ) -> Iterator[tuple[str, dict[str, Term], bool]]:
+        """Yield each of `names`, or any, that `step` feeds, with its fields and `is_optional`."""
+        if is_send(step):
+            if recipients := self._list_recipients(step, names):
+                fields = {n: source.resolve_term(v) for n, v in step.values.items()}
+                yield from ((name, fields, False) for name in recipients)
+        elif isinstance(step, Insert | Update):
+            profile = self.relations.profiles[get_service_name(source.name)]
+            for name in profile.footprints:
+                if name == source.name or not (names is None or name in names):
+                    continue
+                if step.table not in profile.footprints[name].accessed_tables:
+                    continue
+                operation = profile.service.operations[name]
+                if operation.poll and operation.poll.table == step.table:
+                    columns = self._map_columns(source, step)
+                    yield from [(name, columns, False)] * _can_select(operation, step, columns)
+                elif is_first and isinstance(step, Insert) and not step.bookkeeping:
+                    for read in list_keying_reads(profile, name, step.table):
+                        pairs = zip(read.key, map(source.resolve_term, step.key), strict=True)
+                        yield name, {p.name: t for p, t in pairs if isinstance(p, InputField)}, True
+
+    def _list_recipients(self, send: Publish | Call, names: frozenset[str] | None) -> list[str]:
+        profiles = self.relations.profiles
+        if isinstance(send, Call):
+            return [send.target] if names is None or send.target in names else []
+        if names is None:
+            services = self.relations.subscribing_services.get(send.topic, ())
+            return sorted(name for s in services for name in profiles[s].subscribers[send.topic])
+        return self._get_subscribers(names).get(send.topic, [])
+
+    def _group_by_topic(self, names: frozenset[str]) -> dict[str | None, list[str]]:
+        groups: dict[str | None, list[str]] = {}
+        for name in sorted(names):
+            operation = self.relations.profiles[get_service_name(name)].service.operations[name]
+            groups.setdefault(operation.topic, []).append(name)
+        return groups
+
+
+def _is_forwarder(stage: Stage) -> bool:
+    return bool(stage.analysis.operation.topic and list_relay_targets(stage.analysis.flow))
+
+
+def is_handoff(step: Step) -> bool:
+    """Tell whether `step` can give another operation an input."""
+    return is_send(step) or isinstance(step, Insert | Update)
+
+
+def _join_stages(old: Stage, new: Stage) -> Stage:
+    """Return a stage that stands for two paths to one operation: `old` itself if that does."""
+    fields = {}
+    for name in old.fields.keys() | new.fields.keys():
+        first, second = (each.fields.get(name, _UNKNOWN) for each in (old, new))
+        value = first.value if first.value == second.value else None
+        fields[name] = Term(value, first.origins | second.origins)
+    if fields == old.fields and old.tested <= new.tested and old.claimed <= new.claimed:
+        return old
+    return old._replace(
+        fields=dict(sorted(fields.items())),
+        tested=old.tested & new.tested,
+        claimed=old.claimed & new.claimed,
+    )
+
+
+def _collect_polled_columns(poller: Operation) -> set[str]:
+    assert poller.poll is not None
+    nodes = iter_nodes(iter_conjuncts(poller.poll.where))
+    return {*poller.input.identity, *(node.name for node in nodes if isinstance(node, RowColumn))}
+
+
+def _can_select(operation: Operation, write: Insert | Update, columns: Mapping[str, Term]) -> bool:
+    """Tell whether `write`, which stores `columns`, can make a row match for a poller."""
+    assert operation.poll is not None
+    if isinstance(write, Insert):
+        return True
+    for test in iter_conjuncts(operation.poll.where):
+        left, right = getattr(test, "left", None), getattr(test, "right", None)
+        value = columns.get(left.name, _UNKNOWN).value if isinstance(left, RowColumn) else None
+        is_literal = isinstance(value, Constant) and isinstance(right, Constant)
+        if is_literal and getattr(test, "operator", None) == ("!=" if value == right else "=="):
+            return False
+    return not _collect_polled_columns(operation).isdisjoint(write.assignments)
+
+
+def list_keying_reads(profile: ServiceProfile, name: str, table: str) -> list[Read]:
+    """Return the reads of `table` from which the operation takes the key of a write to another."""
+    steps = profile.footprints[name].steps
+    keys = (s.key for s in steps if isinstance(s, Insert | Update) and s.table != table)
+    parts = [part for key in keys for part in key if not isinstance(part, Constant | InputField)]
+    if not parts:
+        return []
+    reads = (
+        steps[use.step_index] for use in sorted(profile.get_data_flow(name).collect_uses(parts))
+    )
+    return [read for read in reads if isinstance(read, Read) and read.table == table]

@@ -1,0 +1,281 @@
+"""Values that one operation reads for an input, and that another advances or resets for it.
+
+See "Values that are read and changed apart" in docs/dependencies.md.
+"""
+
+from collections.abc import Iterator
+
+from retrycheck.analysis.cell_accesses import (
+    Cell,
+    CellWrite,
+    can_overlap,
+    can_share_row,
+    get_assignments,
+)
+from retrycheck.analysis.data_flows import is_marked_as_work
+from retrycheck.analysis.footprints import Channel, is_send
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.chains import Chains, Stage, StageWrite, is_handoff
+from retrycheck.lints.effects import get_deduplication_key, is_irreversible
+from retrycheck.lints.exclusions import CriticalSection, check_section
+from retrycheck.lints.handoffs import list_writers
+from retrycheck.lints.reread_amounts import can_change_later
+from retrycheck.lints.version_guards import is_increment
+from retrycheck.model.expressions import Binary, Constant, Expression, InputField
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Read,
+    Step,
+    Write,
+    get_expressions,
+    get_step_target,
+)
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import register_projection
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+
+def iter_drawn_numbers(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find work that has the value of a counter, which its input advances in another operation."""
+    footprint = profile.footprints[name]
+    has_reader = any(
+        footprint.valued_tables & (each.tested_tables - each.written_tables)
+        for each in profile.footprints.values()
+    )
+    if not (footprint.callees or has_reader):
+        return
+    first = chains.get_first_stage(name)
+    for step in filter(is_marked_as_work, footprint.steps):
+        for write in first.preconditions.get_writes(step):
+            if _is_advance(chains, first, write):
+                yield from _check_own_reads(chains, first, step, write)
+                yield from _check_later_reads(chains, first, step, write.cell)
+
+
+def _is_advance(chains: Chains, first: Stage, write: CellWrite) -> bool:
+    """Tell whether `write` adds a literal to a shared cell, or generates it, and compares none."""
+    cell = write.cell
+    if not cell.column or write.value is not None or None in cell.key:
+        return False
+    if any(each.table == cell.table for each in write.compared):
+        return False
+    return can_share_row(first.analysis.operation.input.identity, cell, cell) and any(
+        not (each.value or flow.collect_fields(values) or flow.collect_uses(values))
+        for name in list_transitive_callees(chains.relations, first.name)
+        for each in chains.list_writes(name)
+        if can_overlap(each.cell, cell)
+        for flow, values in [(each.stage.analysis.flow, [get_assignments(each.step)[cell.column]])]
+    )
+
+
+def _describe_draw(cell: Cell, work: Step) -> str:
+    return (
+        f"Its input advances {cell.table}.{cell.column} in one operation, and reads it for "
+        f"{get_step_target(work)} in another, so two inputs can get the same value. Read it in "
+        "the transaction that advances it, and pass that value on. If the newest value is "
+        "meant, mark that `read` `bookkeeping`."
+    )
+
+
+def _check_own_reads(
+    chains: Chains, first: Stage, step: Step, write: CellWrite
+) -> Iterator[Hazard]:
+    """A search judges the pairs of a read and a write in which neither step is a call."""
+    analysis, cell = first.analysis, write.cell
+    for reader, work in _iter_numbered_work(chains, first, cell):
+        is_remote = reader is not step and Call in (type(reader), type(step))
+        if is_remote and analysis.flow.can_both_run(step, work):
+            start, end = sorted((reader, step), key=lambda each: each.index)
+            section = CriticalSection(analysis, start, cell, end)
+            reason, target = _describe_draw(cell, work), get_step_target(work)
+            yield check_section(chains.relations, section, first.name, [write], reason, target)
+
+
+def _check_later_reads(chains: Chains, first: Stage, step: Step, cell: Cell) -> Iterator[Hazard]:
+    """Find a subscriber or a poller that reads `cell`, itself or through a query."""
+    relations, flow, (service, _, table) = (
+        chains.relations,
+        first.analysis.flow,
+        cell.table.partition("."),
+    )
+    followed = set[str]()
+    for name, footprint in relations.profiles[service].footprints.items():
+        is_reader = table in footprint.tested_tables - footprint.written_tables
+        if is_reader and cell.column in footprint.field_uses.columns:
+            callers = relations.feeders.get(Channel(name, is_topic=False), ())
+            followed.update(
+                [each.operation for each in callers] if footprint.is_request else [name]
+            )
+    for handoff in filter(is_handoff, flow.steps if followed else ()):
+        stages = chains.list_stages(first, [handoff], frozenset(followed), False)
+        for stage in stages if flow.can_both_run(step, handoff) else ():
+            is_later = stage.is_deferred and not stage.is_optional
+            for _, work in _iter_numbered_work(chains, stage, cell) if is_later else ():
+                reason = _describe_draw(cell, work)
+                yield Hazard(first.name, "repeats_test", get_step_target(handoff), reason)
+
+
+def _iter_numbered_work(chains: Chains, stage: Stage, cell: Cell) -> Iterator[tuple[Step, Step]]:
+    pairs = iter_number_uses(chains, stage, cell)
+    return (pair for pair in pairs if not _is_marked_read(chains, pair[0], cell))
+
+
+def iter_number_uses(chains: Chains, stage: Stage, cell: Cell) -> Iterator[tuple[Step, Step]]:
+    """Yield each read of `cell` with the work that has its value, or needs it to be one number."""
+    analysis, flow = stage.analysis, stage.analysis.flow
+    for work in (step for step in flow.steps if _is_work_of_input(chains, stage, step, cell)):
+        tests = filter(_is_number_test, flow.iter_nodes(flow.list_conditions(work)))
+        for use in sorted(flow.collect_uses([*get_expressions(work), *tests])):
+            reader, cells = flow.steps[use.step_index], analysis.list_cells(use)
+            if cell in map(stage.translate_cell, cells):
+                yield reader, work
+
+
+def _is_number_test(node: Expression) -> bool:
+    return (
+        isinstance(node, Binary)
+        and node.operator in ("==", "!=")
+        and any(type(e) is Constant and type(e.value) is int for e in (node.left, node.right))
+    )
+
+
+def _is_work_of_input(chains: Chains, stage: Stage, step: Step, cell: Cell) -> bool:
+    """Tell whether `step` does lasting work, other than a mirror of the row of `cell`."""
+    is_lasting = (
+        isinstance(step, Insert) or is_send(step) or is_irreversible(chains.relations, stage, step)
+    )
+    if not (is_lasting and is_marked_as_work(step) and stage.can_run(step)):
+        return False
+    key = get_deduplication_key(chains.relations, step)
+    row_fields = {part.name for part in cell.key if isinstance(part, InputField)}
+    is_computed = bool(stage.analysis.flow.collect_uses(key))
+    return not key or is_computed or not stage.collect_origins(key) <= row_fields
+
+
+def _is_marked_read(chains: Chains, reader: Step, cell: Cell) -> bool:
+    """Tell whether `reader` gets `cell` only from reads that are `bookkeeping`."""
+    steps = [reader]
+    if isinstance(reader, Call) and reader.calls_operation:
+        callees = map(
+            chains.get_first_stage, list_transitive_callees(chains.relations, reader.target)
+        )
+        steps = [step for callee in callees for step in callee.analysis.flow.steps]
+    table = cell.table.partition(".")[2]
+    return all(step.bookkeeping for step in steps if isinstance(step, Read) and step.table == table)
+
+
+def iter_late_resets(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find a total that is paid or reported, and then set to a literal by another operation."""
+    callees = list_transitive_callees(chains.relations, name)
+    owners = {chains.relations.profiles[get_service_name(each)] for each in callees}
+    columns = set[tuple[str, str]]().union(*map(_get_reset_totals, owners))
+    for stage in map(chains.get_first_stage, callees if columns else ()):
+        for work, reader, cell in _iter_copied_totals(chains, stage, columns):
+            owner = chains.relations.profiles[get_service_name(cell.table)]
+            writes = [
+                w for each in list_writers(owner, cell.table) for w in chains.list_writes(each)
+            ]
+            writes = [each for each in writes if can_overlap(each.cell, cell)]
+            adders = (
+                each
+                for each in writes
+                if each.sign and can_change_later(stage.analysis, each.stage.analysis, cell)
+            )
+            resets = [
+                each
+                for each in filter(_is_blind_reset, writes)
+                if isinstance(reader, Call) or each.stage.name != stage.name
+            ]
+            if resets and (adder := next(adders, None)):
+                first = chains.get_first_stage(name)
+                for reset in resets:
+                    yield from _check_reset(chains, first, stage, work, reader, reset, adder)
+
+
+@register_projection
+def _get_reset_totals(profile: ServiceProfile) -> set[tuple[str, str]]:
+    """Return the qualified tables and columns that some write increments, and another resets."""
+    assignments = [
+        ((f"{profile.service.name}.{step.table}", column), profile.get_data_flow(name), value)
+        for name, footprint in profile.footprints.items()
+        for step in footprint.steps
+        if isinstance(step, Write)
+        for column, value in get_assignments(step).items()
+    ]
+    totals = {cell for cell, flow, value in assignments if is_increment(flow, cell[1], value)}
+    return {
+        cell
+        for cell, flow, value in assignments
+        if cell in totals and isinstance(flow.resolve_value(value), Constant)
+    }
+
+
+def _iter_copied_totals(
+    chains: Chains, stage: Stage, columns: set[tuple[str, str]]
+) -> Iterator[tuple[Step, Step, Cell]]:
+    """Yield the work that stores or sends one of `columns`, with the step that has read it."""
+    for work in filter(is_marked_as_work, stage.analysis.flow.steps):
+        for reader, cell in stage.analysis.iter_copied_cells(work):
+            is_total = (cell.table, cell.column) in columns and isinstance(reader, Read | Call)
+            if is_total and not _is_marked_read(chains, reader, cell):
+                yield work, reader, cell
+
+
+def _is_blind_reset(write: StageWrite) -> bool:
+    tested = write.write.tested
+    return (
+        isinstance(write.write.value, Constant)
+        and not write.step.bookkeeping
+        and write.cell not in tested
+        and not any(cell.table == write.cell.table for cell in write.write.compared)
+    )
+
+
+def _check_reset(
+    chains: Chains,
+    first: Stage,
+    stage: Stage,
+    work: Step,
+    reader: Step,
+    reset: StageWrite,
+    adder: StageWrite,
+) -> Iterator[Hazard]:
+    """`reset` counts if the input leads to it, or if its operation uses the table of `work`."""
+    analysis, relations, cell = first.analysis, chains.relations, reset.cell
+    name = reset.stage.name
+    reason = (
+        f"It uses {cell.table}.{cell.column} for {get_step_target(work)}, and {name} resets that "
+        f"later, which erases what {adder.stage.name} adds in between. Reset it in the transaction "
+        "that reads it, or subtract the amount that was read."
+    )
+
+    def leads_to(step: Step, operation: str) -> bool:
+        is_call = isinstance(step, Call) and step.calls_operation
+        return is_call and operation in list_transitive_callees(relations, get_step_target(step))
+
+    steps = analysis.flow.steps
+    start = (
+        reader if stage.name == first.name else next(s for s in steps if leads_to(s, stage.name))
+    )
+    for end in steps[start.index + 1 :]:
+        if (end is reset.step or leads_to(end, name)) and analysis.flow.can_both_run(start, end):
+            for write in first.preconditions.get_writes(end):
+                if can_overlap(write.cell, cell):
+                    section = CriticalSection(analysis, start, write.cell, end)
+                    yield check_section(relations, section, adder.stage.name, [adder.write], reason)
+    owner = relations.profiles[get_service_name(name)]
+    is_reader = (
+        isinstance(work, Write)
+        and stage.name in owner.footprints
+        and stage.qualify_table(work.table) != cell.table
+        and work.table in owner.footprints[name].accessed_tables
+    )
+    is_later = name not in list_transitive_callees(relations, first.name)
+    if (
+        stage.name == first.name
+        and is_later
+        and (is_reader or name in chains.return_paths.collect_operations(first.name, name))
+    ):
+        yield Hazard(first.name, "repeats_test", get_step_target(work), reason)

@@ -1,0 +1,139 @@
+"""Copies that two operations maintain: see "Copies that diverge" in docs/dependencies.md."""
+
+from collections.abc import Iterator
+from itertools import product
+
+from retrycheck.analysis.cell_accesses import (
+    CellWrite,
+    can_overlap,
+    can_share_row,
+    get_assignments,
+)
+from retrycheck.lints.chains import Chains, StageWrite
+from retrycheck.lints.effects import admits_claims
+from retrycheck.lints.exclusions import CriticalSection, check_section
+from retrycheck.lints.handoffs import list_writers
+from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.steps import Call, Delete, Insert, PrefixRead, get_expressions
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.slices.values import Hazard
+
+
+def iter_crossed_copies(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    footprint = profile.footprints[name]
+    has_source = (
+        footprint.callees or footprint.externals or PrefixRead in map(type, footprint.steps)
+    )
+    for write in chains.list_writes(name) if has_source and footprint.written_tables else ():
+        rivals = [each for each in list_writers(profile, write.step.table) if each != name]
+        if rivals and not write.step.bookkeeping:
+            others = [each for rival in rivals for each in chains.list_writes(rival)]
+            yield from _iter_literal_copies(chains, write, others)
+            yield from _iter_provider_copies(chains, write, others)
+            yield from _iter_recounts(chains, profile, write, others)
+
+
+def _iter_called_copies(write: StageWrite) -> Iterator[tuple[Call, CellWrite]]:
+    """Yield each literal that a callee stores without a test, under the key of `write`."""
+    stage = write.stage
+    for call in stage.analysis.flow.steps if write.cell.column and write.value else ():
+        if isinstance(call, Call) and stage.analysis.flow.can_both_run(call, write.step):
+            for copy in () if call.bookkeeping else stage.preconditions.get_writes(call):
+                if (
+                    isinstance(copy.value, Constant)
+                    and None not in copy.cell.key
+                    and set(copy.cell.key) == set(write.cell.key)
+                    and not any(c.column and c.table == copy.cell.table for c in copy.tested)
+                ):
+                    yield call, copy
+
+
+def _iter_literal_copies(
+    chains: Chains, write: StageWrite, others: list[StageWrite]
+) -> Iterator[Hazard]:
+    for (call, copy), change in product(_iter_called_copies(write), others):
+        if (
+            can_overlap(change.cell, write.cell)
+            and change.value != write.value
+            and admits_claims(write.stage, call, write.cell, change)
+            and any(
+                can_overlap(other.cell, copy.cell) and other.value != copy.value
+                for _, other in _iter_called_copies(change)
+            )
+        ):
+            rival = change.stage.name
+            reason = (
+                f"It and {rival} each set {write.cell.table}.{write.cell.column} and "
+                f"{copy.cell.table}.{copy.cell.column}, and can reach the two in opposite orders. "
+                "Send a version with the call, and let the callee ignore an older one."
+            )
+            section = CriticalSection(write.stage.analysis, write.step, write.cell, call)
+            yield check_section(chains.relations, section, rival, [change.write], reason)
+
+
+def _iter_provider_copies(
+    chains: Chains, write: StageWrite, others: list[StageWrite]
+) -> Iterator[Hazard]:
+    """Find a stored answer of an external that can follow an event that replaces or deletes it."""
+    analysis, step, externals = write.stage.analysis, write.step, chains.relations.externals
+    flow, is_shared = (
+        analysis.flow,
+        can_share_row(analysis.operation.input.identity, write.cell, write.cell),
+    )
+    for column, value in (getattr(step, "values", {}) | get_assignments(step)).items():
+        for query in (flow.steps[use.step_index] for use in sorted(flow.collect_uses([value]))):
+            if not isinstance(query, Call) or query.calls_operation or query.bookkeeping:
+                continue
+            fields = flow.collect_fields(get_expressions(query))
+            if externals[query.target].idempotency != "read_only" or fields != flow.collect_fields(
+                step.key
+            ):
+                continue
+            for change in others:
+                is_deletion = (
+                    is_shared and isinstance(change.step, Delete) and isinstance(step, Insert)
+                )
+                is_replacement = (
+                    change.cell.column == column == write.cell.column
+                    and isinstance(change.write.value, InputField)
+                    and change.write.columns.isdisjoint(
+                        c.column for c in write.write.tested if c.column
+                    )
+                )
+                if change.stage.analysis.operation.topic and (is_deletion or is_replacement):
+                    rival = change.stage.name
+                    reason = (
+                        f"It stores in {write.cell.table} what {query.target} has answered. If "
+                        f"{rival} handles a change in between, the old value stays. Let that "
+                        "operation set a column, such as a version, which this write tests. If "
+                        "its message does not mean that the answer has changed, mark the call "
+                        "`bookkeeping`."
+                    )
+                    section = CriticalSection(analysis, query, write.cell, step)
+                    yield check_section(chains.relations, section, rival, [change.write], reason)
+
+
+def _iter_recounts(
+    chains: Chains, profile: ServiceProfile, write: StageWrite, others: list[StageWrite]
+) -> Iterator[Hazard]:
+    """Find a total that is computed anew from rows whose increments of it are still in flight."""
+    flow, value = write.stage.analysis.flow, get_assignments(write.step).get(write.cell.column)
+    uses = flow.collect_uses([value] if value and write.is_overwrite else [])
+    reads = (flow.steps[use.step_index] for use in sorted(uses))
+    for read, change in product((each for each in reads if isinstance(each, PrefixRead)), others):
+        rival = change.stage.name
+        if (
+            can_overlap(change.cell, write.cell)
+            and change.is_increment
+            and any(
+                chains.return_paths.collect_operations(writer, rival)
+                for writer in list_writers(profile, read.table)
+                if read.table not in profile.footprints[rival].written_tables
+            )
+        ):
+            reason = (
+                f"It computes {write.cell.table}.{write.cell.column} anew from {read.table}, and "
+                f"{rival} can then add a row that is already counted. Increment in the "
+                "transaction that writes the row, or compute the total in both operations."
+            )
+            yield Hazard(write.stage.name, "repeats_test", write.step.table, reason)

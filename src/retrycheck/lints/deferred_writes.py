@@ -1,0 +1,570 @@
+"""Races between a read of a cell and the subscriber or poller that acts on it later.
+
+No lock or member spans the read and the later write, so only a claim or a repeated test excludes
+them. See "Deferred writes" in docs/dependencies.md.
+"""
+
+import functools
+import itertools
+import sys
+from collections.abc import Iterator, Mapping
+
+from retrycheck.analysis.cell_accesses import Cell, can_share_row
+from retrycheck.analysis.data_flows import EXISTENCE, is_marked_as_work
+from retrycheck.analysis.preconditions import OTHER_VALUE, Condition, Subject, get_written_value
+from retrycheck.analysis.reachability import collect_reached_steps
+from retrycheck.lints.chains import (
+    GENERATED,
+    Chains,
+    Stage,
+    StageWrite,
+    Term,
+    is_same_cell,
+)
+from retrycheck.lints.handoffs import Source, create_source, list_writers
+from retrycheck.lints.status_conflicts import admits_status
+from retrycheck.model.expressions import BindingMember, Constant, InputField
+from retrycheck.model.steps import (
+    Call,
+    Fail,
+    Insert,
+    Publish,
+    Read,
+    Step,
+    Write,
+    get_expressions,
+    get_step_target,
+    iter_steps,
+)
+from retrycheck.relations.missed_writes import find_conditional_steps
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+# Among the targets whose work is undone, it stands for a step with `compensates`.
+_ANY_TARGET = "(any)"
+
+
+def iter_deferred_writes(chains: Chains, name: str, reporters: list[str]) -> Iterator[Hazard]:
+    """`reporters` are those of the callees of the operation `name` that can report a cell."""
+    if (source := create_source(chains, name, reporters)) is None:
+        return
+    for handoff in source.handoffs:
+        if reason := next(filter(None, map(_Race.find_reason, _iter_races(source, handoff))), None):
+            yield Hazard(name, "repeats_test", get_step_target(handoff), reason)
+
+
+def _iter_races(source: Source, handoff: Step) -> Iterator["_Race"]:
+    if not source.chains.feeds_any(source.first, handoff, source.followed):
+        return
+    for is_sent in (False, True):
+        for cell in sorted(source.collect_cells(handoff, is_sent), key=repr):
+            if later_writes := source.get_later_writes(handoff):
+                yield _Race(source, handoff, later_writes, cell, is_sent)
+
+
+def _can_overlap(first: Cell, second: Cell) -> bool:
+    return first.column == second.column and can_share_row(None, first, second)
+
+
+def _admits_values(condition: Condition, values: Mapping[tuple[str, str], Constant | None]) -> bool:
+    """`values` is by table and column, whatever the key."""
+
+    def get_value(subject: Subject) -> Constant | None:
+        return values.get((subject.table, subject.column)) if type(subject) is Cell else None
+
+    return condition.admits_values(get_value)
+
+
+class _Race:
+    """`handoff` tests `cell`, or with `is_sent` has its value, and leads to `later_writes`."""
+
+    def __init__(
+        self,
+        source: Source,
+        handoff: Step,
+        later_writes: list[StageWrite],
+        cell: Cell,
+        is_sent: bool,
+    ) -> None:
+        first = source.first
+        self._source, self._first, self._cell, self._is_sent = source, first, cell, is_sent
+        self._handoff, self._later_writes = handoff, later_writes
+        self._column = (cell.table, cell.column)
+        self._condition = first.get_condition(handoff)
+        self._key_fields = {part.name for part in cell.key if isinstance(part, InputField)}
+        self._is_shared = not self._key_fields.issuperset(first.analysis.operation.input.identity)
+
+    def find_reason(self) -> str | None:
+        cell = self._cell
+        subject = f"{cell.table}.{cell.column}" if cell.column else f"the rows of {cell.table}"
+        verb = "sends" if self._is_sent else "tests"
+        for later in self._later_writes:
+            if get_service_name(later.cell.table) != get_service_name(cell.table):
+                continue
+            if not is_same_cell(later.cell, cell):
+                race = self._describe_write_skew(later) or self._describe_lost_credit(later)
+            elif self._is_sent:
+                race = self._describe_lost_update(later) or self._describe_second_debit(later)
+            else:
+                race = (
+                    self._describe_second_input(later)
+                    or self._describe_overwrite(later)
+                    or self._describe_second_operation(later)
+                    or self._describe_ignored_hold(later)
+                )
+            if race:
+                return f"It {verb} {subject}, {race}"
+        return None
+
+    def _has_shared_key(self, cell: Cell) -> bool:
+        """Tell whether all inputs that name the row of the tested cell also name that of `cell`."""
+        return all(isinstance(part, Constant) or part in self._cell.key for part in cell.key)
+
+    @functools.cached_property
+    def _stored_values(self) -> dict[tuple[str, str], Constant]:
+        """What the first stage leaves in the cells that every rival for the tested row names."""
+        return {
+            (write.cell.table, write.cell.column): get_written_value(write) or OTHER_VALUE
+            for write in self._source.list_own_writes(self._handoff)
+            if write.kind != "increment" and self._has_shared_key(write.cell)
+        }
+
+    def _is_excluded(self, stage: Stage, step: Step, value: Constant | None = None) -> bool:
+        """Tell whether `step` of another input cannot run now, if the tested cell has `value`."""
+        values = {self._column: value} | self._stored_values
+        return not _admits_values(stage.get_condition(step), values)
+
+    @functools.cached_property
+    def _is_reserved(self) -> bool:
+        """Whether the first stage computes the cell anew, or one that is compared along with it."""
+        cells = {self._cell}.union(
+            *(each for each in self._condition.iter_comparisons() if self._cell in each)
+        )
+        return any(
+            write.cell.column
+            and get_written_value(write) is None
+            and not self._keeps_test
+            and any(type(each) is Cell and is_same_cell(write.cell, each) for each in cells)
+            for write in self._source.list_own_writes(self._handoff)
+        ) or any(
+            write.cell.column == EXISTENCE
+            and len(self._cell.key) < len(write.cell.key)
+            and is_same_cell(write.cell._replace(column=self._cell.column), self._cell)
+            for write in self._source.list_own_writes(self._handoff)
+        )
+
+    @functools.cached_property
+    def _keeps_test(self) -> bool:
+        """Whether the first stage moves the cell further past the threshold that it tests."""
+        analysis, writes = self._first.analysis, self._source.chains.list_writes(self._first.name)
+        signs = {each.sign for each in writes if each.cell == self._cell}
+        members = [
+            BindingMember(step.binding, self._cell.column)
+            for step in analysis.flow.steps
+            if isinstance(step, Read) and step.binding
+            if analysis.create_cell(step, self._cell.column) == self._cell
+        ]
+        return (
+            bool(members)
+            and signs
+            == {
+                sign
+                for sign, value in (("-", -sys.maxsize), ("+", sys.maxsize))
+                if self._handoff.index
+                in collect_reached_steps(analysis.flow, dict.fromkeys(members, value))
+            }
+            and len(signs) == 1
+        )
+
+    @functools.cached_property
+    def _has_second_input(self) -> bool:
+        """Whether another input of the operation can pass the same tests before the later write."""
+        return self._is_shared and not self._is_excluded(self._first, self._handoff)
+
+    @functools.cached_property
+    def _changes(self) -> list[StageWrite]:
+        return list(self._iter_changes())
+
+    def _iter_changes(self) -> Iterator[StageWrite]:
+        """Yield the writes by which inputs outside the chain can change the cell meanwhile."""
+        cell = self._cell
+        owner = self._source.chains.relations.profiles[get_service_name(cell.table)]
+        type_ = owner.service.tables[cell.table.partition(".")[2]].columns.get(cell.column)
+        literals = (True, False) if type_ is None or type_.kind == "bool" else type_.literals
+        values = [
+            value
+            for value in [
+                *map(Constant, literals),
+                *[Constant(None)] * bool(type_ and type_.optional),
+            ]
+            if self._condition.admits_value(cell, value)
+        ]
+        skipped = {
+            stage.name for stage in self._source.list_stages(self._handoff) if not stage.is_optional
+        }
+        skipped = skipped - {self._first.name} if self._is_shared else skipped | {self._first.name}
+        for name in (each for each in list_writers(owner, cell.table) if each not in skipped):
+            for change in self._source.chains.list_writes(name):
+                if _can_overlap(change.cell, cell) and not all(
+                    self._is_excluded(change.stage, change.step, value)
+                    for value in (values if literals else [None])
+                ):
+                    yield change
+
+    def _ends_test(self, later: StageWrite) -> bool:
+        """Tell whether `later` can make the test fail, in a way that the first stage has not.
+
+        After a reservation, only an increment by another field in the same direction does.
+        """
+        reservations = [
+            each
+            for each in self._source.chains.list_writes(self._first.name)
+            if each.sign == later.sign and is_same_cell(each.cell, self._cell)
+        ]
+        is_continued = (
+            later.sign is not None
+            and bool(reservations)
+            and not later.has_test(self._cell)
+            and not any(later.amount_origins <= each.amount_origins for each in reservations)
+        )
+        return (
+            is_same_cell(later.cell, self._cell)
+            and (is_continued or not self._is_reserved)
+            and (later.value is None or later.value != self._stored_values.get(self._column))
+            and self._condition.can_fail_after(self._cell, later.value)
+        )
+
+    def _describe_second_operation(self, later: StageWrite) -> str | None:
+        """Two operations are harmless if their chains do the same work for one row."""
+        if not self._ends_test(later) or self._is_excluded(self._first, self._handoff):
+            return None
+        sources = self._source.list_rivals(self._cell.table)
+        for rival in (r for s in sources for step in s.handoffs for r in _iter_races(s, step)):
+            if rival._is_sent or not _can_overlap(rival._cell, self._cell):
+                continue
+            end = next(filter(rival._ends_test, rival._later_writes), None)
+            if end and not self._is_excluded(rival._first, rival._handoff):
+                own, other = self._collect_work(later), rival._collect_work(end)
+                if other and (differing := own - other):
+                    return (
+                        f"which {later.stage.name} changes only later, so an input of "
+                        f"{rival._first.name} can pass its test too, and the work on "
+                        f"{min(target for target, _ in differing)} is done as well as its own. "
+                        "Change it in the statement that tests it."
+                    )
+        return None
+
+    def _collect_work(self, later: StageWrite) -> set[tuple[str, tuple[object, ...]]]:
+        """Return the targets of the untested work, with its values in terms of the tested row."""
+
+        def describe_term(term: Term) -> object:
+            if term.value in self._cell.key and isinstance(term.value, InputField):
+                return self._cell.key.index(term.value)
+            return term.value if term.origins <= self._key_fields else self._first.name
+
+        return {
+            (get_step_target(step), tuple(map(describe_term, terms)))
+            for step, terms in self._iter_untested_work(later, is_second_input=True)
+        }
+
+    def _is_released_before(self, later: StageWrite) -> bool:
+        """Tell whether a stage on the way to `later` undoes the claim of the first."""
+        source = self._source
+        for release in self._later_writes if self._is_shared else ():
+            column, stage = (release.cell.table, release.cell.column), release.stage
+            if stage.name == later.stage.name or column not in self._stored_values:
+                continue
+            values = self._stored_values | {column: release.value or OTHER_VALUE}
+            if _admits_values(self._condition, values):
+                steps = (
+                    s
+                    for s in stage.analysis.flow.steps
+                    if stage.analysis.flow.can_both_run(s, release.step)
+                )
+                successors = source.chains.list_stages(stage, steps, source.followed, False)
+                if any(each.name == later.stage.name for each in successors):
+                    return True
+        return False
+
+    def _describe_ignored_hold(self, later: StageWrite) -> str | None:
+        """The first stage has reserved in another column, which each rival must test too."""
+        held = {(w.cell.table, w.cell.column) for w in self._source.list_own_writes(self._handoff)}
+        if not self._is_reserved or self._column in held or later.sign is None:
+            return None
+        for change in () if later.has_test(self._cell) else self._changes:
+            tested = {
+                (c.table, c.column) for c in change.stage.collect_tests(change.step) if c.column
+            }
+            if change.sign == later.sign and self._column in tested and tested.isdisjoint(held):
+                return (
+                    f"and reserves in another column, which {change.stage.name} does not test "
+                    f"when it takes the same amount before {later.stage.name} does. Include that "
+                    "column in its test."
+                )
+        return None
+
+    def _describe_second_input(self, later: StageWrite) -> str | None:
+        if not self._ends_test(later):
+            return None
+        if not (self._has_second_input or self._is_released_before(later)):
+            return None
+        is_tested = later.has_test(self._cell)
+        is_repeated = later.is_increment and not is_tested
+        if is_repeated and not any(
+            map(self._has_shared_key, later.stage.collect_claims(later.step))
+        ):
+            return (
+                f"which {later.stage.name} changes only later, so another input can pass the same "
+                "test. Change it in the statement that tests it, or test it again in the `where` "
+                "of that write."
+            )
+        if work := self._find_untested_work(later, is_second_input=True):
+            return (
+                f"which {later.stage.name} changes only later, so another input can pass the same "
+                f"test, and both do their work on {work}. Change it in the statement that tests "
+                "it, or claim it with a conditional write and do that work only if it matched. If "
+                f"a miss leads to undoing that work, model that as a step on {work} too."
+            )
+        return None
+
+    def _describe_overwrite(self, later: StageWrite) -> str | None:
+        cell = self._cell
+        is_claimed = self._is_reserved or self._column in self._stored_values
+        if is_claimed and not later.is_overwrite:
+            return None
+        for change in self._changes:
+            is_tested = later.has_test(cell) and not later.ignores_value(change.value)
+            is_relied_on = change.has_test(change.cell)
+            is_commuting = not (later.is_overwrite or change.is_overwrite or is_relied_on)
+            if (
+                is_commuting
+                or (later.value is not None and later.value == change.value)
+                or (is_claimed and (is_tested or not is_relied_on))
+                or (
+                    is_claimed
+                    and change.value == self._stored_values.get(self._column, OTHER_VALUE)
+                )
+                or not (is_claimed or self._condition.can_fail_after(cell, change.value))
+            ):
+                continue
+            if not is_tested:
+                return (
+                    f"and {change.stage.name} can change that before {later.stage.name} writes it "
+                    "without a test for that. Test it again in the `where` of that write, and do "
+                    "all other work only if it matched."
+                )
+            if (
+                is_relied_on
+                and self._can_compete(change, later)
+                and (work := self._find_untested_work(later, is_second_input=False))
+            ):
+                return (
+                    f"and {change.stage.name} can change that before {later.stage.name} tests it "
+                    f"again, when the work on {work} is done all the same. Claim it with a "
+                    "conditional write, and do that work only if it matched."
+                )
+        return None
+
+    def _can_compete(self, change: StageWrite, later: StageWrite) -> bool:
+        """Tell whether both writes accept one value, so that `change` can make `later` miss."""
+        condition = later.stage.get_condition(later.step)
+        return condition.admits_value(later.write.cell, OTHER_VALUE) or any(
+            admits_status(change.stage, change.step, change.write.cell, value)
+            for value in condition.iter_literals(later.write.cell)
+        )
+
+    def _describe_lost_update(self, later: StageWrite) -> str | None:
+        write, condition = later.write, later.stage.get_condition(later.step)
+        is_guarded = not condition.admits_value(write.cell, OTHER_VALUE) or any(
+            is_same_cell(self._cell, cell) for cell in later.stage.tested
+        )
+        if not later.is_overwrite or is_guarded:
+            return None
+        versions = {cell.column for cell in write.compared if cell.table == write.cell.table}
+        rivals = [c.stage.name for c in self._changes if versions.isdisjoint(c.write.columns)]
+        if self._has_second_input and versions.isdisjoint(write.columns):
+            rivals.append(f"another input of {self._first.name}")
+        if not rivals:
+            return None
+        return (
+            f"and {rivals[0]} can change that before {later.stage.name} overwrites it. Add the "
+            "difference to `row` there, or send the version that was read and compare it in the "
+            "`where` of that write."
+        )
+
+    def _describe_second_debit(self, later: StageWrite) -> str | None:
+        """An amount that is no field or literal, and depends only on the key, is the sent one."""
+        own_writes = self._source.list_own_writes(self._handoff)
+        sent_cells = self._source.collect_cells(self._handoff, is_sent=True)
+        if (
+            later.sign != "-"
+            or not later.amount_origins
+            or not later.amount_origins <= self._key_fields
+            or not self._has_second_input
+            or any(write.cell in sent_cells for write in own_writes)
+            or (
+                later.has_test(self._cell)
+                and not self._find_untested_work(later, is_second_input=True)
+            )
+            or any(map(self._has_shared_key, later.stage.collect_claims(later.step)))
+        ):
+            return None
+        return (
+            f"which {later.stage.name} subtracts only later, so another input can send the same "
+            "amount. Subtract or reserve it in the transaction that reads it."
+        )
+
+    def _describe_lost_credit(self, later: StageWrite) -> str | None:
+        """The first stage has taken an amount that `later` adds only if the test still passes."""
+        stage = later.stage
+        if (
+            self._is_sent
+            or later.sign != "+"
+            or not later.has_test(self._cell)
+            or not any(w.sign == "-" for w in self._source.chains.list_writes(self._first.name))
+        ):
+            return None
+        cell = later.write.cell._replace(column=self._cell.column)
+        for change in self._changes:
+            if (
+                not admits_status(stage, later.step, cell, change.value)
+                and not self._collect_undone_targets(later)
+                and not any(
+                    (is_marked_as_work(step) or isinstance(step, Fail))
+                    and admits_status(stage, step, cell, change.value)
+                    for step in stage.analysis.flow.steps
+                )
+            ):
+                return (
+                    f"and {change.stage.name} can change that before {stage.name} adds the amount "
+                    "that it has subtracted, which is then lost. Return the amount if that write "
+                    "misses."
+                )
+        return None
+
+    def _describe_write_skew(self, later: StageWrite) -> str | None:
+        cell = self._cell
+        if self._is_sent or later.step.bookkeeping or later.stage.is_optional:
+            return None
+        flow, get_writes = self._first.analysis.flow, self._first.preconditions.get_writes
+        steps = (s for s in flow.steps if get_writes(s) and flow.can_both_run(s, self._handoff))
+        written = {(w.cell.table, w.cell.column) for step in steps for w in get_writes(step)}
+        if self._is_reserved or self._column in written:
+            return None
+        rivals = [
+            change.stage.name
+            for change in self._changes
+            if self._condition.can_fail_after(cell, change.value)
+            and not any(
+                (tested.table, tested.column) in written
+                for tested in change.write.tested - change.stage.collect_claims(change.step)
+            )
+            and any(
+                _can_overlap(later.cell, tested)
+                and change.stage.get_condition(change.step).can_fail_after(tested, later.value)
+                for tested in change.write.tested
+            )
+        ]
+        if (
+            (later.is_overwrite or not later.cell.column)
+            and _can_overlap(later.cell, cell)
+            and self._condition.can_fail_after(cell, later.value)
+        ):
+            rivals.append(f"another input of {self._first.name}")
+        if not rivals or later.has_test(cell):
+            return None
+        return (
+            f"and {rivals[0]} can change that before {later.stage.name} makes the write to "
+            f"{later.cell.table} that would have stopped it. Test it again there, with "
+            "`for_update` in the transaction of that write."
+        )
+
+    def _find_untested_work(self, later: StageWrite, is_second_input: bool) -> str | None:
+        """With `is_second_input`, the work must differ between two inputs that name the cell."""
+        for step, terms in self._iter_untested_work(later, is_second_input):
+            if not is_second_input or any(not each.origins <= self._key_fields for each in terms):
+                return get_step_target(step)
+        return None
+
+    def _iter_untested_work(
+        self, later: StageWrite, is_second_input: bool
+    ) -> Iterator[tuple[Step, list[Term]]]:
+        """Yield the work that is done whatever the cell holds by then, and what tells it apart.
+
+        If `later` tests the cell, only increments and the calls of externals count, unless its
+        miss leads to a step that undoes them.
+        """
+        ignores_conflict = (
+            isinstance(later.step, Insert)
+            and later.step.on_conflict != "fail"
+            and not (later.step.binding or later.step.where)
+        )
+        is_ignored = is_second_input and (ignores_conflict or later.ignores_value(later.value))
+        is_tested = later.has_test(self._cell) and not is_ignored
+        block = later.stage.analysis.operation.steps
+        repeated = find_conditional_steps(block, later.step, True) if is_ignored else set()
+        undone = self._collect_undone_targets(later) if is_tested else set()
+        source, flow = self._source, self._first.analysis.flow
+        stages = (
+            stage
+            for has_leaves in (False, True)
+            for step in source.handoffs
+            if flow.can_both_run(step, self._handoff)
+            and self._cell in source.collect_cells(step, is_sent=False)
+            for stage in source.list_stages(step, has_leaves)
+            if not stage.is_optional
+        )
+        for stage in itertools.chain([self._first], stages):
+            for step in filter(is_marked_as_work, stage.analysis.flow.steps):
+                if stage is self._first:
+                    is_untested = stage.analysis.flow.can_both_run(step, self._handoff) and (
+                        self._cell in stage.preconditions.get_tests(step)
+                    )
+                elif stage.name == later.stage.name and step.index in repeated:
+                    is_untested = True
+                else:
+                    is_untested = (
+                        stage.can_run(step)
+                        and not stage.has_test(step, self._cell)
+                        and not (
+                            is_second_input
+                            and any(map(self._has_shared_key, stage.collect_claims(step)))
+                        )
+                    )
+                if is_untested and undone.isdisjoint((get_step_target(step), _ANY_TARGET)):
+                    terms = self._list_work_terms(stage, step, is_tested)
+                    yield from [] if terms is None else [(step, terms)]
+
+    def _list_work_terms(self, stage: Stage, step: Step, is_tested: bool) -> list[Term] | None:
+        """Return the values that tell the work of `step` apart, or `None` if it does not count."""
+        relations, expressions = self._source.chains.relations, get_expressions(step)
+        if isinstance(step, Write):
+            if any(write.kind == "increment" for write in stage.preconditions.get_writes(step)):
+                is_work = stage is not self._first or not is_tested
+                return [Term(None, frozenset([GENERATED]))] if is_work else None
+            is_work = not is_tested
+        elif isinstance(step, Publish):
+            is_work = not is_tested and not relations.subscribing_services.get(step.topic)
+        elif isinstance(step, Call) and not step.calls_operation:
+            idempotency = relations.externals[step.target].idempotency
+            is_work = idempotency != "read_only" and not (is_tested and idempotency == "overwrite")
+            if idempotency == "none" or not step.key:
+                expressions = tuple(map(InputField, stage.analysis.operation.input.identity))
+            elif idempotency == "by_key":
+                expressions = step.key
+        else:
+            is_work = stage.name not in self._source.followed and stage is not self._first
+        return list(map(stage.resolve_term, expressions)) if is_work else None
+
+    def _collect_undone_targets(self, later: StageWrite) -> set[str]:
+        """Return the targets of the work to which a miss of `later` leads."""
+        stage, steps = later.stage, later.stage.analysis.flow.steps
+        block = stage.analysis.operation.steps
+        missed = [steps[i] for i in sorted(find_conditional_steps(block, later.step, False))]
+        missed += iter_steps(later.step.on_error or ())
+        successors = self._source.chains.list_stages(stage, missed, self._source.followed, True)
+        later_steps = (s for e in successors for s in e.analysis.flow.steps if e.can_run(s))
+        return {
+            _ANY_TARGET if getattr(step, "compensates", ()) else get_step_target(step)
+            for step in filter(is_marked_as_work, (*missed, *later_steps))
+        }

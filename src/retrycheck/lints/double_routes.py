@@ -1,0 +1,201 @@
+"""One input that reaches the same work twice: see "Double routes" in docs/dependencies.md."""
+
+import functools
+import itertools
+from collections.abc import Hashable, Iterable, Iterator, Mapping
+
+from retrycheck.analysis.cell_accesses import get_assignments
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.footprints import Channel, is_send
+from retrycheck.analysis.reachability import collect_reached_steps
+from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites
+from retrycheck.lints.payments import is_payment
+from retrycheck.lints.repeated_jobs import list_subscribers, sort_subscribers
+from retrycheck.lints.repeated_work import (
+    Work,
+    collect_keys,
+    collect_payload,
+    have_different_literals,
+    is_same_work,
+    iter_repeats,
+    list_marks,
+    map_work,
+)
+from retrycheck.lints.resends import get_outcomes, iter_repeat_hazards
+from retrycheck.lints.version_guards import is_increment
+from retrycheck.model.expressions import Binding, BindingMember, Expression, Fresh
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Publish,
+    Step,
+    Update,
+    Write,
+    get_step_target,
+    map_iterations,
+)
+from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import derive_relation
+from retrycheck.slices.values import Hazard
+
+
+def iter_double_routes(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    footprint = profile.footprints[name]
+    if footprint.sends:
+        yield from _iter_own_routes(relations, profile, name)
+        yield from _iter_local_routes(relations, profile, name)
+    topic = profile.service.operations[name].topic
+    if topic and (footprint.sends or footprint.externals):
+        yield from _iter_shared_failures(relations, name, topic)
+
+
+def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    flow = profile.get_data_flow(name)
+    steps = [s for s in flow.steps if isinstance(s, Publish | Call) and not s.compensates]
+    iterations = map_iterations(flow.top_steps)
+    pairs = [
+        (first, second)
+        for first, second in itertools.combinations(steps, 2)
+        if is_send(first) or is_send(second)
+        if first.index not in iterations or second.index not in iterations
+        if not have_different_literals(first.values, second.values)
+        if flow.can_both_run(first, second)
+    ]
+    if not pairs:
+        return
+    attempt = Attempt(relations, name)
+    get_work = functools.cache(lambda site: map_relayed_work([site]))
+    after_failure = _list_failure_sites(attempt)
+    for pair in pairs:
+        first, second = (Site(attempt, step) for step in pair)
+        own, other = map(collect_payload, (first, second))
+        is_alternative = second in after_failure and flow.depends_on(second.step, first.step)
+        if is_alternative or (own and other and own.isdisjoint(other)):
+            continue
+        # A broadcast costs an attempt of each subscriber, so the other send is followed first.
+        if not all(map(get_work, sorted((first, second), key=Site.is_broadcast))):
+            continue
+        cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
+        for repeat in iter_repeats(get_work(first), get_work(second), is_same_work):
+            # Among the many subscribers of a broadcast, two often send a notice alike.
+            is_notice = not (repeat.second.column or is_payment(repeat.second))
+            if is_notice and (first.is_broadcast() or second.is_broadcast()):
+                continue
+            if all(_is_acyclic(each.site) for each in (repeat.first, repeat.second)):
+                yield from iter_repeat_hazards(name, cause, repeat)
+
+
+def _iter_local_routes(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    """An operation adds an amount to a cell, and a receiver of its send adds it again."""
+    flow = profile.get_data_flow(name)
+    if not any(
+        is_increment(flow, column, value) and flow.collect_fields([value])
+        for step in flow.steps
+        if isinstance(step, Write)
+        for column, value in get_assignments(step).items()
+    ):
+        return
+    attempt = Attempt(relations, name)
+    originals = map_work(site for site in attempt.list_sites() if isinstance(site.step, Write))
+    for send in attempt.list_sites() if originals else ():
+        if not is_send(send.step) or send.step.compensates:
+            continue
+        if send.is_broadcast() and not _can_return(relations, profile, get_step_target(send.step)):
+            continue
+        cause = f"It does its work and also sends its input to {get_step_target(send.step)}"
+        for repeat in iter_repeats(originals, map_relayed_work([send]), is_same_work):
+            first, second = repeat.first.site, repeat.second.site
+            can_repeat = flow.can_both_run(first.step, send.step) and _is_acyclic(second)
+            if repeat.first.column and can_repeat:
+                keys = collect_keys(first) & collect_keys(second, {attempt})
+                yield from iter_repeat_hazards(name, cause, repeat._replace(shared_keys=keys))
+
+
+def _can_return(relations: Relations, profile: ServiceProfile, topic: str) -> bool:
+    """Tell whether a message of `topic` reaches the service without a further publish."""
+    channels = [footprint.input_channel for footprint in profile.footprints.values()]
+    for channel in channels:
+        for feeder in () if channel.is_topic else relations.feeders.get(channel, ()):
+            channels += {feeder.input_channel}.difference(channels)
+    return Channel(topic, is_topic=True) in channels
+
+
+def _is_acyclic(site: Site) -> bool:
+    first, *others = (each.attempt.name for each in site.list_path())
+    return first not in others
+
+
+def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterator[Hazard]:
+    """Two subscribers of one message can both fail, and then both start its compensation."""
+    repeats = _map_failure_work(relations, name)
+    by_label = _group_by_failure_work(relations, topic) if repeats else {}
+    siblings = {each for label in repeats for each in by_label.get(label, ())} - {name}
+    for sibling in sort_subscribers(relations, topic, siblings):
+        cause = f"It and {sibling} can both fail for one message"
+        for repeat in iter_repeats(_map_failure_work(relations, sibling), repeats, is_same_work):
+            yield from iter_repeat_hazards(name, cause, repeat)
+
+
+def _map_failure_work(relations: Relations, name: str) -> dict[Hashable, list[Work]]:
+    return map_relayed_work(_list_failure_sites(Attempt(relations, name)))
+
+
+@derive_relation(level=1)
+def _list_failure_labels(relations: Relations, name: str) -> Mapping[None, list[Hashable]]:
+    return {None: list(_map_failure_work(relations, name))}
+
+
+@derive_relation(level=2)
+def _group_by_failure_work(relations: Relations, topic: str) -> Mapping[Hashable, list[str]]:
+    """Only subscribers whose work has a common label can repeat it."""
+    groups: dict[Hashable, list[str]] = {}
+    for name in list_subscribers(relations, topic):
+        for label in _list_failure_labels(relations, name)[None]:
+            groups.setdefault(label, []).append(name)
+    return groups
+
+
+def map_relayed_work(starts: Iterable[Site]) -> dict[Hashable, list[Work]]:
+    return map_work(iter_reached_sites(starts, _is_relay))
+
+
+def _is_relay(site: Site) -> bool:
+    """A receiver that has done work of its own reports that, and does not pass its input on."""
+    attempt, step = site
+    if attempt.source is None or not is_send(step):
+        return True
+    poll, marks = attempt.operation.poll, list_marks(attempt.flow, step)
+    return site in _list_failure_sites(attempt) or all(
+        is_send(each)
+        or each in marks
+        or _maps_identifier(attempt.flow, each)
+        or (poll and poll.table == get_step_target(each))
+        for _, each in attempt.list_sites()
+        if is_marked_as_work(each)
+    )
+
+
+def _maps_identifier(flow: DataFlow, step: Step) -> bool:
+    """Tell whether `step` inserts nothing but generated values."""
+    values = step.values.values() if isinstance(step, Insert) else ()
+    return {type(flow.resolve_binding(value)) for value in values} == {Fresh}
+
+
+def _list_failure_sites(attempt: Attempt) -> list[Site]:
+    """Return the steps that cannot run if each call succeeds and each update matches."""
+    known: dict[Expression, str | bool] = {}
+    for step in attempt.flow.steps:
+        if isinstance(step, Call) and step.binding:
+            outcomes = get_outcomes(attempt.relations, step)
+            known[BindingMember(step.binding, "outcome")] = (
+                "ok" if "ok" in outcomes else outcomes[0]
+            )
+        elif isinstance(step, Update) and step.binding:
+            known[Binding(step.binding)] = True
+    reached = collect_reached_steps(attempt.flow, known)
+    return [site for site in attempt.list_sites() if site.step.index not in reached]

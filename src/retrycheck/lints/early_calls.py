@@ -1,0 +1,229 @@
+"""Calls of an external that can overtake the call which creates their subject."""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.footprints import Footprint
+from retrycheck.analysis.key_patterns import is_scoped_field
+from retrycheck.analysis.names import convert_to_snake_case
+from retrycheck.analysis.reachability import collect_reached_steps, collect_statuses
+from retrycheck.lints.delivery_order import check_delivery_order
+from retrycheck.lints.overtaken_messages import check_early_inputs
+from retrycheck.lints.repeated_work import have_different_literals, is_other_work_name
+from retrycheck.model.expressions import BindingMember, Constant, InputField
+from retrycheck.model.steps import Call, Fail, Return, Step, Write
+from retrycheck.relations.early_requests import find_excluding_facts
+from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.slices.facts import sort_facts
+from retrycheck.slices.values import Hazard
+
+_ABSENCE_NAME = re.compile(r"not_?found|not_?exist|missing|absent|no_?such|^unknown.")
+
+
+class _ExternalCall(NamedTuple):
+    profile: ServiceProfile
+    name: str
+    step: Call
+
+    @property
+    def flow(self) -> DataFlow:
+        return self.profile.get_data_flow(self.name)
+
+    @property
+    def footprint(self) -> Footprint:
+        return self.profile.footprints[self.name]
+
+    def collect_fields(self) -> set[str]:
+        return self.flow.collect_fields([*self.step.key, *self.step.values.values()])
+
+    def collect_subject(self, has_values: bool) -> set[str]:
+        """Return the fields of the key, and with `has_values` all, but a message's identifier."""
+        identity = self.profile.service.operations[self.name].input.identity
+        fields = self.collect_fields() if has_values else self.flow.collect_fields(self.step.key)
+        return {each for each in fields if not is_scoped_field(each, identity)}
+
+    def collect_literals(self) -> set[str]:
+        parts = map(self.flow.resolve_binding, (*self.step.key, *self.step.values.values()))
+        return {p.value for p in parts if isinstance(p, Constant) and isinstance(p.value, str)}
+
+    def follow_outcome(self, outcome: str) -> set[int]:
+        member = BindingMember(self.step.binding or "", "outcome")
+        return collect_reached_steps(self.flow, {member: outcome}, self.step)
+
+    def list_reactions(self, outcome: str) -> list[Step]:
+        """Return what fails, abandons, writes or works after `outcome`, depending on the call."""
+        reached = self.follow_outcome(outcome)
+        return [
+            step
+            for step in self.flow.steps
+            if step.index in reached and not _is_log_write(self.profile, self.name, step)
+            if isinstance(step, Fail | Write)
+            or is_marked_as_work(step)
+            or (isinstance(step, Return) and step.abandoned)
+            if self.flow.depends_on(step, self.step)
+        ]
+
+
+def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find an input that is settled although the provider does not know its subject."""
+    if profile.service.operations[name].poll:
+        return
+    for call in _iter_calls(relations, profile, name):
+        for outcome in () if call.step.bookkeeping else _list_ignored_outcomes(relations, call):
+            for creator in _iter_creators(relations, call, outcome):
+                target, other = call.step.target, creator.name
+                reason = (
+                    f"It can call {target} before the call of {other}, and then settles its "
+                    f"input on {outcome}. List that in `transient_outcomes` and `fail` on it, "
+                    f"store a tombstone that {other} tests, or declare `early_inputs: excluded`."
+                )
+                if not _names_absence(outcome):
+                    reason += (
+                        f" If the calls are independent, `return` with `abandoned` on {outcome}."
+                    )
+                hazard = Hazard(name, "asks_in_order", target, reason)
+                yield from _check_order(relations, call, creator, hazard)
+
+
+def _iter_calls(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[_ExternalCall]:
+    for step in profile.footprints[name].steps if profile.footprints[name].externals else ():
+        is_external = isinstance(step, Call) and not step.calls_operation
+        if isinstance(step, Call) and is_external:
+            is_query = relations.externals[step.target].idempotency == "read_only"
+            yield from [] if is_query else [_ExternalCall(profile, name, step)]
+
+
+def _check_order(
+    relations: Relations, call: _ExternalCall, creator: _ExternalCall, hazard: Hazard
+) -> Iterator[Hazard]:
+    """A request can be early only if a subscriber or a compensation leads to it."""
+    if call.footprint.is_request and ("operations", call.name, "early_inputs") not in (
+        relations.facts
+    ):
+        facts = find_excluding_facts(relations, call.name)
+        if facts:
+            yield replace(hazard, reason="", consumed_facts=sort_facts(facts))
+        if facts is not None:
+            return
+    if creator.name == call.name and not call.footprint.is_request:
+        key = tuple(map(InputField, sorted(call.collect_subject(False))))
+        operation = call.profile.service.operations[call.name]
+        hazard = check_delivery_order(relations, operation, key, hazard)
+    yield check_early_inputs(relations, call.name, hazard)
+
+
+def _names_absence(outcome: str) -> bool:
+    return bool(_ABSENCE_NAME.search(convert_to_snake_case(outcome)))
+
+
+def _list_ignored_outcomes(relations: Relations, call: _ExternalCall) -> list[str]:
+    """A request also handles an outcome by a status of its own."""
+    external = relations.externals[call.step.target]
+    failed = [o for o in external.outcomes if o in external.failed_outcomes or _names_absence(o)]
+
+    def is_reported(outcome: str) -> bool:
+        applied = (call.follow_outcome(each) for each in external.outcomes if each not in failed)
+        usual = collect_statuses(call.flow, set[int]().union(*applied))
+        return usual.isdisjoint(collect_statuses(call.flow, call.follow_outcome(outcome)))
+
+    def is_handled(outcome: str) -> bool:
+        """An input that abandons an absent subject leaves its later creation in effect."""
+        reactions = call.list_reactions(outcome)
+        return any(not (isinstance(s, Return) and _names_absence(outcome)) for s in reactions)
+
+    return [
+        outcome
+        for outcome in failed
+        if not (call.footprint.is_request and is_reported(outcome))
+        if not is_handled(outcome)
+    ]
+
+
+def _is_log_write(profile: ServiceProfile, name: str, step: Step) -> bool:
+    """Tell whether `step` is a `bookkeeping` write of a table that decides no other work."""
+    return (
+        isinstance(step, Write)
+        and step.bookkeeping
+        and not any(
+            any(map(is_marked_as_work, footprint.steps))
+            for other, footprint in profile.footprints.items()
+            if other != name and step.table in footprint.accessed_tables
+        )
+    )
+
+
+def _iter_creators(
+    relations: Relations, call: _ExternalCall, outcome: str
+) -> Iterator[_ExternalCall]:
+    """Yield the calls that can create the subject of `call`, and share no tombstone with it."""
+    target, service = call.step.target, call.profile.service.name
+    has_literals = Constant in map(type, map(call.flow.resolve_binding, call.step.values.values()))
+    if not (_names_absence(outcome) or call.collect_subject(has_literals)):
+        return
+    for profile in (
+        relations.profiles[each]
+        for each in sorted({service, *relations.calling_services.get(target, ())})
+    ):
+        is_local = profile is call.profile
+        for name, footprint in profile.footprints.items():
+            if not (is_local or target in footprint.externals):
+                continue
+            if name == call.name or not (is_local and _share_state(call.footprint, footprint)):
+                others = _iter_calls(relations, profile, name)
+                yield from (each for each in others if _can_create_subject(call, each, outcome))
+
+
+def _share_state(own: Footprint, other: Footprint) -> bool:
+    return bool(
+        own.written_tables & other.tested_tables or own.tested_tables & other.written_tables
+    )
+
+
+def _can_create_subject(call: _ExternalCall, other: _ExternalCall, outcome: str) -> bool:
+    """A call that waits on `outcome`, or handles the absence that it names, is the later one."""
+    if other.name == call.name:
+        is_alternative = not call.flow.can_both_run(call.step, other.step)
+        is_chosen = not any(isinstance(s, Call) for s in call.flow.list_dependencies(call.step))
+        if not (is_alternative and is_chosen) or _share_state(call.footprint, call.footprint):
+            return False
+    if other.step.target != call.step.target:
+        return (
+            _names_absence(outcome)
+            and other.profile is call.profile
+            and not other.step.bookkeeping
+            and bool(call.collect_subject(False) & other.collect_subject(False))
+            and _can_overtake(call, other)
+        )
+    if _names_absence(outcome) and other.name != call.name:
+        shares_field = bool(call.collect_fields() & other.collect_fields())
+        # A creator can abandon its input on any failure, and so on `outcome` too.
+        return shares_field and all(isinstance(s, Return) for s in other.list_reactions(outcome))
+    has_action = have_different_literals(call.step.values, other.step.values)
+    return (
+        call.collect_literals() != other.collect_literals()
+        and bool(call.collect_subject(has_action) & other.collect_subject(has_action))
+        and Fail not in map(type, other.list_reactions(outcome))
+        and _can_overtake(call, other)
+    )
+
+
+def _can_overtake(call: _ExternalCall, other: _ExternalCall) -> bool:
+    """Tell whether `other` undoes nothing, and no message fixes the order of the two calls."""
+    own, theirs = call.footprint, other.footprint
+    names = {other.step.target, *other.collect_literals()} - {
+        call.step.target,
+        *call.collect_literals(),
+    }
+    if other.step.compensates or any(map(is_other_work_name, names)):
+        return False
+    later_sends = (s for s in theirs.sends.get(own.input_channel, ()) if s.index > other.step.index)
+    return other.name == call.name or not (
+        theirs.input_channel in (own.input_channel, *own.sends) or any(later_sends)
+    )

@@ -1,0 +1,98 @@
+"""The locks and members that keep another input from changing a row between two steps."""
+
+import functools
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell, CellWrite, locate_lock
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.projections import has_early_snapshot
+from retrycheck.model.expressions import InputField
+from retrycheck.model.steps import Call, PrefixRead, Read, Step, Write, get_step_target
+from retrycheck.relations.index import Relations
+from retrycheck.schema.facts import Fact, FactPath, FactValue, KeyFields
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.routing_keys import find_nullable_field
+from retrycheck.slices.values import Hazard
+
+
+class CriticalSection(NamedTuple):
+    """The operation of `analysis` needs `cell` to keep its value from `reader` until `work`."""
+
+    analysis: AccessAnalysis
+    reader: Step
+    cell: Cell
+    work: Step
+
+
+def check_section(
+    relations: Relations,
+    section: CriticalSection,
+    rival: str,
+    changes: list[CellWrite],
+    reason: str,
+    target: str = "",
+) -> Hazard:
+    """Return a hazard that fails for `reason`, unless a lock or a member excludes `changes`.
+
+    `target` defaults to that of `section.work`.
+    """
+    analysis, reader, _, work = section
+    hazard = functools.partial(
+        Hazard, analysis.operation.name, "repeats_test", target or get_step_target(work)
+    )
+    is_lagging = _can_lag(relations, section) or has_early_snapshot(analysis.flow, reader)
+    missing_facts: tuple[FactPath, ...] = ()
+    for facts in () if is_lagging else _iter_exclusions(relations, section, rival, changes):
+        declared = {path: relations.facts.get(path) for path in facts}
+        if declared == facts:
+            return hazard("", consumed_facts=tuple(Fact(*item) for item in facts.items()))
+        if all(declared[path] in (None, value) for path, value in facts.items()):
+            missing_facts = missing_facts or tuple(p for p in facts if declared[p] is None)
+    return hazard(reason, missing_facts)
+
+
+def _can_lag(relations: Relations, section: CriticalSection) -> bool:
+    steps: list[Step] = [section.reader]
+    if isinstance(section.reader, Call) and section.reader.calls_operation:
+        for name in list_transitive_callees(relations, section.reader.target):
+            steps += relations.profiles[get_service_name(name)].footprints[name].steps
+    table = section.cell.table.partition(".")[2]
+    return any(isinstance(s, Read | PrefixRead) and s.lagging and s.table == table for s in steps)
+
+
+def _iter_exclusions(
+    relations: Relations, section: CriticalSection, rival: str, changes: list[CellWrite]
+) -> Iterator[dict[FactPath, FactValue]]:
+    """Yield the facts of each mechanism that keeps `changes` out of `section`."""
+    analysis, reader, cell, work = section
+    key, name = cell.key, analysis.operation.name
+    steps = sorted((reader, work), key=lambda step: step.index)
+    for lock in sorted(analysis.collect_locks(*steps), key=repr):
+        positions = locate_lock(lock, key)
+        if positions and all(
+            positions in (locate_lock(each, other.cell.key) for each in other.locks)
+            for other in changes
+        ):
+            path = ("services", lock.service, "connection_loss")
+            is_statement = isinstance(work, Write | Read | PrefixRead)
+            is_committed = is_statement or getattr(work, "outbox", None)
+            is_local = is_committed and not (isinstance(reader, Call) and reader.calls_operation)
+            yield {path: "excluded"} if lock.needs_connection and not is_local else {}
+    pool, routing = (relations.facts.get(("operations", name, n)) for n in ("pool", "routing"))
+    is_routed = routing == "single_member" or (
+        isinstance(routing, KeyFields)
+        and not find_nullable_field(analysis.operation, routing)
+        and all(
+            InputField(field) in key
+            and all(InputField(field) in other.cell.key for other in changes)
+            for field in routing.key
+        )
+    )
+    if rival == name and isinstance(pool, str) and routing and is_routed:
+        yield {
+            ("operations", name, "pool"): pool,
+            ("operations", name, "routing"): routing,
+            ("pools", pool, "concurrency"): 1,
+            ("pools", pool, "handoff"): "exclusive",
+        }

@@ -1,0 +1,67 @@
+"""Amounts that a version guard drops together with the state of a late input."""
+
+from collections.abc import Iterator
+
+from retrycheck.analysis.cell_accesses import get_assignments
+from retrycheck.analysis.data_flows import is_marked_as_work
+from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites
+from retrycheck.lints.repeated_work import AMOUNT, map_work
+from retrycheck.lints.version_guards import (
+    VersionGuard,
+    create_skip_hazard,
+    iter_silent_guards,
+    needs_newer_version,
+)
+from retrycheck.model.expressions import InputField
+from retrycheck.model.steps import Call, Insert, Publish, Step, get_step_target
+from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.slices.values import Hazard
+
+
+def iter_guarded_amounts(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    """With `ordering`, the operation declares that its messages report only the newest state."""
+    operation = profile.service.operations[name]
+    fields, is_ordered = operation.input.fields, "ordering" in operation.requirements
+    for guard in iter_silent_guards(relations, profile, name):
+        key_fields = guard.flow.collect_fields(guard.write.key) | {guard.field}
+        for step in filter(is_marked_as_work, guard.flow.steps):
+            sent = guard.flow.collect_fields(getattr(step, "values", {}).values()) - key_fields
+            amounts = {InputField(each) for each in sent if fields[each].kind == "int"}
+            if (
+                amounts
+                and step is not guard.write
+                and not (is_ordered and isinstance(step, Publish))
+                and needs_newer_version(guard.flow, step, guard.column, InputField(guard.field))
+                and _needs_each_amount(Attempt(relations, name), guard, step, amounts)
+            ):
+                yield create_skip_hazard(relations, profile, name, guard, get_step_target(step))
+
+
+def _needs_each_amount(
+    attempt: Attempt, guard: VersionGuard, step: Step, amounts: set[InputField]
+) -> bool:
+    """Tell whether `step` leads to an increment by one of `amounts`, or to a call or a row with it.
+
+    A call or a row counts only for an amount that the entity does not store as its state.
+    """
+    entity_key = set(Site(attempt, guard.write).resolve_values(guard.write.key))
+
+    def is_row_of_input(site: Site) -> bool:
+        return isinstance(site.step, Insert) and not entity_key.issuperset(site.get_row().key)
+
+    state = {
+        InputField(field)
+        for write in guard.guarded_writes
+        if not is_row_of_input(Site(attempt, write))
+        for field in guard.flow.collect_fields(get_assignments(write).values())
+    }
+    sites = list(iter_reached_sites([Site(attempt, step)]))
+    work = [each for group in map_work(sites).values() for each in group]
+    records = [each.site for each in work if isinstance(each.site.step, Call)]
+    records += (s for s in sites if is_marked_as_work(s.step) and is_row_of_input(s))
+    return any(each.arguments.get(AMOUNT) in amounts for each in work) or any(
+        (amounts - state).intersection(site.map_values().values()) for site in records
+    )

@@ -1,0 +1,116 @@
+"""Guarded publishes that can repeat an identity after a subscriber's `retry_window`.
+
+The premise `retries_within` takes such a publish to happen once, and this module checks that.
+"""
+
+from collections.abc import Iterator
+
+from retrycheck.analysis.key_patterns import KeyPattern, relate_keys
+from retrycheck.lints.attempts import (
+    Attempt,
+    ComputedValue,
+    OpaqueValue,
+    Site,
+    iter_reached_sites,
+)
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.repeated_work import collect_keys, list_marks, map_work
+from retrycheck.lints.successors import iter_successors
+from retrycheck.model.expressions import Fresh
+from retrycheck.model.steps import Publish, get_step_target
+from retrycheck.relations.index import Relations
+from retrycheck.relations.routes import RouteFinder, Send
+from retrycheck.slices.values import Hazard
+
+
+def iter_late_copies(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
+    operation = finder.get_profile(name).service.operations[name]
+    if not operation.topic or not _uses_retention(relations, finder, name):
+        return
+    if not (targets := _collect_expiring_targets(relations, name)):
+        return
+    identity = operation.input.identity
+    sends = [
+        send
+        for send in finder.list_sends_to(name)
+        if not any(isinstance(send.step.values[field], Fresh) for field in identity)
+    ]
+    for send in sends:
+        flow = finder.get_profile(send.operation).get_data_flow(send.operation)
+        if not (isinstance(send.step, Publish) and send.step.outbox and flow.is_guarded(send.step)):
+            continue
+        senders = [o.operation for o in sends if _share_identity(finder, send, o, identity)]
+        if senders or _can_send_again(relations, send, identity):
+            for target in sorted(targets):
+                reason = (
+                    f"{' and '.join([send.operation, *senders[:1]])} can send one identity twice, "
+                    "any time apart, which exceeds any `retry_window`. Guard its work on "
+                    f"{target} with a row without `retention`."
+                )
+                yield Hazard(name, "shares_job_key", target, reason)
+
+
+def _uses_retention(relations: Relations, finder: RouteFinder, name: str) -> bool:
+    """No fact decides this, so that deleting a `retry_window` cannot remove the hazard."""
+    profiles = {each: finder.get_profile(each) for each in list_transitive_callees(relations, name)}
+    return any(
+        any(relations.externals[e].retention for e in profile.footprints[each].externals)
+        or any(profile.service.tables[t].retention for t in profile.footprints[each].written_tables)
+        for each, profile in profiles.items()
+    )
+
+
+def _collect_expiring_targets(relations: Relations, name: str) -> set[str]:
+    """Return the targets of the work of `name` that only keys with `retention` deduplicate."""
+    groups = map_work(iter_reached_sites(Attempt(relations, name).list_sites())).values()
+    return {
+        get_step_target(work.site.step)
+        for group in groups
+        for work in group
+        if (keys := [key for key in collect_keys(work.site) if key.holder[0] != "operation"])
+        if all(key.retention for key in keys)
+    }
+
+
+def _share_identity(
+    finder: RouteFinder, send: Send, other: Send, identity: tuple[str, ...]
+) -> bool:
+    """Two senders that use one table are compared as resends, with their windows."""
+
+    def describe_identity(each: Send) -> KeyPattern:
+        profile = finder.get_profile(each.operation)
+        parts = (each.step.values[field] for field in identity)
+        return profile.keys.describe_key(profile.service.operations[each.operation], parts)
+
+    profile = finder.get_profile(send.operation)
+    footprint = profile.footprints.get(other.operation)
+    if footprint and footprint.accessed_tables & profile.footprints[send.operation].accessed_tables:
+        return False
+    return relate_keys(describe_identity(send), describe_identity(other)) == "overlapping"
+
+
+def _can_send_again(relations: Relations, send: Send, identity: tuple[str, ...]) -> bool:
+    """Tell whether `send` lacks a mark that its identity determines and no operation removes."""
+    attempt = Attempt(relations, send.operation)
+    flow, parts = attempt.flow, [send.step.values[field] for field in identity]
+    values = Site(attempt, send.step).resolve_values(parts)
+    if attempt.operation.poll or any(isinstance(v, OpaqueValue | ComputedValue) for v in values):
+        return False
+    fields = frozenset[str]().union(*(flow.get_sources(part)[0] for part in parts))
+    marks = [m for m in list_marks(flow, send.step) if flow.collect_fields(m.key) <= fields]
+    if not marks:
+        return not fields >= {*attempt.operation.input.identity}
+    return all(_can_be_reset(Site(attempt, mark), send) for mark in marks)
+
+
+def _can_be_reset(mark: Site, send: Send) -> bool:
+    """Tell whether `send` can follow `mark` after other attempts, but not directly."""
+    writers = mark.attempt.profile.table_writers[get_step_target(mark.step)]
+    names = sorted({name for name, _ in writers})
+    lengths = {
+        len(attempts)
+        for attempts, _ in iter_successors(mark, names, names)
+        if attempts[-1].name == send.operation
+        if Site(attempts[-1], send.step) in attempts[-1].list_sites()
+    }
+    return min(lengths, default=0) > 1

@@ -1,0 +1,332 @@
+"""Work that precedes the change of its status, while another operation can end that status.
+
+See "Late transitions" in docs/dependencies.md.
+"""
+
+import functools
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from retrycheck.analysis.cell_accesses import Cell
+from retrycheck.analysis.data_flows import is_marked_as_work
+from retrycheck.analysis.footprints import get_output_channel, is_send
+from retrycheck.analysis.reachability import KnownValues, collect_reached_steps
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.chains import Chains, Stage
+from retrycheck.lints.effects import admits_claims, is_irreversible, map_claims
+from retrycheck.lints.exclusions import CriticalSection, check_section
+from retrycheck.lints.handoffs import list_writers
+from retrycheck.lints.repeated_jobs import list_subscribers
+from retrycheck.lints.status_conflicts import (
+    StatusConflict,
+    admits_status,
+    has_handler,
+    interrupts_claim,
+    is_requeue,
+    list_enabled_steps,
+    list_reactions,
+    list_status_conflicts,
+)
+from retrycheck.model.expressions import Binding, BindingMember
+from retrycheck.model.steps import (
+    Call,
+    Publish,
+    Read,
+    Return,
+    Step,
+    Write,
+    get_step_target,
+)
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+
+class _Effect(NamedTuple):
+    """`step` of the operation of `stage` does work that no later write replaces."""
+
+    stage: Stage
+    step: Step
+
+
+class LateTransitions:
+    def __init__(self, chains: Chains) -> None:
+        self._chains, self._relations = chains, chains.relations
+        self._list_conflicts = functools.cache(functools.partial(list_status_conflicts, chains))
+
+    def iter_hazards(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+        steps = profile.footprints[name].steps
+        compensated = {index for step in steps for index in getattr(step, "compensates", ())}
+        for work in (step for step in steps if isinstance(step, Call | Publish)):
+            if work.bookkeeping or work.compensates or work.index in compensated:
+                continue
+            first = self._chains.get_first_stage(name)
+            if is_send(work):
+                yield from self._iter_dropped_replies(profile, first, work)
+            elif is_irreversible(self._relations, first, work):
+                yield from self._iter_dropped_webhooks(profile, first, work)
+            if isinstance(work, Call):
+                yield from self._iter_own_transitions(first, work)
+                yield from self._iter_callee_transitions(first, work)
+
+    def _iter_own_transitions(self, first: Stage, call: Call) -> Iterator[Hazard]:
+        """A search finds the race of a write that tests nothing after `call`: it overwrites."""
+        for conflict in self._list_conflicts(first.name):
+            write, cell = conflict.transition.step, conflict.transition.cell
+            if (
+                write.index > call.index
+                and (
+                    write.where
+                    or not cell.column
+                    or first.analysis.collect_guards(write, call.index)[0]
+                )
+                and (None not in cell.key or _awaits_transition(first, call, conflict))
+                and self._follows_success(first, call, write)
+                and not has_handler(conflict, call.index)
+            ):
+                yield from self._check_conflict(
+                    first, call, self._find_effect(first, call), conflict
+                )
+
+    def _iter_callee_transitions(self, first: Stage, call: Call) -> Iterator[Hazard]:
+        flow = first.analysis.flow
+        for later in flow.steps[call.index + 1 :]:
+            if not (isinstance(later, Call) and later.calls_operation) or later.compensates:
+                continue
+            callees = frozenset(list_transitive_callees(self._relations, later.target))
+            if not any(map(self._list_conflicts, sorted(callees))):
+                continue
+            is_tested = any(is_marked_as_work(s) and flow.depends_on(s, later) for s in flow.steps)
+            for stage in self._chains.list_stages(first, [later], callees, False):
+                for conflict in self._iter_reached_conflicts(stage):
+                    is_reported = Return in map(type, list_reactions(conflict))
+                    if self._follows_success(first, call, later) and not (
+                        has_handler(conflict) or (is_tested and is_reported)
+                    ):
+                        effect = self._find_effect(first, call)
+                        yield from self._check_conflict(first, call, effect, conflict)
+
+    def _iter_dropped_replies(
+        self, profile: ServiceProfile, first: Stage, send: Call | Publish
+    ) -> Iterator[Hazard]:
+        """An operation of the chain is no rival, and one that reacts to the rival settles it."""
+        chains, peers = self._chains, _list_peer_writers(profile, first.name)
+        if not any(chains.return_paths.collect_operations(first.name, name) for name in peers):
+            return
+        conflicts = self._list_peer_conflicts(profile, first.name)
+        paths = {
+            name: frozenset(chains.return_paths.collect_operations(first.name, name))
+            for name in {write.stage.name for each in conflicts for write in each[:2]}
+        }
+        followed = frozenset[str]().union(*paths.values())
+        stages = chains.list_stages(first, [send], followed, False) if followed else []
+        members = {stage.name for stage in stages if stage.analysis.operation.poll is None}
+        reached = [
+            conflict
+            for stage in stages
+            if stage.is_deferred and stage.name in paths and stage.name != first.name
+            for conflict in self._iter_reached_conflicts(stage)
+            if conflict.change.stage.name not in members
+            and _awaits_transition(first, send, conflict)
+        ]
+        handled = {conflict.change.write for conflict in reached if has_handler(conflict)}
+        for conflict in (each for each in reached if each.change.write not in handled):
+            effect = self._find_replied_work(first, send, paths[conflict.transition.stage.name])
+            yield from self._check_conflict(first, send, effect, conflict)
+
+    def _iter_dropped_webhooks(
+        self, profile: ServiceProfile, first: Stage, call: Call | Publish
+    ) -> Iterator[Hazard]:
+        """No step links a subscriber to `call`, so only a rival with irreversible work counts."""
+        analysis = first.analysis
+        for conflict in self._list_peer_conflicts(profile, first.name):
+            transition, change, status = conflict
+            assert transition.value is not None
+            topic = transition.stage.analysis.operation.topic
+            if not topic or change.stage.name == first.name or has_handler(conflict):
+                continue
+            if any(
+                c.transition.cell.table == transition.cell.table
+                for c in self._list_conflicts(first.name)
+            ):
+                continue
+            steps = list_enabled_steps(change, status, transition.value)
+            if not any(
+                step is not change.step and is_irreversible(self._relations, change.stage, step)
+                for step in steps
+            ):
+                continue
+            for step in analysis.flow.steps[: call.index]:
+                if isinstance(step, Read | Write) and step.table == transition.step.table:
+                    cell = analysis.create_cell(step, transition.cell.column)
+                    own = conflict._replace(transition=transition._replace(cell=cell))
+                    if _awaits_transition(first, call, own):
+                        yield from self._check_conflict(first, call, _Effect(first, call), own)
+
+    def _list_peer_conflicts(self, profile: ServiceProfile, name: str) -> list[StatusConflict]:
+        """Return the conflicts of other operations on the tables of the operation `name`."""
+        tables = profile.footprints[name].accessed_tables
+        conflicts = (
+            c for peer in _list_peer_writers(profile, name) for c in self._list_conflicts(peer)
+        )
+        return [conflict for conflict in conflicts if conflict.transition.step.table in tables]
+
+    def _iter_reached_conflicts(self, stage: Stage) -> Iterator[StatusConflict]:
+        """Yield the conflicts of `stage`, with the cell in terms of the first input."""
+        for conflict in self._list_conflicts(stage.name):
+            if stage.can_run((transition := conflict.transition).step):
+                cell = stage.translate_cell(transition.cell)
+                yield conflict._replace(transition=transition._replace(cell=cell))
+
+    def _find_effect(self, first: Stage, work: Step) -> _Effect | None:
+        """Return the irreversible work that `work` is, or that its callees do."""
+        effects = [_Effect(first, work)]
+        if isinstance(work, Call) and work.calls_operation and first.can_run(work):
+            callees = frozenset(list_transitive_callees(self._relations, work.target))
+            stages = self._chains.list_stages(first, [work], callees, False)
+            effects = [_Effect(s, step) for s in stages for step in s.analysis.flow.steps]
+        return next(filter(self._can_apply, effects), None)
+
+    def _find_replied_work(self, first: Stage, send: Step, path: frozenset[str]) -> _Effect | None:
+        """Return irreversible work after which an operation of `path` sends to the next."""
+        for stage in self._chains.list_stages(first, [send], path, False):
+            steps = stage.analysis.flow.steps
+            replies = [s for s in steps if is_send(s) and self._chains.feeds_any(stage, s, path)]
+            for step in filter(is_marked_as_work, steps if replies else ()):
+                if (
+                    isinstance(step, Call | Write)
+                    and any(self._follows_success(stage, step, reply) for reply in replies)
+                    and (effect := self._find_effect(stage, step))
+                ):
+                    return effect
+        return None
+
+    def _can_apply(self, effect: _Effect) -> bool:
+        return is_irreversible(self._relations, *effect) and effect.stage.can_run(effect.step)
+
+    def _follows_success(self, stage: Stage, work: Step, step: Step) -> bool:
+        """Tell whether `step` can run after `work` has been applied."""
+        assert isinstance(work, Call | Write)
+        results: list[KnownValues] = [{Binding(work.binding or ""): True}]
+        if isinstance(work, Call):
+            if work.calls_operation:
+                profile = self._relations.profiles[get_service_name(work.target)]
+                outcomes = set(profile.callees[work.target].outcomes)
+            else:
+                external = self._relations.externals[work.target]
+                outcomes = set(external.outcomes).difference(external.failed_outcomes)
+            results = [{BindingMember(work.binding or "", "outcome"): each} for each in outcomes]
+        flow = stage.analysis.flow
+        return any(step.index in collect_reached_steps(flow, known, work) for known in results)
+
+    def _check_conflict(
+        self, first: Stage, work: Call | Publish, effect: _Effect | None, conflict: StatusConflict
+    ) -> Iterator[Hazard]:
+        """No lock covers the selection of a poller, or the write of another operation."""
+        transition, change, _ = conflict
+        if effect is None or not _can_intervene(first, work, conflict):
+            return
+        if (
+            self._can_undo(conflict, effect)
+            or interrupts_claim(self._chains, first, conflict)
+            or is_requeue(self._chains, conflict)
+            or self._reports_result(change.stage.name, first, work, effect)
+        ):
+            return
+        cell, target = transition.cell, get_step_target(work)
+        is_own = transition.stage.name == first.name
+        subject = f"{cell.table}.{cell.column}" if cell.column else f"the row of {cell.table}"
+        reason = (
+            f"{'It' if is_own else transition.stage.name} changes {subject} only after the work on "
+            f"{get_step_target(effect.step)}. In between, {change.stage.name} can change it as if "
+            "that work were not done. Claim the row first, with a status that the other operation "
+            "does not accept, or undo the work if the write misses."
+        )
+        if is_own and (reader := _find_test(first, work, cell)):
+            section = CriticalSection(first.analysis, reader, cell, transition.step)
+            rival = change.stage.name
+            yield check_section(self._relations, section, rival, [change.write], reason, target)
+        else:
+            yield Hazard(first.name, "repeats_test", target, reason)
+
+    def _reports_result(self, rival: str, first: Stage, work: Step, effect: _Effect) -> bool:
+        """Tell whether only the operations that know the result of `effect` send to `rival`.
+
+        A publish that does not depend on `work`, such as a timer, knows no result.
+        """
+        relations, pending = self._relations, [rival]
+        for name in pending:
+            profile = relations.profiles[get_service_name(name)]
+            channel = profile.footprints[name].input_channel
+            senders = [each.operation for each in relations.feeders.get(channel, ())]
+            if not senders or profile.service.operations[name].poll:
+                return False
+            for sender in senders:
+                if effect.stage.name not in list_transitive_callees(relations, sender):
+                    pending += [] if sender in pending else [sender]
+                elif sender == first.name and not all(
+                    first.analysis.flow.depends_on(step, work)
+                    for step in first.analysis.flow.steps
+                    if isinstance(step, Publish) and get_output_channel(step) == channel
+                ):
+                    return False
+        return first.name not in pending
+
+    def _can_undo(self, conflict: StatusConflict, effect: _Effect) -> bool:
+        """Tell whether the rival reaches the external of `effect`, or the service that did it."""
+        _, (stage, _, write, _), status = conflict
+        relations, target = self._relations, get_step_target(effect.step)
+        service = get_service_name(effect.stage.name)
+        is_remote = service != get_service_name(stage.name)
+        for step in stage.analysis.flow.steps:
+            if not admits_status(stage, step, write.cell, status):
+                continue
+            if isinstance(effect.step, Call) and get_step_target(step) == target:
+                return True
+            receivers: list[str] = []
+            if isinstance(step, Publish):
+                receivers = list_subscribers(relations, step.topic)
+            elif isinstance(step, Call) and step.calls_operation:
+                receivers = list(list_transitive_callees(relations, step.target))
+            for name in receivers:
+                footprint = relations.profiles[get_service_name(name)].footprints[name]
+                if target in footprint.externals or (
+                    get_service_name(name) == service
+                    and (is_remote or target in footprint.written_tables)
+                ):
+                    return True
+        return False
+
+
+def _list_peer_writers(profile: ServiceProfile, name: str) -> list[str]:
+    tables = profile.footprints[name].accessed_tables
+    return sorted({writer for table in tables for writer in list_writers(profile, table)} - {name})
+
+
+def _awaits_transition(first: Stage, work: Step, conflict: StatusConflict) -> bool:
+    """Tell whether the operation stores the status for `work`, or tests for that of the rival."""
+    cell = conflict.transition.cell
+    return (cell.table, cell.column) in map_claims(first, work, cell) or not admits_status(
+        first, work, cell, conflict.change.value
+    )
+
+
+def _can_intervene(first: Stage, work: Step, conflict: StatusConflict) -> bool:
+    """Tell whether the row admits the write of the rival while `work` is in progress."""
+    transition, change, status = conflict
+    cell = transition.cell
+    claim = map_claims(first, work, cell).get((cell.table, cell.column))
+    has_status = claim == status if claim else admits_status(first, work, cell, status)
+    return has_status and admits_claims(first, work, cell, change)
+
+
+def _find_test(first: Stage, work: Step, cell: Cell) -> Step | None:
+    """Return the last statement on the row of `cell` on which `work` depends."""
+    analysis = first.analysis
+    statements = (s for s in analysis.flow.list_dependencies(work) if isinstance(s, Read | Write))
+    tests = [
+        step
+        for step in statements
+        if step.index < work.index and analysis.create_cell(step, cell.column) == cell
+    ]
+    return tests[-1] if tests else None

@@ -1,0 +1,228 @@
+"""Selects, from the steps alone, the slices whose serial runs `solver.serial_losses` compares."""
+
+from collections import Counter
+from collections.abc import Iterator
+from itertools import product, starmap
+from typing import NamedTuple
+
+from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell, can_overlap
+from retrycheck.analysis.continuations import map_effect_times
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.lints.losses.coarse_keys import CoarseKey, iter_coarse_keys
+from retrycheck.lints.losses.paths import simplify_expression
+from retrycheck.lints.losses.repeated_reads import RepeatedRead, iter_repeated_reads
+from retrycheck.lints.losses.serial_slices import convert_poller
+from retrycheck.lints.losses.shared_marks import Rival, erases_read, iter_rivals
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    BindingMember,
+    Exists,
+    RowColumn,
+    iter_nodes,
+)
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Lookup,
+    PrefixRead,
+    Publish,
+    Step,
+    TableStatement,
+    Write,
+    get_expressions,
+    iter_steps,
+)
+from retrycheck.model.targets import get_qualified_target
+from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.semantics.execution.providers import get_provider, list_working_steps
+from retrycheck.semantics.properties.checks import get_monitor_kind
+from retrycheck.semantics.properties.findings import Executable, get_step_target
+from retrycheck.semantics.properties.labels import create_work_label
+from retrycheck.slices.slices import Slice
+
+
+class Sweeper(NamedTuple):
+    """The poller `operation` has steps with the labels of the own steps at `step_indexes`."""
+
+    operation: str
+    step_indexes: tuple[int, ...]
+
+
+class Candidates(NamedTuple):
+    """`twin_steps` has, by peer, pairs of an own step and one of that peer whose work adds up."""
+
+    can_erase_value: bool = False
+    sweepers: tuple[Sweeper, ...] = ()
+    rivals: tuple[Rival, ...] = ()
+    erasers: tuple[str, ...] = ()
+    earlier_callers: tuple[str, ...] = ()
+    twin_steps: tuple[tuple[str, tuple[tuple[int, int], ...]], ...] = ()
+    coarse_keys: tuple[CoarseKey, ...] = ()
+    repeated_reads: tuple[tuple[str, tuple[RepeatedRead, ...]], ...] = ()
+
+
+def find_candidates(slice_: Slice) -> Candidates:
+    """Step indexes are those of `convert_poller`."""
+    monitor = get_monitor_kind(slice_.goal)
+    if monitor == "recoverability":
+        steps = list(_iter_erasable_steps(slice_))
+        sweepers = tuple(_iter_sweepers(slice_, steps))
+        return Candidates(
+            bool(steps),
+            sweepers,
+            tuple(iter_rivals(slice_)),
+            tuple(_iter_erasers(slice_)),
+            tuple(_iter_earlier_callers(slice_)),
+            coarse_keys=tuple(iter_coarse_keys(slice_)),
+            repeated_reads=tuple(iter_repeated_reads(slice_)),
+        )
+    if monitor == "idempotency" and slice_.peers:
+        return Candidates(twin_steps=tuple(_iter_twin_steps(slice_)))
+    if slice_.goal.property == "race_freedom" and "recoverability" in slice_.operation.opt_outs:
+        return Candidates(repeated_reads=tuple(iter_repeated_reads(slice_)))
+    return Candidates()
+
+
+def _iter_erasable_steps(slice_: Slice) -> Iterator[Executable]:
+    """Yield the work whose data can vary, and that can follow a change to what an attempt sees."""
+    operation = convert_poller(slice_, slice_.operation)
+    steps, times = list(iter_steps(operation.steps)), map_effect_times(operation)
+    handled = {
+        inner.index: call.index
+        for call in steps
+        if isinstance(call, Call)
+        and (call.on_timeout or get_provider(slice_, call).transient_outcomes)
+        for inner in steps[call.index + 1 :]
+    }
+    change_times = [
+        min(times[change.index], handled.get(change.index, len(steps)) - 0.5)
+        for change in steps
+        if isinstance(change, Executable) and any(_can_observe(s, change, times) for s in steps)
+    ]
+    work = list_working_steps(slice_, operation) if change_times else []
+    target_counts = Counter(map(get_qualified_target, work))
+    for step in (each for each in work if times[each.index] > min(change_times)):
+        sent = (e for e in get_expressions(step) if e is not getattr(step, "where", None))
+        nodes = iter_nodes(simplify_expression(operation, each, {}) for each in sent)
+        can_vary = any(isinstance(node, Binding | BindingMember | Exists) for node in nodes)
+        if can_vary or target_counts[get_qualified_target(step)] > 1:
+            yield step
+
+
+def _can_observe(step: Step, change: Executable, times: dict[int, float]) -> bool:
+    """Tell whether `step` sees the target of `change` before that takes effect."""
+    if isinstance(step, Lookup):
+        return step.target == get_step_target(change) and step.index < change.index
+    if not (isinstance(step, TableStatement | PrefixRead) and isinstance(change, Write)):
+        return False
+    has_output = step.binding or RowColumn in map(type, iter_nodes(get_updates(step).values()))
+    return step.table == change.table and step.index <= times[change.index] and bool(has_output)
+
+
+def _iter_erasers(slice_: Slice) -> Iterator[str]:
+    """Yield the peers to which the operation can give an input, and that erase what it reads."""
+    footprint = compute_footprint(slice_.operation)
+    for peer in slice_.peers:
+        is_poller = peer.poll is not None and peer.name in slice_.continuations
+        if is_poller or (peer.topic and compute_footprint(peer).input_channel in footprint.sends):
+            steps = product(footprint.steps, iter_steps(peer.steps))
+            if any(erases_read(slice_.operation, *pair) for pair in steps):
+                yield peer.name
+
+
+def _iter_earlier_callers(slice_: Slice) -> Iterator[str]:
+    """Yield the peers whose calls a `lookup` can find, as no later row stands for such a call."""
+    steps = iter_steps(slice_.operation.steps)
+    targets = {step.target for step in steps if isinstance(step, Lookup)}
+    if targets and slice_.goal.level != "atomic" and not slice_.continuations:
+        for peer in slice_.peers:
+            if any(isinstance(s, Call) and s.target in targets for s in iter_steps(peer.steps)):
+                yield peer.name
+
+
+def _iter_sweepers(slice_: Slice, steps: list[Executable]) -> Iterator[Sweeper]:
+    for peer in slice_.peers if steps else ():
+        if peer.poll is not None and peer.name in slice_.continuations:
+            labels = set(map(create_work_label, list_working_steps(slice_, peer)))
+            if indexes := tuple(s.index for s in steps if create_work_label(s) in labels):
+                yield Sweeper(peer.name, indexes)
+
+
+def _iter_twin_steps(slice_: Slice) -> Iterator[tuple[str, tuple[tuple[int, int], ...]]]:
+    """The peer's step has to test a cell that the operation can write without its own step."""
+    written_tables = compute_footprint(slice_.operation).written_tables
+    peers = [
+        peer
+        for peer in slice_.peers
+        if peer.name not in (*slice_.goal.joined, *slice_.continuations)
+        if not written_tables.isdisjoint(compute_footprint(peer).accessed_tables)
+    ]
+    earlier_cells = list(_iter_earlier_cells(slice_)) if peers else []
+    for peer in (convert_poller(slice_, each) for each in peers if earlier_cells):
+        analysis = AccessAnalysis(peer, DataFlow(peer), slice_.tables, {})
+        peer_cells = set[Cell]().union(*_map_written_cells(analysis).values())
+        pairs: list[tuple[int, int]] = []
+        for twin in _list_additive_steps(slice_, peer):
+            twin_tested = _collect_tested_cells(analysis, twin)
+            pairs += (
+                (step.index, twin.index)
+                for step, tested, written in earlier_cells
+                if _have_common_cell(twin_tested, written)
+                if get_qualified_target(step) == get_qualified_target(twin)
+                or _have_common_cell(tested, peer_cells)
+            )
+        if pairs:
+            yield peer.name, tuple(pairs)
+
+
+def _have_common_cell(first: set[Cell], second: set[Cell]) -> bool:
+    return any(starmap(can_overlap, product(first, second)))
+
+
+def _collect_tested_cells(analysis: AccessAnalysis, step: Step) -> set[Cell]:
+    return analysis.collect_guards(step)[0] | analysis.collect_tests(step)[0]
+
+
+def _map_written_cells(analysis: AccessAnalysis) -> dict[int, set[Cell]]:
+    return {
+        step.index: {each.cell for each in analysis.iter_writes(step)}
+        for step in analysis.flow.steps
+        if isinstance(step, Write)
+    }
+
+
+def _iter_earlier_cells(slice_: Slice) -> Iterator[tuple[Executable, set[Cell], set[Cell]]]:
+    """Yield a step, the cells that it tests, and those that an attempt can write without it."""
+    operation = convert_poller(slice_, slice_.operation)
+    flow, times = DataFlow(operation), map_effect_times(operation)
+    analysis = AccessAnalysis(operation, flow, slice_.tables, {})
+    writes = _map_written_cells(analysis)
+    for step in _list_additive_steps(slice_, operation):
+        conditions, cells = set(flow.list_conditions(step)), set[Cell]()
+        for index in writes.keys() - {step.index}:
+            is_tied = times[index] >= times[step.index] and getattr(step, "where", None) is None
+            if not (is_tied and conditions.issubset(flow.list_conditions(flow.steps[index]))):
+                cells |= writes[index]
+        if cells:
+            yield step, _collect_tested_cells(analysis, step), cells
+
+
+def _list_additive_steps(slice_: Slice, operation: Operation) -> list[Executable]:
+    """Return the steps whose work adds to that of another, and is never undone."""
+    steps = list_working_steps(slice_, operation)
+    undone = {index for step in steps for index in step.compensates}
+    return [
+        step
+        for step in steps
+        if step.index not in undone and not step.compensates
+        if isinstance(step, Call | Publish | Insert) or has_arithmetic(step)
+    ]
+
+
+def has_arithmetic(step: Step) -> bool:
+    """Tell whether `step` assigns a sum or a difference to a column of an existing row."""
+    values = get_updates(step).values()
+    return any(isinstance(each, Binary) and each.operator in ("+", "-") for each in values)

@@ -1,0 +1,224 @@
+"""Statuses that are stored after a send, over the status that the reply to it has stored."""
+
+from collections.abc import Iterator, Sequence
+from itertools import combinations
+
+from retrycheck.analysis.cell_accesses import Cell, CellWrite, can_overlap, get_assignments
+from retrycheck.analysis.data_flows import EXISTENCE, is_marked_as_work
+from retrycheck.analysis.footprints import Channel, is_send
+from retrycheck.analysis.preconditions import OTHER_VALUE
+from retrycheck.lints.chains import Chains, Stage, StageWrite
+from retrycheck.lints.effects import admits_claims, is_irreversible
+from retrycheck.lints.exclusions import CriticalSection, check_section
+from retrycheck.lints.handoffs import list_writers
+from retrycheck.lints.overtaken_messages import check_early_inputs
+from retrycheck.lints.provider_replies import iter_external_calls
+from retrycheck.lints.status_conflicts import admits_status
+from retrycheck.model.declarations import FieldType
+from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.steps import Call, If, Publish, Step, Update, get_expressions, get_step_target
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+
+def iter_pending_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    footprint = profile.footprints[name]
+    sends = [s for s in footprint.steps if isinstance(s, Call | Publish) and is_marked_as_work(s)]
+    tables = {t for t in footprint.written_tables if sends and len(list_writers(profile, t)) > 1}
+    for pending in chains.list_writes(name) if tables else ():
+        stage, step, _, cell = pending
+        if step.table not in tables or not cell.column or pending.write.value is None:
+            continue
+        earlier = [send for send in sends if _is_recorded_later(send, pending)]
+        for reply in _list_later_statuses(chains, profile, pending) if earlier else ():
+            for send in earlier:
+                if _can_overwrite(send, pending, reply) and _can_answer(
+                    chains, send, pending, reply
+                ):
+                    rival = reply.stage.name
+                    reason = _describe_race(cell, send, rival)
+                    section = CriticalSection(stage.analysis, send, cell, step)
+                    yield check_section(chains.relations, section, rival, [reply.write], reason)
+
+
+def iter_delegated_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find a status that a callee stores without a test, after a call or for a late message."""
+    yield from _iter_crossed_statuses(chains, profile, name)
+    footprint = profile.footprints[name]
+    calls = [s for s in footprint.steps if isinstance(s, Call) and is_marked_as_work(s)]
+    for send, call in combinations(calls if footprint.callees else (), 2):
+        stage = chains.get_first_stage(name)
+        if send.calls_operation or not stage.analysis.flow.can_both_run(send, call):
+            continue
+        for pending in filter(_is_blind_literal, stage.preconditions.get_writes(call)):
+            for rival, step, reply in _iter_blind_literals(chains, pending.cell):
+                if (
+                    rival.name != name
+                    and reply.value != pending.value
+                    and _is_webhook(chains, stage, send, pending.cell, rival, step)
+                ):
+                    reason = _describe_race(pending.cell, send, rival.name)
+                    section = CriticalSection(stage.analysis, send, pending.cell, call)
+                    yield check_section(chains.relations, section, rival.name, [reply], reason)
+
+
+def _iter_crossed_statuses(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find subscribers of two topics that have a callee store different untested statuses."""
+    footprint, topic = profile.footprints[name], profile.service.operations[name].topic
+    calls = [s for s in footprint.steps if isinstance(s, Call) and is_marked_as_work(s)]
+    for call in calls if topic and footprint.callees else ():
+        stage = chains.get_first_stage(name)
+        for write in filter(_is_blind_literal, stage.preconditions.get_writes(call)):
+            for rival, _, other in _iter_blind_literals(chains, write.cell):
+                if rival.analysis.operation.topic != topic and other.value != write.value:
+                    reason = (
+                        f"It and {rival.name} each set {write.cell.table}.{write.cell.column} "
+                        "whatever it holds, so an older message that arrives last overwrites a "
+                        "newer one. Compare a version, or admit only the earlier statuses in the "
+                        "`where`."
+                    )
+                    hazard = Hazard(name, "repeats_test", call.target, reason)
+                    yield check_early_inputs(chains.relations, name, hazard)
+
+
+def _is_blind_literal(write: CellWrite) -> bool:
+    is_tested = any(cell.column and cell.table == write.cell.table for cell in write.tested)
+    return isinstance(write.value, Constant) and not is_tested
+
+
+def _iter_blind_literals(chains: Chains, cell: Cell) -> Iterator[tuple[Stage, Step, CellWrite]]:
+    """Yield the untested literals that subscribers store in `cell`, or have a callee store."""
+    relations = chains.relations
+    writers = list_writers(relations.profiles[get_service_name(cell.table)], cell.table)
+    feeders = (relations.feeders.get(Channel(name, is_topic=False), ()) for name in writers)
+    for name in sorted({*writers, *(each.operation for group in feeders for each in group)}):
+        if relations.profiles[get_service_name(name)].service.operations[name].topic:
+            stage = chains.get_first_stage(name)
+            for step in filter(is_marked_as_work, stage.analysis.flow.steps):
+                for write in filter(_is_blind_literal, stage.preconditions.get_writes(step)):
+                    yield from [(stage, step, write)] * can_overlap(write.cell, cell)
+
+
+def _describe_race(cell: Cell, send: Step, rival: str) -> str:
+    return (
+        f"It sets {cell.table}.{cell.column} after it has sent to {get_step_target(send)}. If "
+        f"{rival} handles the answer first, its write is overwritten. Set the column before the "
+        "send, or admit only the earlier values in the `where` of that write."
+    )
+
+
+def _is_recorded_later(send: Call | Publish, pending: StageWrite) -> bool:
+    """Tell whether `pending` commits after `send`, and no field or other column chooses it."""
+    analysis, step = pending.stage.analysis, pending.step
+    flow = analysis.flow
+    is_atomic = isinstance(send, Publish) and send.outbox and flow.share_transaction(send, step)
+    if send.index > step.index or is_atomic or not flow.can_both_run(send, step):
+        return False
+    branches = (each for each in flow.list_dependencies(step) if isinstance(each, If))
+    conditions = [each.condition for each in branches if not flow.depends_on(send, each)]
+    columns = {cell.column for cell in analysis.collect_cells(conditions)}
+    return not flow.collect_fields(conditions) and columns <= {EXISTENCE, pending.cell.column}
+
+
+def _list_later_statuses(
+    chains: Chains, profile: ServiceProfile, pending: StageWrite
+) -> list[StageWrite]:
+    """Return the writes of other operations that can follow `pending`, and also precede it."""
+    table = pending.step.table
+    type_ = profile.service.tables[table].columns[pending.cell.column]
+    writes = [
+        write
+        for name in list_writers(profile, table)
+        for write in chains.list_writes(name)
+        if can_overlap(write.cell, pending.cell)
+    ]
+    if any(map(_is_attribute_edit, writes)):
+        return []
+    increments = [each for each in writes if each.sign and each.stage.name != pending.stage.name]
+    is_status = type_.kind in ("list", "bool") or isinstance(pending.step, Update)
+    if increments or not (is_status and pending.value):
+        return increments
+    return [
+        write
+        for write in writes
+        if write.stage.name != pending.stage.name and not write.stage.analysis.operation.poll
+        if not write.step.bookkeeping and _collect_statuses(write) - {pending.value}
+        if _collect_admitted_statuses(write, type_, pending) - {write.value} > {pending.value}
+    ]
+
+
+def _is_attribute_edit(write: StageWrite) -> bool:
+    """Tell whether `write` copies a column, or is a request's edit of several columns."""
+    analysis, values = write.stage.analysis, get_assignments(write.step)
+    fields = analysis.flow.collect_fields(values.values())
+    return bool(analysis.collect_cells([values[write.cell.column]])) or (
+        not (write.value or write.sign) and len(fields) > 1 and not analysis.operation.topic
+    )
+
+
+def _collect_statuses(write: StageWrite) -> set[Constant]:
+    """Return the literals that `write` can store, itself or from a field with a list type."""
+    value = write.write.value
+    if isinstance(value, InputField):
+        return set(map(Constant, write.stage.analysis.operation.input.fields[value.name].literals))
+    return set() if value is None else {value}
+
+
+def _collect_admitted_statuses(
+    write: StageWrite, type_: FieldType, pending: StageWrite
+) -> set[Constant | None]:
+    statuses: Sequence[Constant | None] = [*map(Constant, type_.literals)]
+    statuses = statuses or [OTHER_VALUE, pending.value]
+    return {s for s in statuses if admits_status(write.stage, write.step, write.write.cell, s)}
+
+
+def _can_overwrite(send: Call | Publish, pending: StageWrite, reply: StageWrite) -> bool:
+    """Tell whether `reply` can match after `send`, and no later test then stops `pending`."""
+    stage, step, write, _ = pending
+    tests = stage.analysis.collect_guards(step, send.index), stage.analysis.collect_tests(step)
+    tested, compared = (first | second for first, second in zip(*tests, strict=True))
+    is_admitted = write.cell not in tested or any(
+        admits_status(stage, step, write.cell, status)
+        for status in _collect_statuses(reply) - {pending.value}
+    )
+    return (
+        is_admitted
+        and reply.write.columns.isdisjoint(cell.column for cell in compared)
+        and admits_claims(stage, send, write.cell, reply)
+    )
+
+
+def _can_answer(
+    chains: Chains, send: Call | Publish, pending: StageWrite, reply: StageWrite
+) -> bool:
+    """Tell whether `send` leads to `reply`, or leaves the model, from which `reply` comes."""
+    stage, rival = pending.stage, reply.stage.name
+    if is_send(send):
+        followed = frozenset(chains.return_paths.collect_operations(stage.name, rival))
+        stages = chains.list_stages(stage, [send], followed, False) if followed else []
+        if any(each.name == rival and each.is_deferred for each in stages):
+            return True
+    return not reply.sign and _is_webhook(
+        chains, stage, send, pending.cell, reply.stage, reply.step
+    )
+
+
+def _is_webhook(
+    chains: Chains, stage: Stage, send: Step, cell: Cell, rival: Stage, write: Step
+) -> bool:
+    """Tell whether `send` leaves the model, and names the row unless `rival` subscribes outside it.
+
+    A `write` that follows a call of its own operation records that call.
+    """
+    relations, topic = chains.relations, rival.analysis.operation.topic
+    calls = (step for step in rival.analysis.flow.steps[: write.index] if isinstance(step, Call))
+    if any(is_irreversible(relations, rival, call) for call in calls):
+        return False
+    exits: list[tuple[Stage, Step]] = [*iter_external_calls(chains, stage, send)]
+    if exits and topic and Channel(topic, is_topic=True) not in relations.sending_services:
+        return True
+    if isinstance(send, Publish) and send.topic not in relations.subscribing_services:
+        exits.append((stage, send))
+    row_fields = {part.name for part in cell.key if isinstance(part, InputField)}
+    return any(row_fields <= each.collect_origins(get_expressions(step)) for each, step in exits)

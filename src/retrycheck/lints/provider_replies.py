@@ -1,0 +1,173 @@
+"""Tests of a cell that only a provider's webhook changes, after the call that the test admits.
+
+The model does not say which messages answer a call. A subscriber is taken for such a reply if the
+call has sent the key of its row. The publishers of its topic do not matter: one in the model may
+forward the webhook, and does not show that the topic has no other.
+"""
+
+from collections.abc import Container, Iterator
+from typing import NamedTuple
+
+from retrycheck.analysis.cell_accesses import Cell, can_overlap, get_assignments
+from retrycheck.analysis.data_flows import is_marked_as_work
+from retrycheck.analysis.footprints import is_send
+from retrycheck.analysis.preconditions import OTHER_VALUE
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.chains import Chains, Stage, StageWrite
+from retrycheck.lints.effects import is_irreversible
+from retrycheck.lints.handoffs import list_writers
+from retrycheck.lints.status_conflicts import admits_status
+from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.steps import Call, Publish, Step, get_expressions, get_step_target
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+
+class _Charge(NamedTuple):
+    """`step` of the operation of `first` is, or leads to, the `call` of an external in `stage`."""
+
+    first: Stage
+    step: Step
+    stage: Stage
+    call: Call
+
+
+def iter_provider_replies(chains: Chains, name: str) -> Iterator[Hazard]:
+    profile = chains.relations.profiles[get_service_name(name)]
+    footprint = profile.footprints[name]
+    can_call = footprint.externals or footprint.sends
+    tables = footprint.tested_tables - footprint.written_tables if can_call else set()
+    webhooks = {
+        writer
+        for table in tables
+        for writer, _ in profile.table_writers.get(table, ())
+        if profile.service.operations[writer].topic
+    }
+    for charge, cell in _iter_charges(chains, name, tables) if webhooks else ():
+        writes = [
+            write
+            for writer in list_writers(profile, cell.table)
+            for write in chains.list_writes(writer)
+            if can_overlap(write.cell, cell)
+        ]
+        replies = (each for each in writes if each.stage.name in webhooks)
+        reply = next((each for each in replies if _is_reply(charge, cell, each, writes)), None)
+        if reply and (rival := _find_rival(chains, profile, charge, cell)):
+            reason = (
+                f"It tests {cell.table.partition('.')[2]} before its call of {charge.call.target}, "
+                f"and only {reply.stage.name} changes that row, in an attempt of its own. If its "
+                f"message belongs to the call, another input of {rival} passes the same test until "
+                "then. Claim the row with a conditional write before the call, or give the call "
+                "the row's key. If the message is unrelated, `accept` this finding."
+            )
+            yield Hazard(name, "repeats_test", get_step_target(charge.step), reason)
+
+
+def _iter_charges(
+    chains: Chains, name: str, tables: Container[str]
+) -> Iterator[tuple[_Charge, Cell]]:
+    """Yield each call that names the row of a cell of `tables`, after a test and no claim of it."""
+    first = chains.get_first_stage(name)
+    for step in filter(is_marked_as_work, first.analysis.flow.steps):
+        tests = first.preconditions.get_tests(step) if isinstance(step, Call | Publish) else ()
+        for cell in sorted(tests, key=repr):
+            fields = _collect_key_fields(cell)
+            if (
+                cell.table.partition(".")[2] in tables
+                and fields
+                and not any(set(each.key) <= set(cell.key) for each in first.collect_claims(step))
+            ):
+                for stage, call in iter_external_calls(chains, first, step):
+                    if fields <= stage.collect_origins(get_expressions(call)):
+                        yield _Charge(first, step, stage, call), cell
+
+
+def iter_external_calls(chains: Chains, first: Stage, step: Step) -> Iterator[tuple[Stage, Call]]:
+    """Yield `step`, or the calls of its receivers that depend on no row under a shared key."""
+    candidates = [(first, step)]
+    if is_send(step):
+        callees = list_transitive_callees(chains.relations, first.name)
+        stages = chains.list_stages(first, [step], frozenset(callees), True)
+        candidates = [(s, e) for s in stages for e in s.analysis.flow.steps if isinstance(e, Call)]
+    identity = set(first.analysis.operation.input.identity)
+    for stage, call in candidates:
+        if (
+            isinstance(call, Call)
+            and is_irreversible(chains.relations, stage, call)
+            and (
+                stage is first
+                or (
+                    stage.can_run(call)
+                    and all(identity <= _collect_key_fields(c) for c in stage.collect_tests(call))
+                )
+            )
+        ):
+            yield stage, call
+
+
+def _collect_key_fields(cell: Cell) -> set[str]:
+    return {part.name for part in cell.key if isinstance(part, InputField)}
+
+
+def _find_rival(chains: Chains, profile: ServiceProfile, charge: _Charge, cell: Cell) -> str | None:
+    """Return an operation whose input can make an equal call for the row, under another key."""
+    first, _, stage, call = charge
+    fields, identity = _collect_key_fields(cell), first.analysis.operation.input.identity
+    distinguishing = stage.collect_origins(call.key) if call.key else identity
+    if not fields.issuperset(distinguishing) and not fields.issuperset(identity):
+        return first.name
+    table = cell.table.partition(".")[2]
+    for name, footprint in profile.footprints.items():
+        if name != first.name and table in footprint.tested_tables - footprint.written_tables:
+            for other, tested in _iter_charges(chains, name, [table]):
+                if (
+                    cell.column
+                    and can_overlap(tested, cell)
+                    and _is_second_charge(chains, charge, cell, other, tested)
+                ):
+                    return name
+    return None
+
+
+def _is_second_charge(
+    chains: Chains, charge: _Charge, cell: Cell, other: _Charge, tested: Cell
+) -> bool:
+    """Tell whether both calls follow one status, and differ in their key or external alone."""
+    externals = chains.relations.externals
+
+    def describe_call(each: _Charge, row: Cell) -> tuple[object, ...]:
+        terms = {name: each.stage.resolve_term(v).value for name, v in each.call.values.items()}
+        literals = {name: v if isinstance(v, Constant) else None for name, v in terms.items()}
+        key = (each.stage.resolve_term(part).value for part in each.call.key)
+        parts = [row.key.index(part) if part in row.key else part for part in key]
+        return (literals, externals[each.call.target].outcomes), (each.call.target, parts)
+
+    (label, key), (other_label, other_key) = (
+        describe_call(charge, cell),
+        describe_call(other, tested),
+    )
+    statuses = charge.first.get_condition(charge.step).iter_literals(cell)
+    return (
+        label == other_label
+        and (key != other_key or externals[charge.call.target].idempotency == "none")
+        and any(
+            admits_status(charge.first, charge.step, cell, status)
+            and admits_status(other.first, other.step, tested, status)
+            for status in (*statuses, OTHER_VALUE)
+        )
+    )
+
+
+def _is_reply(charge: _Charge, cell: Cell, write: StageWrite, writes: list[StageWrite]) -> bool:
+    """Tell whether `write` adds a value of `call`, or ends the tested state for good."""
+    first, step, _, call = charge
+    if write.is_increment and cell.column:
+        value = get_assignments(write.step)[cell.column]
+        fields = write.stage.analysis.flow.collect_fields([value])
+        is_sibling = write.stage.analysis.operation.topic == first.analysis.operation.topic
+        return (is_sibling and not write.has_test(write.cell)) or not fields.isdisjoint(call.values)
+    condition = first.get_condition(step)
+    return write.value is not None and all(
+        each.value is not None and condition.can_fail_after(cell, each.value) for each in writes
+    )

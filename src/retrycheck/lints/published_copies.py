@@ -1,0 +1,373 @@
+"""Copies that a subscriber stores from messages, although those can arrive in another order.
+
+See "Copies that diverge" in docs/dependencies.md.
+"""
+
+from collections.abc import Iterator
+from itertools import permutations, product
+from typing import NamedTuple
+
+from retrycheck.analysis.cell_accesses import Cell, Key, can_overlap, can_share_row
+from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.reachability import collect_reached_steps, decide_condition
+from retrycheck.lints.chains import Chains, Stage, StageWrite
+from retrycheck.lints.delivery_order import check_delivery_order
+from retrycheck.lints.effects import admits_claims
+from retrycheck.lints.exclusions import CriticalSection, check_section
+from retrycheck.lints.handoffs import list_writers
+from retrycheck.lints.overtaken_messages import check_early_inputs
+from retrycheck.lints.projections import iter_sent_cells
+from retrycheck.lints.relays import list_relayed_topics
+from retrycheck.lints.version_guards import list_guards
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    Constant,
+    Expression,
+    InputField,
+    RowColumn,
+)
+from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Write, get_step_target
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+
+class _Source(NamedTuple):
+    """`publish` sends the value that `write`, of the same `stage`, stores in `cell`.
+
+    `relays` has each subscriber that forwards it without testing a column, with the row's key.
+    """
+
+    stage: Stage
+    publish: Publish
+    write: Write
+    cell: Cell
+    relays: tuple[tuple[Operation, Key], ...] = ()
+
+
+def iter_reordered_copies(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find a subscriber that stores a cell of a publisher, whichever value its copy holds."""
+    footprint, operation = profile.footprints[name], profile.service.operations[name]
+    if not operation.topic or "ordering" in operation.requirements:
+        return
+    if not (footprint.written_tables or footprint.callees):
+        return
+    for target, copy in _iter_copies(chains, name):
+        value = copy.write.value and copy.stage.resolve_term(copy.write.value).value
+        sources: Iterator[_Source] = iter(())
+        if isinstance(value, InputField):
+            sources = _iter_sources(chains, operation.topic, copy.cell.key, value.name, set())
+        elif value and copy.stage.name == name:
+            yield from _iter_reordered_literals(chains, profile, copy)
+        for source in sources:
+            hazard = Hazard(name, "repeats_test", target, _describe_copy(copy, source))
+            if copy.stage.is_deferred:  # No fact orders the rows of a poller.
+                yield hazard
+            for subscriber, key in ((operation, copy.cell.key), *source.relays):
+                yield check_delivery_order(chains.relations, subscriber, key, hazard)
+    yield from _iter_counted_deltas(chains, profile, name, operation.topic)
+    yield from _iter_relay_versions(chains, chains.get_first_stage(name), operation.topic)
+
+
+def _iter_counted_deltas(
+    chains: Chains, profile: ServiceProfile, name: str, topic: str
+) -> Iterator[Hazard]:
+    """Find a stored total of a source, whose increments also arrive on another topic."""
+    for copy in chains.list_writes(name):
+        value = copy.write.value
+        if not isinstance(value, InputField) or copy.step.bookkeeping or None in copy.cell.key:
+            continue
+        for peer in list_writers(profile, copy.cell.table):
+            other_topic = profile.service.operations[peer].topic or topic
+            if other_topic != topic and any(
+                delta.write.kind == "increment"
+                and can_overlap(delta.cell, copy.cell)
+                and not any(c.column and c.table == copy.cell.table for c in delta.write.tested)
+                and _has_common_source(chains, topic, value.name, other_topic)
+                for delta in chains.list_writes(peer)
+            ):
+                reason = (
+                    f"It stores a total in {copy.cell.table}.{copy.cell.column}, and {peer} can "
+                    "then add a change which that total includes. Send the total with a version on "
+                    "both topics, and ignore an older one."
+                )
+                yield Hazard(name, "repeats_test", copy.step.table, reason)
+
+
+def _has_common_source(chains: Chains, topic: str, field: str, delta_topic: str) -> bool:
+    """Tell whether `field` of `topic` has a column that a publisher of `delta_topic` increments."""
+    channels = [Channel(each, is_topic=True) for each in (topic, delta_topic)]
+    services, others = (chains.relations.sending_services.get(each, ()) for each in channels)
+    for profile in (chains.relations.profiles[s] for s in sorted(services) if s in others):
+        writes = (w for name in profile.senders[channels[1]] for w in chains.list_writes(name))
+        totals = [write.cell for write in writes if write.sign]
+        for name in profile.senders[channels[0]] if totals else ():
+            analysis = chains.get_first_stage(name).analysis
+            for publish in profile.footprints[name].sends[channels[0]]:
+                cells = iter_sent_cells(analysis, publish, publish.values[field])
+                if any(can_overlap(cell, total) for _, cell in cells for total in totals):
+                    return True
+    return False
+
+
+def _iter_relay_versions(chains: Chains, relay: Stage, topic: str) -> Iterator[Hazard]:
+    """Find a subscriber of `topic` that forwards a value with a version which counts arrivals."""
+    analysis = relay.analysis
+    counters = (w for w in chains.list_writes(relay.name) if w.write.kind == "increment")
+    publishes = (s for s in analysis.flow.steps if isinstance(s, Publish) and not s.bookkeeping)
+    for counter, publish in product(counters, publishes):
+        if None in counter.cell.key or _has_column_guard(relay, publish):
+            continue
+        for (version, sent), (field, expression) in permutations(publish.values.items(), 2):
+            value, key = analysis.flow.resolve_value(expression), counter.cell.key
+            forward = _Source(relay, publish, counter.step, counter.cell)
+            if (
+                isinstance(value, InputField)
+                and counter.cell in analysis.collect_cells([sent])
+                and _orders_copy(chains, forward, field, version)
+            ):
+                for source in _iter_sources(chains, topic, key, value.name, set()):
+                    reason = (
+                        f"It numbers the messages of {source.stage.name} in the order of arrival, "
+                        f"so an older {field} can get a greater {version}. Forward a version of "
+                        f"the row of {source.cell.table}."
+                    )
+                    hazard = Hazard(relay.name, "repeats_test", publish.topic, reason)
+                    yield check_delivery_order(chains.relations, analysis.operation, key, hazard)
+
+
+def _has_column_guard(stage: Stage, step: Step) -> bool:
+    return any(cell.column for cell in stage.analysis.collect_guards(step)[0])
+
+
+def _describe_copy(copy: StageWrite, source: _Source) -> str:
+    return (
+        f"It overwrites {copy.cell.table}.{copy.cell.column} with what "
+        f"{source.stage.name} has stored in {source.cell.table}, so an older value "
+        "stays if its message arrives last. Send a version of that row, and let the "
+        "write ignore an older one."
+    )
+
+
+def _iter_copies(chains: Chains, name: str) -> Iterator[tuple[str, StageWrite]]:
+    """Yield the copies that `name`, a direct callee or a job stores, with their targets."""
+    yield from ((w.step.table, w) for w in chains.list_writes(name) if _is_copy(chains, name, w))
+    first = chains.get_first_stage(name)
+    operations = chains.relations.profiles[get_service_name(name)].pollers.values()
+    polled_tables = {each.poll.table for each in operations if each.poll}
+    for step in first.analysis.flow.steps:
+        is_call = isinstance(step, Call) and step.calls_operation and not step.bookkeeping
+        is_job = isinstance(step, Insert) and step.table in polled_tables
+        if (is_call or is_job) and not _has_column_guard(first, step):
+            for stage in chains.list_stages(first, [step], frozenset(), True):
+                writes = () if stage.is_optional else stage.iter_writes()
+                yield from ((get_step_target(step), w) for w in writes if _is_copy(chains, name, w))
+
+
+def _is_copy(chains: Chains, name: str, write: StageWrite) -> bool:
+    """Tell whether inputs of `name` overwrite each other's value in a read model by `write`."""
+    identity = chains.get_first_stage(name).analysis.operation.input.identity
+    owner = chains.relations.profiles[get_service_name(write.stage.name)]
+    return (
+        write.write.value is not None
+        and not write.step.bookkeeping
+        and None not in write.cell.key
+        and (write.value is not None or can_share_row(identity, write.cell, write.cell))
+        and all(
+            each == write.stage.name or owner.footprints[each].input_channel.is_topic
+            for each in list_writers(owner, write.step.table)
+        )
+        and _admits_older_value(write)
+    )
+
+
+def _admits_older_value(copy: StageWrite) -> bool:
+    """Tell whether `copy` tests no column, or only that columns differ from its input."""
+    poll = copy.stage.analysis.operation.poll
+    job_table = poll and copy.stage.qualify_table(poll.table)
+    tested = {cell for cell in copy.write.tested if cell.column and cell.table != job_table}
+    if not tested or not tested <= copy.write.compared:
+        return not tested
+    flow, step = copy.stage.analysis.flow, copy.step
+    known: dict[Expression, bool] = {}
+    for node in flow.iter_nodes(list_guards(flow, step)):
+        if isinstance(node, Binary):
+            types = {type(flow.resolve_binding(each)) for each in (node.left, node.right)}
+            if not types.isdisjoint((RowColumn, BindingMember)):
+                if node.operator not in ("==", "!=") or InputField not in types:
+                    return False
+                known[node] = node.operator == "!="
+    writes = (each for each in (step, *flow.list_dependencies(step)) if isinstance(each, Write))
+    return step.index in collect_reached_steps(flow, known) and all(
+        decide_condition(flow, each.where or Constant(True), known) for each in writes
+    )
+
+
+def _list_publishes(chains: Chains, topic: str, key: Key) -> list[tuple[Stage, Publish, Key]]:
+    """Return each publish to `topic`, with the fields of `key` in terms of its own input."""
+    feeders = chains.relations.feeders.get(Channel(topic, is_topic=True), ())
+    fields = [part.name for part in key if isinstance(part, InputField)]
+    return [
+        (stage, step, tuple(stage.analysis.flow.resolve_value(step.values[f]) for f in fields))
+        for stage in (chains.get_first_stage(each.operation) for each in feeders)
+        for step in stage.analysis.flow.steps
+        if isinstance(step, Publish) and step.topic == topic
+    ]
+
+
+def _iter_sources(
+    chains: Chains, topic: str, key: Key, field: str, visited_topics: set[str]
+) -> Iterator[_Source]:
+    """Yield the cells that `field` of `topic` holds, also through subscribers that forward it."""
+    visited_topics = visited_topics | {topic}
+    publishes = _list_publishes(chains, topic, key)
+    for stage, publish, source_key in publishes:
+        sources = list(_iter_stored_cells(chains, stage, publish, field))
+        for source in sources:
+            if {*source.cell.key} == {*source_key} and (
+                len(publishes) > 1 or _can_repeat(chains, source)
+            ):
+                yield source
+        upstream = stage.analysis.operation.topic
+        value = stage.analysis.flow.resolve_value(publish.values[field])
+        if (
+            upstream
+            and upstream not in visited_topics
+            and not sources
+            and isinstance(value, InputField)
+            and None not in source_key
+        ):
+            relay = (stage.analysis.operation, source_key)
+            relays = () if _has_column_guard(stage, publish) else (relay,)
+            for source in _iter_sources(chains, upstream, source_key, value.name, visited_topics):
+                yield source._replace(relays=(*source.relays, *relays))
+
+
+def _iter_reordered_literals(
+    chains: Chains, profile: ServiceProfile, copy: StageWrite
+) -> Iterator[Hazard]:
+    """Find two topics that each set a literal in `copy`, while its source alternates."""
+    name, operation = copy.stage.name, copy.stage.analysis.operation
+    rivals = (
+        write
+        for each in list_writers(profile, copy.step.table)
+        if profile.service.operations[each].topic != operation.topic
+        for write in chains.list_writes(each)
+        if can_overlap(write.cell, copy.cell) and write.value not in (None, copy.value)
+        if _is_copy(chains, each, write)
+    )
+    for rival in rivals:
+        for first, second in product(*(_iter_literal_sources(chains, w) for w in (copy, rival))):
+            if can_overlap(first[0].cell, second[0].cell) and first[1] != second[1]:
+                orders = [
+                    source.stage.get_condition(source.write).admits_value(source.cell, value)
+                    for (source, _), (_, value) in ((first, second), (second, first))
+                ]
+                reason = _describe_copy(copy, first[0])
+                hazard = Hazard(name, "repeats_test", copy.step.table, reason)
+                if all(orders):
+                    yield hazard
+                elif any(orders):
+                    later = name if orders[0] else rival.stage.name
+                    yield check_early_inputs(chains.relations, later, hazard)
+
+
+def _iter_literal_sources(chains: Chains, copy: StageWrite) -> Iterator[tuple[_Source, Constant]]:
+    """Yield each write of a publisher that stores a literal under the key of `copy`."""
+    relations, topic = chains.relations, copy.stage.analysis.operation.topic or ""
+    fields = {part.name for part in copy.cell.key if isinstance(part, InputField)}
+    publishes = (
+        publish
+        for each in list_relayed_topics(relations, topic, is_downstream=False)
+        if each == topic or relations.topics[each].fields.keys() >= fields
+        for publish in _list_publishes(chains, each, copy.cell.key)
+    )
+    for stage, publish, key in publishes:
+        for write in chains.list_writes(stage.name):
+            if (
+                write.cell.column
+                and write.value
+                and {*write.cell.key} == {*key}
+                and stage.analysis.flow.can_both_run(write.step, publish)
+            ):
+                yield _Source(stage, publish, write.step, write.cell), write.value
+
+
+def _can_repeat(chains: Chains, source: _Source) -> bool:
+    """Tell whether a second input of the operation can write the cell of `source` again."""
+    stage, publish, _, cell, _ = source
+    writes = (each for each in chains.list_writes(stage.name) if each.cell == cell)
+    operation = stage.analysis.operation
+    return bool(operation.poll) or (
+        can_share_row(operation.input.identity, cell, cell)
+        and any(admits_claims(stage, publish, cell, write) for write in writes)
+    )
+
+
+def _iter_stored_cells(
+    chains: Chains, stage: Stage, publish: Publish, field: str
+) -> Iterator[_Source]:
+    cells = {cell for _, cell in iter_sent_cells(stage.analysis, publish, publish.values[field])}
+    for _, step, _, cell in chains.list_writes(stage.name):
+        if cell in cells and cell.column and stage.analysis.flow.can_both_run(step, publish):
+            yield _Source(stage, publish, step, cell)
+
+
+def iter_unraised_versions(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find a published value whose write does not raise the version by which a copy orders it."""
+    footprint = profile.footprints[name]
+    for publish in footprint.steps if footprint.written_tables & footprint.tested_tables else ():
+        if not isinstance(publish, Publish) or publish.bookkeeping:
+            continue
+        stage = chains.get_first_stage(name)
+        analysis = stage.analysis
+        for version, value in publish.values.items():
+            uses = analysis.flow.collect_uses([value])
+            if len(uses) != 1 or not isinstance(read := analysis.flow.steps[min(uses)[0]], Read):
+                continue
+            counter = analysis.create_cell(read, min(uses).member)
+            raises = [w for w in chains.list_writes(name) if w.cell == counter]
+            for field in publish.values:
+                for source in _iter_stored_cells(chains, stage, publish, field):
+                    if not any(
+                        _commits_with(source, each.step) for each in raises
+                    ) and _orders_copy(chains, source, field, version):
+                        yield _create_version_hazard(chains, source, counter, raises)
+
+
+def _commits_with(source: _Source, step: Step) -> bool:
+    flow = source.stage.analysis.flow
+    return step is source.write or (
+        flow.share_transaction(step, source.write) and flow.can_both_run(step, source.write)
+    )
+
+
+def _orders_copy(chains: Chains, source: _Source, field: str, version: str) -> bool:
+    """Tell whether a subscriber stores both fields, and only after a test of the stored version."""
+    for stage in chains.list_stages(source.stage, [source.publish], frozenset(), True):
+        writes = [each.write for each in stage.iter_writes()]
+        versions = {write.cell for write in writes if write.value == InputField(version)}
+        if any(w.value == InputField(field) and versions & (w.tested - w.compared) for w in writes):
+            return True
+    return False
+
+
+def _create_version_hazard(
+    chains: Chains, source: _Source, counter: Cell, raises: list[StageWrite]
+) -> Hazard:
+    stage, publish, write, cell, _ = source
+    reason = (
+        f"It changes {cell.table}.{cell.column} without raising {counter.table}.{counter.column} "
+        "in that transaction, so a subscriber that compares that version can keep another value. "
+        "Raise the version in the statement that changes the value."
+    )
+    for each in raises:
+        if stage.analysis.flow.can_both_run(each.step, write):
+            section = CriticalSection(stage.analysis, each.step, counter, write)
+            changes = [each.write]
+            return check_section(
+                chains.relations, section, stage.name, changes, reason, publish.topic
+            )
+    return Hazard(stage.name, "repeats_test", publish.topic, reason)

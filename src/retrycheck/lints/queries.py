@@ -1,0 +1,58 @@
+"""Keeps the hazards of each analysis of each operation, with the subjects that it has read."""
+
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+
+from retrycheck.lints.collection import ANALYSES, create_fault_hazard
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import DerivedRelations, Subject, create_view, intern_subjects
+from retrycheck.slices.values import Hazard
+
+
+class Query(NamedTuple):
+    """The result of one of `ANALYSES` for one operation, valid while `reads` are unchanged."""
+
+    hazards: tuple[Hazard, ...]
+    reads: tuple[Subject, ...]
+    has_fault: bool
+
+
+# For each operation of a service, a query for each of `ANALYSES`.
+ServiceQueries = dict[str, tuple[Query, ...]]
+
+
+def update_queries(
+    derived: DerivedRelations,
+    profile: ServiceProfile,
+    old: Mapping[str, tuple[Query, ...]],
+    changes: set[Subject],
+) -> ServiceQueries:
+    """`changes` holds the subjects that differ between the models of `derived` and of `old`."""
+    return {
+        name: tuple(
+            old[name][index]
+            if name in old and changes.isdisjoint(old[name][index].reads)
+            else _run_query(derived, profile.service.name, name, index)
+            for index in range(len(ANALYSES))
+        )
+        for name in profile.footprints
+    }
+
+
+def iter_query_hazards(queries: ServiceQueries) -> Iterator[Hazard]:
+    for operation_queries in queries.values():
+        for query in operation_queries:
+            yield from query.hazards
+            if query.has_fault:
+                break
+
+
+def _run_query(derived: DerivedRelations, service: str, name: str, index: int) -> Query:
+    reads: set[Subject] = {("exists", name)}
+    view, hazards = create_view(derived, reads), list[Hazard]()
+    try:
+        for hazard in ANALYSES[index](view, view.profiles[service], name):
+            hazards.append(hazard)
+    except Exception as error:  # A defect must cost only the proofs of this operation.
+        return Query((*hazards, create_fault_hazard(name, error)), intern_subjects(reads), True)
+    return Query(tuple(hazards), intern_subjects(reads), False)

@@ -1,0 +1,559 @@
+"""Races that no search sees, such as a read through a call: see docs/dependencies.md.
+
+It applies the definition of a stale read to the steps, since no slice holds two services, and a
+search follows only what a `read` has seen.
+"""
+
+import functools
+import itertools
+from collections.abc import Callable, Iterator, Sequence
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from retrycheck.analysis.cell_accesses import (
+    AccessAnalysis,
+    Accesses,
+    Cell,
+    CellWrite,
+    can_share_row,
+    collect_sources,
+    get_assignments,
+    order_write,
+)
+from retrycheck.analysis.data_flows import EXISTENCE, DataFlow, is_marked_as_work
+from retrycheck.analysis.footprints import Channel, Footprint
+from retrycheck.analysis.locks import describe_lock
+from retrycheck.analysis.preconditions import Preconditions
+from retrycheck.lints.aliased_rows import iter_aliased_rows
+from retrycheck.lints.analyses import get_preconditions
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.chains import Chains
+from retrycheck.lints.consumed_values import iter_drawn_numbers, iter_late_resets
+from retrycheck.lints.crossed_copies import iter_crossed_copies
+from retrycheck.lints.crossed_settings import iter_crossed_settings
+from retrycheck.lints.deferred_writes import iter_deferred_writes
+from retrycheck.lints.early_invalidations import iter_early_invalidations
+from retrycheck.lints.exclusions import CriticalSection, check_section
+from retrycheck.lints.handoffs import list_writers
+from retrycheck.lints.ignored_misses import iter_ignored_misses
+from retrycheck.lints.late_closures import iter_late_closures
+from retrycheck.lints.late_transitions import LateTransitions
+from retrycheck.lints.outdated_replies import iter_late_releases, iter_outdated_replies
+from retrycheck.lints.pending_statuses import iter_delegated_statuses, iter_pending_statuses
+from retrycheck.lints.projections import (
+    Projection,
+    can_project,
+    iter_projections,
+    iter_sent_projections,
+)
+from retrycheck.lints.provider_replies import iter_provider_replies
+from retrycheck.lints.published_copies import iter_reordered_copies, iter_unraised_versions
+from retrycheck.lints.remote_erasures import iter_erased_cells, iter_erased_results
+from retrycheck.lints.reversed_amounts import iter_reversed_amounts
+from retrycheck.lints.separated_draws import iter_separated_draws
+from retrycheck.lints.shared_arguments import iter_shared_arguments
+from retrycheck.lints.shared_flags import iter_shared_flags
+from retrycheck.lints.skews import iter_missed_inserts, iter_read_skews
+from retrycheck.lints.split_handlers import iter_split_handlers
+from retrycheck.lints.stored_values import can_store_read, iter_stored_values
+from retrycheck.lints.unclaimed_calls import iter_unclaimed_calls
+from retrycheck.lints.unjudged_reads import ReadBack, iter_read_backs, iter_unjudged_reads
+from retrycheck.lints.unrecorded_work import iter_unrecorded_work
+from retrycheck.lints.version_checks import find_version_check
+from retrycheck.model.expressions import Expression, InputField
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Fail,
+    If,
+    Insert,
+    Publish,
+    Step,
+    Update,
+    Write,
+    get_expressions,
+    get_step_target,
+)
+from retrycheck.relations.index import Relations
+from retrycheck.relations.missed_writes import (
+    can_end_match,
+    can_end_miss,
+    iter_hidden_writes,
+    iter_match_work,
+    iter_miss_work,
+    iter_replacements,
+)
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+_ANALYSES = (
+    iter_read_skews,
+    iter_missed_inserts,
+    iter_ignored_misses,
+    iter_outdated_replies,
+    iter_shared_arguments,
+    iter_reordered_copies,
+    iter_unraised_versions,
+    iter_crossed_copies,
+    iter_unclaimed_calls,
+    iter_shared_flags,
+    iter_pending_statuses,
+    iter_delegated_statuses,
+    iter_crossed_settings,
+    iter_reversed_amounts,
+    iter_drawn_numbers,
+    iter_separated_draws,
+    iter_late_closures,
+    iter_late_resets,
+    iter_split_handlers,
+    iter_late_releases,
+    iter_unrecorded_work,
+)
+
+
+class _DependentWrite(NamedTuple):
+    """`work` makes `write`, and depends on `cell` as `reader` returned or stored it.
+
+    With `is_sent`, the cell's value is among those of `work`, and not only in a condition. If
+    `reader` is a write and the value is not sent, `work` depends on its miss, or with
+    `needs_match` on its match. With `is_hidden`, it only is not committed at that miss.
+    """
+
+    reader: Step
+    cell: Cell
+    is_sent: bool
+    work: Write | Call | Publish
+    write: CellWrite
+    fails_on_miss: bool
+    needs_match: bool = False
+    is_hidden: bool = False
+
+    @property
+    def miss(self) -> Update | Delete | None:
+        needs_miss = not (self.is_sent or self.needs_match)
+        return self.reader if isinstance(self.reader, Update | Delete) and needs_miss else None
+
+    @property
+    def is_fallback(self) -> bool:
+        """Whether `work` inserts the row that `reader` has missed."""
+        is_insert = isinstance(self.work, Insert) and not self.is_hidden
+        return is_insert and self.miss is not None and self.cell.table == self.write.cell.table
+
+    @property
+    def match(self) -> Write | None:
+        return self.reader if isinstance(self.reader, Write) and self.needs_match else None
+
+
+class RemoteReads:
+    def __init__(self, relations: Relations) -> None:
+        self._relations = relations
+        self._accesses: dict[str, Accesses] = {}
+        self._chains = Chains(relations, self._get_preconditions)
+        self._late_transitions = LateTransitions(self._chains)
+
+    def iter_hazards(self, operation: str) -> Iterator[Hazard]:
+        callees = list_transitive_callees(self._relations, operation)[:-1]
+        service = get_service_name(operation)
+        profile = self._relations.profiles[service]
+        profiles, externals = self._relations.profiles, self._relations.externals
+        if profile.footprints[operation].callee_values:
+            analysis = self._get_preconditions(operation).analysis
+            yield from iter_erased_results(profiles, externals, analysis)
+        misses = list(iter_miss_work(profile, operation))
+        has_remote_read = any(
+            get_service_name(name) == service or self._can_report(name) for name in callees
+        )
+        reporters = list(filter(self._can_report, callees))
+        yield from iter_deferred_writes(self._chains, operation, reporters)
+        yield from iter_provider_replies(self._chains, operation)
+        yield from iter_aliased_rows(self._chains, profile, operation)
+        yield from iter_early_invalidations(self._chains, profile, operation)
+        for delete, insert in iter_replacements(profile, operation):
+            yield from self._check_replacement(operation, delete, insert)
+        yield from self._late_transitions.iter_hazards(profile, operation)
+        for iter_races in _ANALYSES:
+            yield from iter_races(self._chains, profile, operation)
+        for reader, cell, work, write in iter_unjudged_reads(self._chains, profile, operation):
+            dependent = _DependentWrite(reader, cell, True, work, write, False)
+            analysis = self._get_preconditions(operation).analysis
+            for rival in self._list_rivals(cell):
+                yield from self._check_rival(analysis, dependent, rival)
+        for read_back in iter_read_backs(self._chains, profile, operation):
+            yield self._check_read_back(read_back)
+        can_copy = _can_store_copy(profile.footprints[operation])
+        matches = list(iter_match_work(profile, operation))
+        can_store = can_store_read(profile.footprints[operation])
+        hidden_writes = list(iter_hidden_writes(profile, operation))
+        has_projection = can_project(profile.footprints[operation])
+        if not any(
+            (misses, matches, hidden_writes, has_remote_read, can_copy, can_store, has_projection)
+        ):
+            return
+        analysis = self._get_preconditions(operation).analysis
+        if has_remote_read:
+            yield from iter_erased_cells(externals, analysis)
+        if can_store:
+            yield from iter_stored_values(self._relations.profiles, analysis)
+        for projection in (
+            *(iter_projections(analysis, externals) if has_projection else ()),
+            *(iter_sent_projections(self._chains, operation) if has_projection else ()),
+        ):
+            yield from self._check_projection(analysis, projection)
+        for dependent in (
+            *(_iter_dependent_writes(analysis, self._can_fail) if has_remote_read else ()),
+            *(_iter_copies(analysis) if can_copy else ()),
+            *_iter_misses(analysis, misses),
+            *(each._replace(is_hidden=True) for each in _iter_misses(analysis, hidden_writes)),
+            *_iter_matches(analysis, matches),
+        ):
+            for rival in self._list_rivals(dependent.cell):
+                yield from self._check_rival(analysis, dependent, rival)
+
+    def _can_report(self, operation: str) -> bool:
+        profile = self._relations.profiles[get_service_name(operation)]
+        return profile.can_report_cells(operation)
+
+    def _can_fail(self, operation: str) -> bool:
+        steps = self._relations.profiles[get_service_name(operation)].footprints[operation].steps
+        return any(isinstance(step, Fail) for step in steps)
+
+    def _get_preconditions(self, operation: str) -> Preconditions:
+        for name in list_transitive_callees(self._relations, operation)[:-1]:
+            self._get_accesses(name)
+        profile = self._relations.profiles[get_service_name(operation)]
+        return get_preconditions(profile, operation, self._accesses)
+
+    def _get_accesses(self, operation: str) -> Accesses:
+        if operation not in self._accesses:
+            for name in list_transitive_callees(self._relations, operation):
+                if name not in self._accesses:
+                    profile = self._relations.profiles[get_service_name(name)]
+                    analysis = get_preconditions(profile, name, self._accesses).analysis
+                    self._accesses[name] = analysis.accesses
+        return self._accesses[operation]
+
+    def _list_rivals(self, cell: Cell) -> list[str]:
+        """Return the operations without callers that can lead to a write of the table of `cell`."""
+        service, _, table = cell.table.partition(".")
+        writers = self._relations.profiles[service].table_writers.get(table, ())
+        queue, roots = sorted({name for name, _ in writers}), []
+        for name in queue:
+            channel = Channel(name, is_topic=False)
+            callers = [
+                caller
+                for other in sorted(self._relations.sending_services.get(channel, ()))
+                for caller in self._relations.profiles[other].senders[channel]
+            ]
+            queue += [caller for caller in callers if caller not in queue]
+            if set(callers) <= set(list_transitive_callees(self._relations, name)):
+                roots.append(name)
+        return roots
+
+    def _check_rival(
+        self, analysis: AccessAnalysis, dependent: _DependentWrite, rival: str
+    ) -> Iterator[Hazard]:
+        operation, cell, write = analysis.operation, dependent.cell, dependent.write
+        identity = operation.input.identity if rival == operation.name else None
+        can_overlap = functools.partial(can_share_row, identity)
+        accesses = self._get_accesses(rival)
+        changes = [
+            other
+            for other in accesses.writes
+            if other.cell.column == cell.column
+            and can_overlap(other.cell, cell)
+            and (dependent.miss is None or can_end_miss(dependent.miss, other))
+            and (dependent.match is None or can_end_match(dependent.match, other))
+            and not _is_change_noticed(analysis.flow, dependent, other)
+        ]
+        has_conflict = any(
+            can_overlap(write.cell, other) and write.cell.column == other.column
+            for other in accesses.relied
+        ) or any(
+            can_overlap(write.cell, other.cell) and _are_conflicting(write, other)
+            for other in (() if dependent.is_hidden else accesses.writes)
+        )
+        if not changes or not has_conflict:
+            return
+        hazard = self._create_hazard(analysis, dependent, rival, changes)
+        if not hazard.reason:
+            yield hazard
+            return
+        subject = f"{cell.table}.{cell.column}" if cell.column else f"the rows of {cell.table}"
+        source = f" through {dependent.reader.target}" if isinstance(dependent.reader, Call) else ""
+        is_written = any(each.cell == cell for each in analysis.iter_writes(dependent.reader))
+        verb = "writes" if is_written and dependent.is_sent else "reads"
+        remedy = (
+            "A write that misses locks nothing: make both one insert with `on_conflict: update`."
+            if dependent.is_fallback
+            else "A write that misses locks nothing: read the row with `for_update` first, in one "
+            "transaction with both writes."
+            if dependent.miss and not dependent.is_hidden
+            else "Each can miss the other's write, so that neither does the work. Commit that "
+            "write before the test, or lock one common row first."
+            if dependent.miss
+            else "Its row lock ends at the commit: put both writes in one transaction, or test it "
+            "again in the `where` of the second."
+            if dependent.match
+            else "Write both in one transaction, or let that write ignore an older version."
+            if isinstance(dependent.reader, Write) and isinstance(dependent.work, Write)
+            else "Test it again in the `where` of that write, as a compare-and-set if the value is "
+            "sent, and do all other work only if it matched."
+            if write.cell.table == cell.table
+            else "Send a version with it, and let that write ignore an older one."
+            if dependent.is_sent and write.kind == "set"
+            else "Replace the read by a call that tests and reserves in one statement."
+        )
+        relation = "commits" if dependent.is_hidden else "that depends on it"
+        reason = (
+            f"It {verb} {subject}{source}, and another input of {rival} can change that before the "
+            f"write to {write.cell.table} {relation}. {remedy}"
+        )
+        yield replace(hazard, reason=reason)
+
+    def _check_projection(
+        self, analysis: AccessAnalysis, projection: Projection
+    ) -> Iterator[Hazard]:
+        """An input that changes the source and also writes the copy is seen by the other checks."""
+        operation, (reader, cell, work, write) = analysis.operation, projection
+        dependent = _DependentWrite(reader, cell, True, work, write, False)
+        check = find_version_check(self._chains, analysis, reader, cell.column, work)
+        if check and isinstance(work, Write) and analysis.flow.share_transaction(check, work):
+            return
+
+        def list_writes(name: str, written: Cell) -> list[CellWrite]:
+            identity = operation.input.identity if name == operation.name else None
+            return [
+                each
+                for each in self._get_accesses(name).writes
+                if each.cell.column == written.column
+                and can_share_row(identity, each.cell, written)
+            ]
+
+        if cell.table in self._relations.externals:
+            changer: str | None = cell.table
+            remedy = (
+                "Hold a `session` lock on that key from the call to the write, or test a version. "
+                "If the answer never changes, mark the call `bookkeeping`."
+            )
+        else:
+            others = (name for name in self._list_rivals(cell) if name != operation.name)
+            rivals = (name for name in others if list_writes(name, cell))
+            changer = next((name for name in rivals if not list_writes(name, write.cell)), None)
+            if isinstance(work, Publish) and list_writes(operation.name, cell):
+                changer = operation.name
+            remedy = (
+                "Store the source's version too, and let the write ignore an older one, or lock "
+                "the written row first."
+            )
+        is_sent = isinstance(work, Publish)
+        copiers = [operation.name, *(() if is_sent else self._list_rivals(write.cell))]
+        for copier in dict.fromkeys(copiers if changer else ()):
+            has_second_input = can_share_row(operation.input.identity, write.cell, write.cell)
+            copies = [write] * has_second_input if is_sent else list_writes(copier, write.cell)
+            copies = [_remove_absent_lock(analysis.flow, work, each) for each in copies]
+            relied = self._get_accesses(copier).relied
+            is_reader = any((c.table, c.column) == (cell.table, cell.column) for c in relied)
+            if copies and (is_reader or copier == operation.name):
+                target = dependent._replace(cell=cell._replace(key=write.cell.key))
+                hazard = self._create_hazard(analysis, target, copier, copies)
+                reason = (
+                    f"The write to {write.cell.table} stores what it has read of {cell.table}. "
+                    f"If {changer} changes that meanwhile, and another input of {copier} stores "
+                    f"the new value first, the older one stays. {remedy}"
+                )
+                if changer == operation.name:
+                    reason = (
+                        f"It publishes {cell.table}.{cell.column} without a lock on that row, so "
+                        f"an older value can follow a newer one, and stay in {write.cell.table}. "
+                        "Publish through an `outbox` in the transaction of the write, or send a "
+                        "version and let the subscriber ignore an older one."
+                    )
+                yield replace(hazard, reason=reason) if hazard.reason else hazard
+
+    def _check_replacement(self, name: str, delete: Delete, insert: Insert) -> Iterator[Hazard]:
+        """No row lock of the table stops an insert, so only other locks exclude a rival."""
+        analysis = self._get_preconditions(name).analysis
+        write = next(each for each in analysis.iter_writes(insert) if each.kind == "append")
+        dependent = _DependentWrite(delete, write.cell, False, insert, write, False)
+        profile = self._relations.profiles[get_service_name(name)]
+        for rival in list_writers(profile, insert.table):
+            identity = analysis.operation.input.identity if rival == name else None
+            changes = [
+                _remove_row_lock(step, each)
+                for _, step in iter_replacements(profile, rival)
+                for each in self._get_preconditions(rival).get_writes(step)
+                if can_share_row(identity, each.cell, write.cell)
+            ]
+            if changes:
+                hazard = self._create_hazard(analysis, dependent, rival, changes)
+                reason = (
+                    f"Its delete from {insert.table} misses the row that another input of {rival} "
+                    "inserts meanwhile, so both rows stay. Lock a parent row first, or make the "
+                    "key unique and use `on_conflict: update`."
+                )
+                yield replace(hazard, reason=reason) if hazard.reason else hazard
+
+    def _check_read_back(self, read_back: ReadBack) -> Hazard:
+        (stage, step, write, _), read, work = read_back
+        dependent = _DependentWrite(read, write.cell, True, step, write, False)
+        hazard = self._create_hazard(stage.analysis, dependent, stage.name, [write])
+        target = get_step_target(work)
+        reason = (
+            f"It stores a field in {write.cell.table}.{write.cell.column}, and reads it back for "
+            f"{target} in another transaction, when it can hold the value of another input. Use "
+            "the field itself, or keep it in a row under the identity."
+        )
+        return replace(hazard, target=target, reason=hazard.reason and reason)
+
+    def _create_hazard(
+        self,
+        analysis: AccessAnalysis,
+        dependent: _DependentWrite,
+        rival: str,
+        changes: list[CellWrite],
+    ) -> Hazard:
+        """Its `reason` is empty if a lock or a member excludes `changes`, and else a stand-in."""
+        section = CriticalSection(analysis, dependent.reader, dependent.cell, dependent.work)
+        return check_section(self._relations, section, rival, changes, f"{rival} can interfere.")
+
+
+def _remove_absent_lock(flow: DataFlow, work: Step, write: CellWrite) -> CellWrite:
+    """`for_update` locks nothing while the row that `work` would insert does not exist."""
+    if not isinstance(work, Insert) or any(
+        isinstance(step, Insert) and step.table == work.table for step in flow.steps[: work.index]
+    ):
+        return write
+    return _remove_row_lock(work, write)
+
+
+def _remove_row_lock(work: Insert, write: CellWrite) -> CellWrite:
+    locks = (lock for lock in write.locks if lock.description != describe_lock(work))
+    return write._replace(locks=frozenset(locks))
+
+
+def _iter_dependent_writes(
+    analysis: AccessAnalysis, can_fail: Callable[[str], bool]
+) -> Iterator[_DependentWrite]:
+    """The checks of the operation's own slice cover the pairs in which neither step is a call."""
+    flow = analysis.flow
+    for work in flow.steps:
+        if not isinstance(work, Write | Call) or work.bookkeeping:
+            continue
+        fails_on_miss = isinstance(work, Call) and work.calls_operation and can_fail(work.target)
+        expressions = get_expressions(work)
+        sent = flow.collect_uses(expressions) | collect_sources(flow, expressions)
+        for use in sorted(sent | analysis.collect_deciding_uses(work)):
+            reader, cells = flow.steps[use.step_index], analysis.list_cells(use)
+            if not cells or not (isinstance(work, Call) or isinstance(reader, Call)):
+                continue
+            for write in sorted(analysis.iter_writes(work, reader.index + 1), key=order_write):
+                for cell in sorted(cells, key=repr):
+                    if isinstance(reader, Call) or write.cell.table == cell.table:
+                        is_sent = use in sent and cell.column != EXISTENCE
+                        yield _DependentWrite(reader, cell, is_sent, work, write, fails_on_miss)
+
+
+def _can_store_copy(footprint: Footprint) -> bool:
+    """Tell whether one field goes to two tables or operations."""
+    targets: dict[Expression, set[str]] = {}
+    for step in filter(is_marked_as_work, footprint.steps):
+        is_call = isinstance(step, Call) and step.calls_operation
+        values = get_assignments(step) if isinstance(step, Write) else {}
+        for value in get_expressions(step) if is_call else values.values():
+            if isinstance(value, InputField):
+                targets.setdefault(value, set()).add(get_step_target(step))
+    return any(len(each) > 1 for each in targets.values())
+
+
+def _iter_copies(analysis: AccessAnalysis) -> Iterator[_DependentWrite]:
+    """Yield each write that stores, untested, what an earlier write has stored in another table."""
+    work = [step for step in analysis.flow.steps if is_marked_as_work(step)]
+    for source, target in itertools.combinations(work, 2):
+        if isinstance(source, Write | Call) and _can_copy(analysis.flow, source, target):
+            assert isinstance(target, Write | Call)
+            originals = sorted(analysis.iter_writes(source), key=order_write)
+            copies = sorted(analysis.iter_writes(target, target.index), key=order_write)
+            for original, copy in itertools.product(originals, copies):
+                if (
+                    isinstance(copy.value, InputField)
+                    and copy.value == original.value
+                    and copy.cell != original.cell
+                    and None not in copy.cell.key
+                    and set(copy.cell.key) == set(original.cell.key)
+                    and not any(
+                        cell.column and cell.table == copy.cell.table for cell in copy.tested
+                    )
+                ):
+                    yield _DependentWrite(source, original.cell, True, target, copy, False)
+
+
+def _can_copy(flow: DataFlow, source: Write | Call, target: Step) -> bool:
+    if isinstance(source, Call):
+        return isinstance(target, Write | Call) and flow.can_both_run(source, target)
+    if not isinstance(target, Write):
+        return isinstance(target, Call) and target.calls_operation
+    values = (set(map(flow.resolve_value, get_assignments(s).values())) for s in (source, target))
+    return (
+        target.table != source.table
+        and set(target.key) == set(source.key)
+        and not flow.share_transaction(source, target)
+        and any(isinstance(value, InputField) for value in set.intersection(*values))
+        and flow.can_both_run(source, target)
+    )
+
+
+def _iter_misses(
+    analysis: AccessAnalysis, misses: Sequence[tuple[Update | Delete, Write | Call]]
+) -> Iterator[_DependentWrite]:
+    for miss, work in misses:
+        for write in sorted(analysis.iter_writes(work, miss.index + 1), key=order_write):
+            for cell in sorted(analysis.collect_tests(miss)[0], key=repr):
+                yield _DependentWrite(miss, cell, False, work, write, False)
+
+
+def _iter_matches(
+    analysis: AccessAnalysis, matches: list[tuple[Write, Write | Call]]
+) -> Iterator[_DependentWrite]:
+    for test, work in matches:
+        ignored_columns = {EXISTENCE, *get_assignments(test)}
+        for write in sorted(analysis.iter_writes(work, test.index + 1), key=order_write):
+            for cell in sorted(analysis.collect_tests(test)[0], key=repr):
+                if cell.column not in ignored_columns:
+                    yield _DependentWrite(test, cell, False, work, write, False, needs_match=True)
+
+
+def _is_change_noticed(flow: DataFlow, dependent: _DependentWrite, change: CellWrite) -> bool:
+    """Tell whether the write misses after `change`, and no other stale work ignores that.
+
+    A hidden write is harmless if `change` is made only after a test of its cell.
+    """
+    cell, write, work = dependent.cell, dependent.write, dependent.work
+    if dependent.is_hidden:
+        tested = {(each.table, each.column) for each in change.tested - {change.cell}}
+        return (write.cell.table, write.cell.column) in tested
+    if dependent.is_fallback:
+        return cell.column != EXISTENCE and write.kind == "insert"
+    is_compared = any(cell._replace(column=name) in write.compared for name in change.columns)
+    if not is_compared and (dependent.is_sent or cell not in write.tested):
+        return False
+    if any(step.index > dependent.reader.index for step in flow.list_work_dependencies(work)):
+        return True
+    compensated = {index for step in flow.steps for index in getattr(step, "compensates", ())}
+    is_tested = any(isinstance(step, If) and flow.depends_on(step, work) for step in flow.steps)
+    return dependent.fails_on_miss or not any(
+        is_marked_as_work(step)
+        and step.index not in (work.index, *compensated)
+        and flow.depends_on(step, dependent.reader)
+        and flow.can_both_run(step, work)
+        and not (is_tested if step.index < work.index else flow.depends_on(step, work))
+        for step in flow.steps
+    )
+
+
+def _are_conflicting(write: CellWrite, other: CellWrite) -> bool:
+    """An update finds only a row that exists, so it follows the insert of that row."""
+    if write.kind == other.kind and write.kind in ("append", "increment"):
+        return False
+    is_delete = other.cell.column == EXISTENCE and other.kind == "set"
+    return is_delete or write.cell.column in (EXISTENCE, other.cell.column)

@@ -1,0 +1,387 @@
+"""Work that is sent again under another key: see "Resends" in docs/dependencies.md."""
+
+import functools
+from collections.abc import Iterator
+
+from retrycheck.analysis.cell_accesses import get_assignments
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import (
+    Channel,
+    can_reach_end,
+    create_row_pattern,
+    get_input_channel,
+    is_send,
+)
+from retrycheck.analysis.reachability import KnownValues, collect_reached_steps, collect_statuses
+from retrycheck.lints.attempts import Attempt, Row, Site, iter_reached_sites, list_tests
+from retrycheck.lints.payments import iter_provider_switches
+from retrycheck.lints.repeated_work import (
+    Repeat,
+    Work,
+    can_be_same_work,
+    collect_payload,
+    have_different_literals,
+    is_generated,
+    is_retry_name,
+    is_same_work,
+    iter_repeats,
+    map_work,
+)
+from retrycheck.lints.successors import (
+    Successor,
+    collect_timed_tables,
+    is_new_input,
+    iter_successors,
+    list_callers,
+)
+from retrycheck.lints.version_guards import is_column, list_guards
+from retrycheck.model.expressions import Binary, BindingMember, Constant
+from retrycheck.model.steps import (
+    Call,
+    Insert,
+    Publish,
+    Read,
+    Update,
+    Write,
+    get_step_target,
+    iter_steps,
+)
+from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.facts import Fact, FactPath
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+
+class Resends:
+    """Finds the resends for the operations of `profile`."""
+
+    def __init__(self, relations: Relations, profile: ServiceProfile) -> None:
+        self._relations = relations
+        self._profile = profile
+        self._get_timed_tables = functools.cache(functools.partial(collect_timed_tables, profile))
+        self._list_row_sends = functools.cache(functools.partial(_list_row_sends, profile))
+        self._map_work = functools.cache(lambda site: map_work(iter_reached_sites([site])))
+
+    def iter_hazards(self, name: str) -> Iterator[Hazard]:
+        for step in self._profile.footprints[name].steps:
+            if isinstance(step, Call) and step.on_timeout is not None and not step.bookkeeping:
+                yield from self._iter_fallbacks(Attempt(self._relations, name), step)
+            elif isinstance(step, Write):
+                yield from self._iter_row_resends(name, step)
+
+    def _iter_fallbacks(self, attempt: Attempt, call: Call) -> Iterator[Hazard]:
+        flow, outcome = attempt.flow, BindingMember(call.binding or "", "outcome")
+        after_timeout, *after_replies = (
+            collect_reached_steps(flow, {outcome: value}, call)
+            for value in ("timeout", *get_outcomes(self._relations, call))
+        )
+        if not can_reach_end(call.on_timeout or ()):
+            after_timeout.clear()
+        indexes = after_timeout - after_timeout.intersection(*after_replies)
+        indexes.update(step.index for step in iter_steps(call.on_timeout or ()))
+        cause = f"If its call of {call.target} times out, the first send can have taken effect"
+        for send in _list_sends(attempt):
+            # The slice has both of two calls of externals.
+            is_hidden = call.calls_operation or not _calls_external(send)
+            if send.step.index in indexes and is_hidden and self._map_work(send):
+                originals = self._map_work(Site(attempt, call))
+                for repeat in (
+                    *iter_repeats(originals, self._map_work(send), _can_replace_work),
+                    *iter_provider_switches(originals, self._map_work(send)),
+                ):
+                    yield from iter_repeat_hazards(attempt.name, cause, repeat)
+
+    def _iter_row_resends(self, name: str, step: Write) -> Iterator[Hazard]:
+        """Compare the sends of an input with those that its write `step` enables."""
+        relations, footprints = self._relations, self._profile.footprints
+        pattern = create_row_pattern(step)
+        names = [
+            each
+            for each, footprint in footprints.items()
+            if step.table in footprint.accessed_tables
+            if each != name or self._profile.service.operations[name].poll
+            if any(map(pattern.overlaps, footprint.accessed_rows))
+        ]
+        timed = {each for each in names if step.table in self._get_timed_tables(each)}
+        if not timed:
+            names = self._list_resenders(name, step, names) + self._list_remote_senders(name, names)
+            if not names:
+                return
+        for callee in sorted(each for each in timed if footprints[each].is_request):
+            timed.update(callers := list_callers(relations, Channel(callee, is_topic=False)))
+            names += callers
+        for write, firsts in self._iter_first_sends(name, step, bool(timed - {name})):
+            for successor in iter_successors(write, names, timed) if firsts else ():
+                if successor.is_timed or (
+                    write.attempt.source is None and self._can_resend(successor)
+                ):
+                    yield from self._iter_successor_repeats(write, firsts, successor, timed)
+
+    def _list_resenders(self, name: str, write: Write, names: list[str]) -> list[str]:
+        """Return those of `names` that can take part in a resend for `name` without a timer."""
+        footprint, operations = self._profile.footprints[name], self._profile.service.operations
+        if not (firsts := [s for s in footprint.steps if isinstance(s, Publish | Call)]):
+            return []
+        if any(operations[each].poll for each in names):
+            return names
+        return [
+            each
+            for each in names
+            if each != name
+            if get_input_channel(operations[each]) in footprint.sends
+            or any(
+                not have_different_literals(first.values, second.values)
+                for second in self._list_row_sends(each, write.table)
+                if _tests_write(self._profile.get_data_flow(each), second, write)
+                for first in firsts
+            )
+        ]
+
+    def _list_remote_senders(self, name: str, callees: list[str]) -> list[str]:
+        """Return each operation whose send on a channel of `name` depends on one of `callees`."""
+        relations, footprints = self._relations, self._profile.footprints
+        found = []
+        for callee in (c for c in callees if footprints[c].is_request and footprints[name].sends):
+            channel = footprints[callee].input_channel
+            for caller in list_callers(relations, channel):
+                profile = relations.profiles[get_service_name(caller)]
+                sends = profile.footprints[caller].sends
+                if caller != name and any(
+                    profile.get_data_flow(caller).depends_on(send, call)
+                    for each in footprints[name].sends
+                    for send in sends.get(each, ())
+                    for call in sends[channel]
+                ):
+                    found.append(caller)
+        return found
+
+    def _iter_first_sends(
+        self, name: str, step: Write, has_timer: bool
+    ) -> Iterator[tuple[Site, list[Site]]]:
+        """Yield the write `step` with the sends of its input, and of each sender of that input."""
+        attempts = [Attempt(self._relations, name)]
+        channel = get_input_channel(attempts[0].operation)
+        for sender in list_callers(self._relations, channel) if has_timer else ():
+            source = Attempt(self._relations, sender)
+            for send in source.profile.footprints[sender].sends[channel]:
+                attempts += (each for each in source.list_receivers(send) if each.name == name)
+        for write in (Site(attempt, step) for attempt in attempts):
+            start = write.list_path()[0]
+            sends = _list_sends(start.attempt, step.table)
+            yield write, [s for s in sends if s.attempt.flow.can_both_run(start.step, s.step)]
+
+    def _can_resend(self, successor: Successor) -> bool:
+        """Without `expired()`, a resend follows at once or by a poller.
+
+        A subscriber that tests a field of a message from outside the model handles an outcome.
+        """
+        first, last = successor.attempts[0].operation, successor.attempts[-1].operation
+        if first is not last and (last.poll is None or len(successor.attempts) > 2):
+            return False
+        if first.topic is None or get_input_channel(first) in self._relations.sending_services:
+            return True
+        flow = successor.attempts[0].flow
+        return not flow.collect_fields(list_tests(flow))
+
+    def _list_writing_topics(self, table: str) -> list[str]:
+        writers = (
+            self._profile.service.operations[n] for n, _ in self._profile.table_writers[table]
+        )
+        return [each.topic for each in writers if each.topic]
+
+    def _iter_successor_repeats(
+        self, write: Site, firsts: list[Site], successor: Successor, timed: set[str]
+    ) -> Iterator[Hazard]:
+        row, attempts, sender = write.get_row(), successor.attempts, successor.attempts[-1]
+        for second in (each for each in _list_sends(sender, row.table) if _needs_row(each, row)):
+            target = get_step_target(second.step)
+            cause = f"If {sender.name} sends to {target}, the first send can have taken effect"
+            for first in firsts:
+                if not (successor.is_timed or _can_repeat(first, second)):
+                    continue
+                originals = self._map_work(first) if (repeats := self._map_work(second)) else {}
+                is_same = can_be_same_work if successor.is_timed else is_same_work
+                switches = iter_provider_switches(originals, repeats) if successor.is_timed else ()
+                for repeat in (*iter_repeats(originals, repeats, is_same), *switches):
+                    if (
+                        all(key.retention for key in repeat.shared_keys)
+                        and not _passes_row(repeat.first, row)
+                        and not self._is_periodic(write, successor, repeat)
+                        and not _follows_reply(write, successor, timed, repeat.first)
+                    ):
+                        yield from iter_repeat_hazards(write.attempt.name, cause, repeat, attempts)
+
+    def _is_periodic(self, write: Site, successor: Successor, repeat: Repeat) -> bool:
+        """Tell whether a poller's next input has other `values`, or can wait for no reply."""
+        assert isinstance(write.step, Write)
+        return successor.attempts[-1].name == write.attempt.name and (
+            any(
+                value != repeat.second.arguments.get(name) and not is_generated(value)
+                for name, value in repeat.first.arguments.items()
+            )
+            or not (
+                successor.attempts[1:]
+                or self._list_writing_topics(write.step.table)
+                or any(map(is_retry_name, get_assignments(write.step)))
+            )
+        )
+
+
+def _can_replace_work(original: Work, repeat: Work) -> bool:
+    """After a timeout, literals in the keys of two calls do not tell them apart."""
+    has_same_names = original.arguments.keys() == repeat.arguments.keys()
+    return (has_same_names and _calls_external(repeat.site)) or can_be_same_work(original, repeat)
+
+
+def get_outcomes(relations: Relations, call: Call) -> tuple[str, ...]:
+    if call.calls_operation:
+        return relations.profiles[get_service_name(call.target)].callees[call.target].outcomes
+    return relations.externals[call.target].outcomes
+
+
+def _calls_external(site: Site) -> bool:
+    return isinstance(site.step, Call) and not site.step.calls_operation
+
+
+def _list_sends(attempt: Attempt, own_table: str = "") -> list[Site]:
+    """Return the publishes, the calls, and the inserts of a job other than into `own_table`."""
+    return [
+        site
+        for site in attempt.list_sites()
+        if is_send(step := site.step)
+        or isinstance(step, Call)
+        or (isinstance(step, Insert) and step.table != own_table and attempt.list_receivers(step))
+    ]
+
+
+def _list_row_sends(profile: ServiceProfile, name: str, table: str) -> list[Publish | Call]:
+    """Return the sends that depend on a row of `table`, if `name` brings no further field."""
+    flow, identity = profile.get_data_flow(name), profile.service.operations[name].input.identity
+    statements = [s for s in flow.steps if isinstance(s, Read | Write) and s.table == table]
+    key = flow.collect_fields(part for step in statements for part in step.key)
+    stored = [v for s in statements if isinstance(s, Write) for v in get_assignments(s).values()]
+    write_count = sum(isinstance(step, Update) and not step.bookkeeping for step in flow.steps)
+    if write_count == 1 and any(isinstance(value, Constant | Binary) for value in stored):
+        stored = []  # Beside a new status or count, a field can just record who asked.
+    return [
+        send
+        for send in flow.steps
+        if isinstance(send, Publish | Call) and any(flow.depends_on(send, s) for s in statements)
+        if key >= {*identity}
+        or flow.collect_fields([*send.values.values(), *stored]) <= key.union(identity)
+    ]
+
+
+def _tests_write(flow: DataFlow, send: Publish | Call, write: Write) -> bool:
+    """Tell whether `write` inserts the row that `send` needs, or assigns a column that it tests."""
+    nodes = flow.iter_nodes(list_guards(flow, send))
+    return isinstance(write, Insert) or any(
+        is_column(node, column) for node in nodes for column in get_assignments(write)
+    )
+
+
+def _needs_row(site: Site, row: Row) -> bool:
+    """Tell whether the step of `site` runs for `row`, or depends on a statement on it."""
+    attempt, poll = site.attempt, site.attempt.operation.poll
+    dependencies = (Site(attempt, step) for step in attempt.flow.list_dependencies(site.step))
+    return (poll is not None and poll.table == row.table) or any(
+        isinstance(each.step, Read | Write) and each.get_row() == row
+        for each in iter_reached_sites(dependencies, lambda each: isinstance(each.step, Call))
+    )
+
+
+def _passes_row(work: Work, row: Row) -> bool:
+    """The work of a poller of `row` is compared from that poller's own writes."""
+    path = work.site.list_path()[:-1]
+    return any(isinstance(each.step, Write) and each.get_row() == row for each in path)
+
+
+def _can_repeat(first: Site, second: Site) -> bool:
+    """Beside a broadcast, a send to another target is another event."""
+    is_other_target = get_step_target(first.step) != get_step_target(second.step)
+    if is_other_target and (first.is_broadcast() or second.is_broadcast()):
+        return False
+    return not (
+        have_different_literals(first.map_values(), second.map_values())
+        or any(map(is_new_input, collect_payload(second)))
+    )
+
+
+def _follows_reply(write: Site, successor: Successor, timed: set[str], original: Work) -> bool:
+    """Tell whether `write` or `successor` needs the outcome of `original` to be known."""
+    replies, guesses, can_time_out = [], [], False
+    for attempt, step in reversed(original.site.list_path()):
+        if step is not original.site.step and not isinstance(step, Call):
+            break
+        flow, after_timeout = attempt.flow, set[int]()
+        if isinstance(step, Call) and step.on_timeout is not None:
+            known: KnownValues = {BindingMember(step.binding or "", "outcome"): "timeout"}
+            after_timeout = {each.index for each in iter_steps(step.on_timeout)}
+            if can_reach_end(step.on_timeout):
+                after_timeout |= collect_reached_steps(flow, known, step)
+        for site in attempt.list_sites():
+            if can_time_out or site.step.index in after_timeout:
+                guesses.append(site)
+            elif site.step.index > step.index or flow.share_transaction(step, site.step):
+                replies.append(site)
+        can_time_out = can_time_out or bool(collect_statuses(flow, after_timeout))
+    if write in replies and not successor.is_timed:
+        return True
+    if not (names := {each.name for each in successor.attempts} - timed):
+        return False
+    informed, uninformed = (
+        {each.attempt.name for each in iter_reached_sites(s for s in sites if is_send(s.step))}
+        - {each.attempt.name for each in sites}
+        for sites in (replies, guesses)
+    )
+    return bool(names & informed - uninformed)
+
+
+def iter_repeat_hazards(
+    name: str, cause: str, repeat: Repeat, successors: tuple[Attempt, ...] = ()
+) -> Iterator[Hazard]:
+    """Yield a hazard of `name` unless a key that the two works share is kept for ever."""
+    site, keys = repeat.second.site, repeat.shared_keys
+    target = get_step_target(site.step)
+    start = f"{cause}, and {site.attempt.name} repeats the work on {target}"
+    if not keys and (first_target := get_step_target(repeat.first.site.step)) != target:
+        reason = (
+            f"{start}, which does not know the key of {first_target}. Send it to {first_target} "
+            f"again under that key, or void it there first. If the call of {target} is other work, "
+            "such as a refund or an alert, say so by a literal in its `values`."
+        )
+        yield Hazard(name, "shares_job_key", target, reason)
+    elif not keys:
+        reason = (
+            f"{start} under another key. Let both reach it with one provider key, or one row of "
+            "an inbox. If the two are different work, give them different literals in `values`, "
+            "which the receiver passes on in the `values` of its call or the key of its inbox."
+        )
+        if successors and successors[0].operation.topic:
+            reason += (
+                f" If {successors[0].name} gets a provider's report of a failure, let it test the "
+                "status or the attempt that this names."
+            )
+        yield Hazard(name, "shares_job_key", target, reason)
+    elif all(key.retention for key in keys):
+        retention, holder = max((key.retention or 0, key.holder[-1]) for key in keys)
+        path = (*repeat.first.site.list_path(), *site.list_path())
+        queued = [a for a, _ in path if not (a.source and isinstance(a.source.step, Call))]
+        names = sorted({each.name for each in (*successors, *queued)})
+        paths: list[FactPath] = [("operations", each, "retry_window") for each in names]
+        windows = {path: site.attempt.relations.facts.get(path) for path in paths}
+        seconds = {path: value for path, value in windows.items() if isinstance(value, int)}
+        reason = (
+            f"{start} once the `retention` of {holder} has passed. Guard that work with a row "
+            "without `retention`"
+        )
+        if any(each.operation.kind == "request" for each in successors):
+            yield Hazard(name, "shares_job_key", target, f"{reason}.")
+        elif len(seconds) == len(paths) and sum(seconds.values()) < retention:
+            facts = tuple(Fact(path, value) for path, value in seconds.items())
+            yield Hazard(name, "shares_job_key", target, "", consumed_facts=facts)
+        else:
+            reason += f", or keep the sum of the `retry_window` of {', '.join(names)} below that."
+            missing_facts = tuple(path for path in paths if windows[path] is None)
+            yield Hazard(name, "shares_job_key", target, reason, missing_facts)

@@ -1,0 +1,96 @@
+"""Fields that reach the work of another operation through a row which the next input overwrites."""
+
+from collections.abc import Iterator
+
+from retrycheck.analysis.cell_accesses import (
+    CellWrite,
+    can_share_row,
+    collect_sources,
+    get_assignments,
+)
+from retrycheck.analysis.data_flows import is_marked_as_work
+from retrycheck.analysis.footprints import Channel
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.chains import Chains, Stage, is_handoff
+from retrycheck.lints.effects import get_deduplication_key
+from retrycheck.lints.exclusions import CriticalSection, check_section
+from retrycheck.lints.relays import list_relays
+from retrycheck.lints.unjudged_reads import iter_sends
+from retrycheck.model.expressions import InputField
+from retrycheck.model.steps import Read, Step, get_expressions, get_step_target
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.values import Hazard
+
+
+def iter_shared_arguments(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find a field that is stored without a test, and that a callee or a job then reads."""
+    footprint = profile.footprints[name]
+    if not (footprint.callees or footprint.valued_tables):
+        return
+    first = chains.get_first_stage(name)
+    identity = first.analysis.operation.input.identity
+    for step in filter(is_marked_as_work, footprint.steps):
+        for write in first.preconditions.get_writes(step):
+            if (
+                isinstance(write.value, InputField)
+                and None not in write.cell.key
+                and can_share_row(identity, write.cell, write.cell)
+                and not any(cell.column and cell.table == write.cell.table for cell in write.tested)
+            ):
+                yield from _check_write(chains, first, step, write)
+
+
+def _check_write(chains: Chains, first: Stage, step: Step, write: CellWrite) -> Iterator[Hazard]:
+    """A job is meant to see the newest text, such as an address, so there only amounts count."""
+    analysis, cell, relations = first.analysis, write.cell, chains.relations
+    assert isinstance(write.value, InputField)
+    is_amount = analysis.operation.input.fields[write.value.name].kind == "int"
+    followed = set(list_transitive_callees(relations, first.name)[:-1])
+    owner = relations.profiles[get_service_name(cell.table)]
+    for reader, footprint in owner.footprints.items() if is_amount else ():
+        has_table = cell.table.partition(".")[2] in footprint.tested_tables
+        if has_table and cell.column in footprint.field_uses.columns and reader != first.name:
+            followed |= chains.return_paths.collect_operations(first.name, reader)
+            callers = relations.feeders.get(Channel(reader, is_topic=False), ())
+            followed.update((reader, *(caller.operation for caller in callers)))
+            for channel in (footprint.input_channel, *(each.input_channel for each in callers)):
+                followed.update(list_relays(relations, channel))
+    for handoff in filter(is_handoff, analysis.flow.steps if followed else ()):
+        if not analysis.flow.can_both_run(step, handoff):
+            continue
+        for stage in chains.list_stages(first, [handoff], frozenset(followed), False):
+            is_later = is_amount if stage.is_deferred else handoff.index > step.index
+            if not is_later or stage.is_optional or stage.name == first.name:
+                continue
+            for work in _iter_dependent_work(chains, stage, write):
+                reason = (
+                    f"It stores {write.value.name} in {cell.table}.{cell.column}, where "
+                    f"{stage.name} reads it for {get_step_target(work)} when it can hold the value "
+                    "of another input. Send the field itself, or keep it in a row under the "
+                    "identity. If the newest value is meant, mark that `read` `bookkeeping`."
+                )
+                if stage.is_deferred:
+                    yield Hazard(first.name, "repeats_test", get_step_target(handoff), reason)
+                else:
+                    own = write._replace(locks=frozenset(analysis.collect_locks(step)))
+                    section = CriticalSection(analysis, step, cell, handoff)
+                    yield check_section(relations, section, first.name, [own], reason)
+
+
+def _iter_dependent_work(chains: Chains, stage: Stage, write: CellWrite) -> Iterator[Step]:
+    """Yield the increments by the cell of `write`, and the sends of it that each input makes."""
+    analysis, flow, cell = stage.analysis, stage.analysis.flow, write.cell
+    row_fields = {part.name for part in cell.key if isinstance(part, InputField)}
+    for use in sorted(flow.collect_uses(e for step in flow.steps for e in get_expressions(step))):
+        is_marked = isinstance(read := flow.steps[use.step_index], Read) and read.bookkeeping
+        if is_marked or cell not in map(stage.translate_cell, analysis.list_cells(use)):
+            continue
+        for send in filter(stage.can_run, iter_sends(chains, flow, use)):
+            key = get_deduplication_key(chains.relations, send)
+            if not key or not stage.collect_origins(key) <= row_fields:
+                yield send
+        for each in stage.iter_writes():
+            if each.write.kind == "increment" and not each.step.bookkeeping:
+                sources = collect_sources(flow, [get_assignments(each.step)[each.cell.column]])
+                yield from [each.step] * (sources == {use})

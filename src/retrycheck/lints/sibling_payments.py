@@ -1,0 +1,127 @@
+"""Two subscribers that each move the amount of one message: see "Double routes" in the docs."""
+
+import functools
+from collections.abc import Hashable, Iterator
+from itertools import islice, product
+
+from retrycheck.analysis.data_flows import is_marked_as_work
+from retrycheck.analysis.reachability import UNLISTED_VALUE, collect_reached_steps
+from retrycheck.lints.attempts import Attempt, Site, has_many_subscribers, list_tests
+from retrycheck.lints.double_routes import map_relayed_work
+from retrycheck.lints.payments import is_payment, is_same_payment
+from retrycheck.lints.repeated_jobs import list_subscribers
+from retrycheck.lints.repeated_work import Work, is_same_work, iter_repeats, map_work
+from retrycheck.model.expressions import Binary, Constant, Expression, InputField
+from retrycheck.model.steps import Call, Publish, get_step_target
+from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import Scalar
+from retrycheck.slices.values import Hazard
+
+# Behind more conditions, the steps no longer show that two subscribers pay for the same messages.
+_MAX_CONDITION_COUNT = 3
+_MAX_VALUATION_COUNT = 256
+
+
+class SiblingPayments:
+    def __init__(self, relations: Relations) -> None:
+        self._relations = relations
+        self._get_payments = functools.cache(self._map_payments)
+
+    def iter_hazards(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+        topic = profile.service.operations[name].topic
+        if topic is None or has_many_subscribers(self._relations, topic):
+            return
+        siblings = [each for each in list_subscribers(self._relations, topic) if each != name]
+        for sibling in siblings if siblings and self._get_payments(name) else ():
+            originals, repeats = map(self._get_payments, (sibling, name))
+            for repeat in iter_repeats(originals, repeats, _is_same_call):
+                if not repeat.shared_keys and _can_both_run(repeat.first.site, repeat.second.site):
+                    target = get_step_target(repeat.second.site.step)
+                    reason = (
+                        f"It and {sibling} each send the values of one message of {topic} to "
+                        f"{target}, under different keys. Let only one of them do that. If the two "
+                        "are different work, give them different literals in `values`."
+                    )
+                    yield Hazard(name, "shares_job_key", target, reason)
+
+    def _map_payments(self, name: str) -> dict[Hashable, list[Work]]:
+        profile = self._relations.profiles[get_service_name(name)]
+        fields = profile.service.operations[name].input.fields
+        footprint = profile.footprints[name]
+        if not (footprint.externals or any(fields[n].kind == "int" for n in footprint.read_fields)):
+            return {}
+        attempt = Attempt(self._relations, name)
+        by_label = map_relayed_work(filter(_can_start_payment, attempt.list_sites()))
+        payments = {
+            label: [w for w in group if (is_payment(w) or _sends_field(w)) and _is_requested(w)]
+            for label, group in by_label.items()
+        }
+        return {label: group for label, group in payments.items() if group}
+
+
+def _sends_field(work: Work) -> bool:
+    return isinstance(work.site.step, Call) and InputField in map(type, work.arguments.values())
+
+
+def _is_same_call(original: Work, repeat: Work) -> bool:
+    """Without an amount, a literal in a key tells two calls apart, as it does two notices."""
+    return (is_same_payment if is_payment(original) else is_same_work)(original, repeat)
+
+
+def _can_start_payment(site: Site) -> bool:
+    """A publish beside other work reports that work, and does not pass the message on."""
+    flow, step = site.attempt.flow, site.step
+    if not is_marked_as_work(step) or len(flow.list_conditions(step)) > _MAX_CONDITION_COUNT:
+        return False
+    return not isinstance(step, Publish) or (
+        not site.is_broadcast() and sum(map(is_marked_as_work, flow.steps)) == 1
+    )
+
+
+def _is_requested(work: Work) -> bool:
+    """Tell whether `work` is a step of the subscriber, or the only such work of its receiver."""
+    attempt = work.site.attempt
+    return attempt.source is None or sum(map(len, map_work(attempt.list_sites()).values())) == 1
+
+
+def _can_both_run(first: Site, second: Site) -> bool:
+    """Tell whether some values of the message's fields admit the paths to both steps."""
+    path = [*first.list_path(), *second.list_path()]
+    domains: dict[Hashable, dict[Scalar, None]] = {}
+    for attempt, _ in path:
+        for field, values in _iter_tested_values(attempt):
+            domains.setdefault(attempt.get_field(field), {}).update(dict.fromkeys(values))
+    valuations = list(islice(product(*domains.values()), _MAX_VALUATION_COUNT))
+
+    def is_reached(site: Site, values: dict[Hashable, Scalar]) -> bool:
+        fields = {
+            name: site.attempt.get_field(name) for name in site.attempt.operation.input.fields
+        }
+        known: dict[Expression, Scalar] = {
+            InputField(name): values[source] for name, source in fields.items() if source in values
+        }
+        return site.step.index in collect_reached_steps(site.attempt.flow, known)
+
+    return len(valuations) == _MAX_VALUATION_COUNT or any(
+        all(is_reached(site, dict(zip(domains, values, strict=True))) for site in path)
+        for values in valuations
+    )
+
+
+def _iter_tested_values(attempt: Attempt) -> Iterator[tuple[str, tuple[Scalar, ...]]]:
+    """Yield each tested field, with a value for each result of that test."""
+    flow, fields = attempt.flow, attempt.operation.input.fields
+    for node in flow.iter_nodes(list_tests(flow)):
+        if isinstance(node, InputField) and fields[node.name].kind == "bool":
+            yield node.name, (False, True)
+        elif isinstance(node, Binary):
+            sides = [flow.resolve_binding(side) for side in (node.left, node.right)]
+            for field, literal in (sides, sides[::-1]):
+                if isinstance(field, InputField) and isinstance(literal, Constant):
+                    type_, value = fields[field.name], literal.value
+                    if type_.kind == "int" and isinstance(value, int):
+                        yield field.name, (value - 1, value, value + 1)
+                    else:
+                        yield field.name, (value, *(type_.literals or [UNLISTED_VALUE]))

@@ -1,0 +1,69 @@
+"""A compare-and-set, which shows at a later step that the row of a read has not changed."""
+
+from retrycheck.analysis.cell_accesses import AccessAnalysis, can_overlap
+from retrycheck.lints.chains import Chains
+from retrycheck.lints.handoffs import list_writers
+from retrycheck.model.expressions import Binary, BindingMember, RowColumn, iter_conjuncts
+from retrycheck.model.steps import Read, Step, Update
+from retrycheck.relations.missed_writes import find_conditional_steps
+from retrycheck.schema.requirements import get_service_name
+
+
+def find_version_check(
+    chains: Chains, analysis: AccessAnalysis, read: Step, column: str, work: Step
+) -> Update | None:
+    """Return an update that `work` needs to match, and that misses if `column` has changed."""
+    flow = analysis.flow
+    if not isinstance(read, Read):
+        return None
+    for check in flow.steps[read.index : work.index + 1]:
+        if (
+            isinstance(check, Update)
+            and (check.table, check.key) == (read.table, read.key)
+            and any(
+                _is_raised_with(chains, analysis, read, version, column)
+                for version in _list_compared_columns(read, check)
+            )
+            and (check is work or work.index in find_conditional_steps(flow.top_steps, check, True))
+        ):
+            return check
+    return None
+
+
+def _list_compared_columns(read: Read, check: Update) -> list[str]:
+    return [
+        left.name
+        for test in iter_conjuncts(check.where)
+        if isinstance(test, Binary) and test.operator == "=="
+        for left, right in ((test.left, test.right), (test.right, test.left))
+        if isinstance(left, RowColumn) and right == BindingMember(read.binding or "", left.name)
+    ]
+
+
+def _is_raised_with(
+    chains: Chains, analysis: AccessAnalysis, read: Read, version: str, column: str
+) -> bool:
+    """Tell whether `version` only rises, and does so in each commit that changes `column`."""
+    owner = chains.relations.profiles[get_service_name(analysis.operation.name)]
+    if read.table in {t for each in owner.footprints.values() for t in each.deleted_tables}:
+        return False
+    for name in list_writers(owner, read.table):
+        writes = chains.list_writes(name)
+        raises = [w for w in writes if can_overlap(w.cell, analysis.create_cell(read, version))]
+        if any(each.sign != "+" or each.amount_origins for each in raises):
+            return False
+        for change in (
+            w for w in writes if can_overlap(w.cell, analysis.create_cell(read, column))
+        ):
+            flow = change.stage.analysis.flow
+            if not any(
+                each.step is change.step
+                or (
+                    each.step.key == change.step.key
+                    and flow.share_transaction(each.step, change.step)
+                    and change.step.index in find_conditional_steps(flow.top_steps, each.step, True)
+                )
+                for each in raises
+            ):
+                return False
+    return True

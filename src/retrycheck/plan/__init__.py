@@ -1,1 +1,0 @@
-"""Goals, slices, result types and the dependency fixpoint."""

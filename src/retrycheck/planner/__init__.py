@@ -1,0 +1,1 @@
+"""The incremental planner and the dependency fixpoint."""

@@ -1,0 +1,291 @@
+"""Turns a model into groups of checks, reusing those of earlier runs.
+
+Nothing is invalidated. Every memo key holds all that its value was derived from, so an edit
+produces new keys, and the cost of planning a run is proportional to what its edit changed.
+"""
+
+import operator
+from collections.abc import Collection, Hashable, Sequence
+from dataclasses import dataclass
+from weakref import WeakValueDictionary
+
+import msgspec
+from msgspec.structs import replace
+
+from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.analysis.memo import Memo
+from retrycheck.lints.queries import ServiceQueries, update_queries
+from retrycheck.model.declarations import Model, Service
+from retrycheck.model.lists import is_padding
+from retrycheck.premises.checks import Check, Layers, SharedSlice
+from retrycheck.premises.contexts import (
+    ServiceContext,
+    Subject,
+    build_service_context,
+    find_changes,
+    record_reads,
+)
+from retrycheck.premises.groups import Group, Member
+from retrycheck.premises.premises import (
+    Premise,
+    collect_invariant_premises,
+    create_premise_goal,
+    iter_lock_premises,
+)
+from retrycheck.premises.slicing import (
+    adapt_slice,
+    build_slice,
+    create_requirement_goal,
+    is_slice_adapted,
+)
+from retrycheck.premises.static_premises import StaticPremises
+from retrycheck.relations.index import ModelIndex, Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import DerivedRelations
+from retrycheck.schema.goals import Goal
+from retrycheck.schema.options import RunOptions, is_selected
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import compute_digest
+
+_MIN_SERVICE_CAPACITY = 500
+_VERSIONS_PER_SERVICE = 2
+# Each pull request undoes the edit of the one before, so an earlier plan has its other contexts.
+_RECENT_PLAN_COUNT = 4
+
+
+class ServicePlan:
+    """The checks of one service in one context. `obligations` is sorted by identifier.
+
+    `known_members` holds those of other plans: an edit leaves most checks of its service as they
+    are, and these keep their outcomes.
+    """
+
+    def __init__(
+        self,
+        profile: ServiceProfile,
+        context: ServiceContext,
+        options: RunOptions,
+        key_salt: str,
+        known_members: "WeakValueDictionary[Hashable, Member]",
+    ) -> None:
+        self.profile = profile
+        self.context = context
+        self.options = options
+        self._layers = Layers(options.use_rules, options.use_reductions, options.use_solver)
+        self._key_salt = key_salt
+        self._known_members = known_members
+        self._static = StaticPremises(profile.get_normal_profile(), context)
+        self._slices: dict[Hashable, SharedSlice] = {}
+        self._members: dict[Hashable, Member] = {}
+        self._groups: dict[Premise, Group] = {}
+        obligations = [
+            self.get_member(create_requirement_goal(profile, context, operation, name))
+            for operation in profile.service.operations.values()
+            for name in operation.requirements
+            if is_selected(f"{operation.name}/{name}", options.select)
+        ]
+        self.obligations = Group(sorted(obligations, key=lambda member: member.check.goal_id))
+
+    def get_group(self, premise: Premise | None) -> Group | None:
+        """Return the members of `premise` in this service, or for `None` its obligations."""
+        if premise is None:
+            return self.obligations
+        group = self._groups.get(premise)
+        if group is None and (names := self._list_member_operations(premise)):
+            operations = self.profile.service.operations
+            checked = (
+                operations[name] for name in names if self._static.needs_check(premise, name)
+            )
+            goals = filter(None, (create_premise_goal(premise, each) for each in checked))
+            adaptation = premise if is_slice_adapted(premise) else None
+            self._groups[premise] = group = Group(
+                (self.get_member(goal, adaptation) for goal in goals),
+                filter(None, (self._static.find_blocker(premise, name) for name in names)),
+                (needed for name in names for needed in self._static.iter_premises(premise, name)),
+                [
+                    *(fact for name in names for fact in self._static.list_facts(premise, name)),
+                    *self._static.list_assumptions(premise),
+                ],
+            )
+        return group
+
+    def _list_member_operations(self, premise: Premise) -> Sequence[str]:
+        channel = premise.channel
+        if premise.concerns_senders:
+            field = premise.subject if premise.kind == "keeps_unique" else premise.field
+            return [
+                name
+                for name in self.profile.senders.get(channel, ())
+                if not all(
+                    is_padding(field, send.values)
+                    for send in self.profile.footprints[name].sends[channel]
+                )
+            ]
+        if premise.concerns_subject:
+            return [premise.subject] if premise.subject in self.profile.footprints else ()
+        if channel.is_topic:
+            return self.profile.subscribers.get(channel.name, ())
+        return [channel.name] if channel.name in self.profile.callees else ()
+
+    def get_member(self, goal: Goal, adaptation: Premise | None = None) -> Member:
+        name = (msgspec.msgpack.encode(goal), adaptation)
+        if name not in self._members:
+            slice_key = (goal.operation, goal.joined, adaptation)
+            if slice_key not in self._slices:
+                slice_ = build_slice(self.profile, self.context, goal)
+                footprints = self.profile.footprints
+                if adaptation is not None:
+                    slice_ = adapt_slice(slice_, adaptation)
+                    members = (slice_.operation, *slice_.peers)
+                    footprints = footprints | {o.name: compute_footprint(o) for o in members}
+                self._slices[slice_key] = SharedSlice(slice_, footprints, self._key_salt)
+            shared, premises = self._slices[slice_key], self._static.collect_goal_premises(goal)
+            doubts = tuple(each for each in self.context.doubts if each.operation == goal.operation)
+            # The last two are all that a check reads of the service's other operations.
+            key = (
+                name[0],
+                shared.digest,
+                shared.facts_digest,
+                self._layers,
+                premises,
+                doubts,
+                collect_invariant_premises(replace(shared.slice, goal=goal), shared.footprints),
+                frozenset(iter_lock_premises(shared.slice.operation, shared.footprints)),
+            )
+            self._members[name] = self._known_members.get(key) or self._create_member(
+                Check(shared, goal, self._layers, premises, doubts)
+            )
+            self._known_members[key] = self._members[name]
+        return self._members[name]
+
+    def _create_member(self, check: Check) -> Member:
+        member = Member(check)
+        known = self._known_members.setdefault(check.task_key, member)
+        if known.check.outcome is None:
+            self._known_members[check.task_key] = member
+        else:
+            check.memo = known.check.memo
+            check.outcome = check.create_outcome(known.check.outcome.cached_result)
+        return member
+
+
+@dataclass(frozen=True, eq=False)
+class RunPlan:
+    """The service plans of one run, in the order of their obligations' identifiers.
+
+    `subjects` holds the reads from which the context of each was built.
+    """
+
+    index: ModelIndex
+    options: RunOptions
+    services: dict[str, ServicePlan]
+    subjects: dict[str, set[Subject]]
+    queries: dict[str, ServiceQueries]
+    derived: DerivedRelations
+
+    def list_member_services(self, premise: Premise) -> Collection[str]:
+        channel = premise.channel
+        if premise.concerns_senders:
+            return self.index.sending_services.get(channel, ())
+        if premise.concerns_subject:
+            return [get_service_name(premise.subject)]
+        if channel.is_topic:
+            return self.index.subscribing_services.get(channel.name, ())
+        return [get_service_name(channel.name)]
+
+
+class Planner:
+    """Plans runs. `key_salt` enters every cache key and identifies the checker version."""
+
+    def __init__(self, key_salt: str) -> None:
+        self._key_salt = key_salt
+        self._recent_plans: list[RunPlan] = []
+        self._base_plan: RunPlan | None = None
+        self._profiles: Memo[tuple[str, bytes], ServiceProfile] = Memo()
+        self._members = WeakValueDictionary[Hashable, Member]()
+        self._service_plans: Memo[Hashable, ServicePlan] = Memo()
+
+    @property
+    def latest_plan(self) -> RunPlan | None:
+        return self._recent_plans[0] if self._recent_plans else None
+
+    def plan_run(self, model: Model, options: RunOptions) -> RunPlan:
+        capacity = max(len(model.services), _MIN_SERVICE_CAPACITY) * _VERSIONS_PER_SERVICE
+        self._profiles.trim(capacity)
+        self._service_plans.trim(capacity)
+        parent = self._select_parent(model, options)
+        index = ModelIndex(model, self._get_profile, parent.index if parent else None)
+        changes = find_changes(parent.index.relations, index.relations) if parent else set()
+        derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
+        parent = parent or RunPlan(index, options, {}, {}, {}, derived)
+        old_subjects = parent.subjects if parent.options == options else {}
+        services, subjects, queries = {}, {}, {}
+        for name in sorted(model.services, key=lambda name: f"{name}."):
+            if (reads := old_subjects.get(name)) and changes.isdisjoint(reads):
+                services[name], subjects[name] = parent.services[name], reads
+                queries[name] = parent.queries[name]
+                continue
+            profile, old = index.relations.profiles[name], parent.queries.get(name, {})
+            queries[name] = update_queries(derived, profile, old, changes)
+            subjects[name] = reads = {("profiles", name)}
+            reads.update(*(query.reads for each in queries[name].values() for query in each))
+            services[name] = self._get_service_plan(
+                record_reads(index.relations, reads), index.profiles[name], options, queries[name]
+            )
+        plan = RunPlan(index, options, services, subjects, queries, derived)
+        self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
+        self._base_plan = self._base_plan or plan
+        return plan
+
+    def pin_base(self, model: Model, options: RunOptions) -> None:
+        """Keep the plan of `model` as a parent, so that a run need not undo another run's edit."""
+        self._base_plan = self.plan_run(model, options)
+
+    def _select_parent(self, model: Model, options: RunOptions) -> RunPlan | None:
+        """Return the plan whose model is closest to `model`. Any choice gives the same result."""
+        plans = filter(None, (self._base_plan, *self._recent_plans))
+        return min(
+            plans,
+            key=lambda plan: (plan.options != options, _count_changes(plan.index.model, model)),
+            default=None,
+        )
+
+    def forget_earlier_runs(self) -> None:
+        del self._recent_plans[1:]
+        self._base_plan = self.latest_plan
+        if self.latest_plan is not None:
+            self._profiles.retain(self.latest_plan.index.profiles.values())
+            self._service_plans.retain(self.latest_plan.services.values())
+
+    def _get_profile(self, service: Service) -> ServiceProfile:
+        key = (service.name, service.digest)
+        return self._profiles.get_or_create(key, lambda: ServiceProfile(service))
+
+    def _get_service_plan(
+        self,
+        relations: Relations,
+        profile: ServiceProfile,
+        options: RunOptions,
+        queries: ServiceQueries,
+    ) -> ServicePlan:
+        context = build_service_context(relations, profile, options.bounds, queries=queries)
+        return self._service_plans.get_or_create(
+            (
+                profile.service.name,
+                profile.service.digest,
+                compute_digest(options),
+                context.compute_key(),
+            ),
+            lambda: ServicePlan(profile, context, options, self._key_salt, self._members),
+        )
+
+
+def _count_changes(old: Model, new: Model) -> tuple[int, bool]:
+    """Return the number of declarations that differ, and whether the facts do."""
+    sections = ((old.services, new.services), (old.topics, new.topics))
+    count = sum(
+        abs(len(before) - len(after))
+        + sum(map(operator.is_not, map(before.get, after), after.values()))
+        for before, after in sections
+    )
+    return count, old.facts is not new.facts and old.facts != new.facts

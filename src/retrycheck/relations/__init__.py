@@ -1,0 +1,1 @@
+"""Relations between operations: senders, receivers and forwarded values."""

@@ -1,0 +1,114 @@
+"""What one service contributes to the relations between services, and their union over a model."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.republished_fields import Republication, list_relay_targets
+from retrycheck.model.declarations import Message
+from retrycheck.model.linking.indexes import update_entries
+from retrycheck.model.steps import Call, Publish
+from retrycheck.relations.collisions import ProviderKey, SentMessage
+from retrycheck.relations.feeders import Feeder, iter_feeders
+from retrycheck.relations.profiles import ServiceProfile
+
+
+class Contributions(NamedTuple):
+    """Each member maps a key to the value of each service that has one. No entry is empty.
+
+    `outboxes` has `None` for a direct publish. `forwards` has the publishes of a subscriber that
+    only inboxes guard, and `null_tests` each field and subscriber that expects `null`.
+    `provider_keys` is by the topic of the input, and `external_keys` has the calls by external.
+    `acting_subscribers` has the subscribers that call or publish.
+    """
+
+    senders: Mapping[Channel, dict[str, bool]]
+    subscribers: Mapping[str, dict[str, bool]]
+    acting_subscribers: Mapping[str, dict[str, bool]]
+    compensators: Mapping[str, dict[str, bool]]
+    callees: Mapping[str, dict[str, tuple[str, ...]]]
+    requests: Mapping[Channel, dict[str, Message]]
+    outboxes: Mapping[str, dict[str, list[str | None]]]
+    sends: Mapping[Channel, dict[str, list[SentMessage]]]
+    provider_keys: Mapping[str, dict[str, list[ProviderKey]]]
+    external_keys: Mapping[str, dict[str, list[ProviderKey]]]
+    feeders: Mapping[Channel, dict[str, list[Feeder]]]
+    forwards: Mapping[str, dict[str, list[Republication]]]
+    relays: Mapping[tuple[str, bool], dict[str, list[str]]]
+    null_tests: Mapping[str, dict[str, list[tuple[str, str]]]]
+
+
+NO_CONTRIBUTIONS = Contributions._make({} for _ in Contributions._fields)
+
+
+def update_contributions(
+    old: Contributions, services: Mapping[str, tuple[ServiceProfile | None, ServiceProfile | None]]
+) -> tuple[Contributions, dict[str, set[Any]]]:
+    """Replace the first profile of each of `services` by the second.
+
+    Return the result, and for each member the keys whose entry has changed.
+    """
+    updated: dict[str, dict[Any, dict[str, Any]]] = defaultdict(dict)
+    for service, profiles in services.items():
+        before, after = (_collect_values(profile) if profile else {} for profile in profiles)
+        for member, key in before.keys() | after.keys():
+            value, entries = after.get((member, key)), updated[member]
+            # Equality would confuse the literals `1` and `true`, but not their origins.
+            if value != before.get((member, key)):
+                if key not in entries:
+                    entries[key] = dict(getattr(old, member).get(key, {}))
+                if value is None:
+                    del entries[key][service]
+                else:
+                    entries[key][service] = value
+    members = {
+        name: update_entries(getattr(old, name), {k: v or None for k, v in updated[name].items()})
+        for name in Contributions._fields
+    }
+    return Contributions(**members), {name: set(updated[name]) for name in members}
+
+
+def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
+    values: dict[tuple[str, Any], Any] = defaultdict(list)
+    for name, operation in profile.service.operations.items():
+        footprint = profile.footprints[name]
+        values["callees", name] = tuple(footprint.callees)
+        for channel, feeder in iter_feeders(profile, name):
+            values["feeders", channel].append(feeder)
+        for key in profile.provider_keys[name]:
+            if not key.is_lookup and "." not in key.external:
+                values["external_keys", key.external].append(key)
+        if (topic := operation.topic) is not None:
+            values["subscribers", topic] = True
+            if footprint.externals or footprint.sends:
+                values["acting_subscribers", topic] = True
+            values["provider_keys", topic] += profile.provider_keys[name]
+            values["forwards", topic] += profile.forwarded_topics.get(name, ())
+            is_publisher = name in profile.forwarded_topics
+            for target in list_relay_targets(profile.get_data_flow(name)) if is_publisher else ():
+                values["relays", (topic, True)].append(target)
+                values["relays", (target, False)].append(topic)
+            fields = sorted(profile.collect_nullable_fields(name))
+            values["null_tests", topic] += ((field, name) for field in fields)
+        elif footprint.is_request:
+            values["requests", footprint.input_channel] = operation.input
+        for channel, steps in footprint.sends.items():
+            values["senders", channel] = True
+            for step in steps:
+                origins = profile.keys.describe_key(operation, step.values.values())
+                values["sends", channel].append(
+                    SentMessage(
+                        name,
+                        footprint.input_channel,
+                        operation.input.identity,
+                        step.values,
+                        dict(zip(step.values, origins, strict=True)),
+                        step.index,
+                    )
+                )
+                if isinstance(step, Publish) and step.outbox not in values["outboxes", step.topic]:
+                    values["outboxes", step.topic].append(step.outbox)
+                if isinstance(step, Call) and step.compensates:
+                    values["compensators", step.target] = True
+    return {key: value for key, value in values.items() if value}

@@ -1,0 +1,129 @@
+"""The requests that can be early, and the rejections of them that no caller acts on."""
+
+from collections.abc import Iterator
+
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.divergence import END_INDEX
+from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.reachability import collect_reached_steps
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import BindingMember
+from retrycheck.model.steps import (
+    Call,
+    Delete,
+    Fail,
+    Insert,
+    Lookup,
+    PrefixRead,
+    Read,
+    Return,
+    Step,
+    Update,
+)
+from retrycheck.relations.index import Relations
+from retrycheck.schema.facts import Fact, FactPath
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.facts import sort_facts
+from retrycheck.slices.slices import Callee
+from retrycheck.slices.values import Hazard
+
+_AwaitingStep = Read | PrefixRead | Update | Delete | Lookup
+
+
+def can_be_early(relations: Relations, callee: str) -> bool:
+    """Tell whether requests of `callee` are tested. Its own fact overrides those of its callers."""
+    facts = find_excluding_facts(relations, callee)
+    return facts is None or (bool(facts) and _get_fact_path(callee) in relations.facts)
+
+
+def iter_early_exclusions(relations: Relations, name: str) -> Iterator[Hazard]:
+    """Yield the premise by which a request that can await a row consumes its callers' facts."""
+    footprint = relations.profiles[get_service_name(name)].footprints[name]
+    if not footprint.is_request or _get_fact_path(name) in relations.facts:
+        return
+    if any(isinstance(step, _AwaitingStep) for step in footprint.steps) and (
+        facts := find_excluding_facts(relations, name)
+    ):
+        yield Hazard(name, "arrives_in_order", name, "", consumed_facts=sort_facts(facts))
+
+
+def find_excluding_facts(relations: Relations, callee: str) -> set[Fact] | None:
+    """Return the facts that end the chains of calls from subscribers and compensations to `callee`.
+
+    Return `None` if a chain has no such fact.
+    """
+    names, facts = [callee], set[Fact]()
+    for name in names:
+        if relations.compensating_services.get(name):
+            return None
+        for caller in (*_iter_callers(relations, name), *_iter_enqueuers(relations, name)):
+            if relations.facts.get(path := _get_fact_path(caller.name)) == "excluded":
+                facts.add(Fact(path, "excluded"))
+            elif caller.topic or _overtakes_message(relations, caller.name, callee):
+                return None
+            elif caller.name not in names:
+                names.append(caller.name)
+    return facts
+
+
+def _overtakes_message(relations: Relations, caller: str, callee: str) -> bool:
+    """Tell whether `caller` acts on a row whose writer sends the data of `callee` by a message."""
+    profile, owner = (relations.profiles[get_service_name(each)] for each in (caller, callee))
+    poll, tables = profile.service.operations[caller].poll, profile.footprints[caller].tested_tables
+    return any(
+        not owner.footprints[subscriber].written_tables.isdisjoint(
+            owner.footprints[callee].accessed_tables
+        )
+        for table in ({poll.table} if poll else tables)
+        for writer, _ in profile.table_writers.get(table, ())
+        if writer != caller
+        for topic in profile.footprints[writer].sends
+        for subscriber in (owner.subscribers.get(topic.name, ()) if topic.is_topic else ())
+    )
+
+
+def _get_fact_path(operation: str) -> FactPath:
+    return ("operations", operation, "early_inputs")
+
+
+def list_ignored_rejections(relations: Relations, name: str, callee: Callee) -> tuple[str, ...]:
+    """Return the rejections after which a subscriber or a compensation only returns."""
+    statuses = set[str]()
+    for caller in _iter_callers(relations, name) if callee.rejections else ():
+        flow = relations.profiles[get_service_name(caller.name)].get_data_flow(caller.name)
+        for call in flow.steps:
+            is_selected = isinstance(call, Call) and call.target == name and call.binding
+            if is_selected and isinstance(call, Call) and (caller.topic or call.compensates):
+                usual = set[int]().union(*(_follow_status(flow, call, s) for s in callee.outcomes))
+                for status in callee.rejections:
+                    indexes = _follow_status(flow, call, status) - usual
+                    if not any(_is_reaction(flow.steps[index]) for index in indexes):
+                        statuses.add(status)
+    return tuple(sorted(statuses))
+
+
+def _iter_callers(relations: Relations, callee: str) -> Iterator[Operation]:
+    channel = Channel(callee, is_topic=False)
+    for service in sorted(relations.sending_services.get(channel, ())):
+        profile = relations.profiles[service]
+        yield from (profile.service.operations[name] for name in profile.senders[channel])
+
+
+def _iter_enqueuers(relations: Relations, name: str) -> Iterator[Operation]:
+    """If `name` is a poller, yield each operation that only stores its input as a job for it."""
+    profile = relations.profiles[get_service_name(name)]
+    poll = profile.service.operations[name].poll
+    for writer in sorted({w for w, _ in profile.table_writers.get(poll.table, ())} if poll else ()):
+        work = list(filter(is_marked_as_work, profile.footprints[writer].steps))
+        if poll and all(isinstance(step, Insert) and step.table == poll.table for step in work):
+            yield from [profile.service.operations[writer]] * (writer != name)
+
+
+def _follow_status(flow: DataFlow, call: Call, status: str) -> set[int]:
+    outcome = BindingMember(call.binding or "", "outcome")
+    return collect_reached_steps(flow, {outcome: status}, call) - {END_INDEX}
+
+
+def _is_reaction(step: Step) -> bool:
+    is_marked = isinstance(step, Return) and (step.rejected or step.abandoned)
+    return is_marked or isinstance(step, Fail) or is_marked_as_work(step)

@@ -1,0 +1,274 @@
+"""The relations between the services of a model: who sends on a channel, and who receives."""
+
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import NamedTuple, TypeVar
+
+from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.republished_fields import Republication
+from retrycheck.model.declarations import External, Message, Model, Service
+from retrycheck.model.linking.indexes import update_entries
+from retrycheck.relations.collisions import (
+    IdentityCollision,
+    find_identity_collisions,
+    find_key_collisions,
+    is_key_stored,
+)
+from retrycheck.relations.contributions import NO_CONTRIBUTIONS, Contributions, update_contributions
+from retrycheck.relations.feeders import Feeder
+from retrycheck.relations.profiles import ServiceProfile as ServiceProfile
+from retrycheck.relations.route_collisions import (
+    SharedKey,
+    find_forwarded_collisions,
+    find_shared_keys,
+)
+from retrycheck.relations.routes import RouteFinder
+from retrycheck.relations.views import (
+    DerivedRelations,
+    Subject,
+    create_view,
+    find_projection_changes,
+)
+from retrycheck.schema.facts import FactPath, FactValue
+from retrycheck.schema.requirements import Bounds, get_service_name
+from retrycheck.slices.slices import UNNAMED_OUTBOXES, TopicSources
+
+_K = TypeVar("_K")
+_V = TypeVar("_V")
+
+
+class Relations(NamedTuple):
+    """All that the context of a service may read. An unchanged value is mostly the same object.
+
+    `profiles` has the services in normal form.
+    `identity_collisions` is by channel and `key_collisions` by topic, and neither has empty values.
+    `shared_keys` is by external, and `compensating_services` by callee. `callees` has each
+    operation that calls another. `calling_services` has, by external, those that send it a key.
+    `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
+    `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
+    `acting_subscribers` has, by topic, the services with a subscriber that calls or publishes.
+    `relays` has, by topic, those downstream (`True`) or upstream of a forwarding subscriber.
+    """
+
+    bounds: Mapping[None, Bounds]
+    externals: Mapping[str, External]
+    facts: Mapping[FactPath, FactValue]
+    topics: Mapping[str, Message]
+    profiles: Mapping[str, ServiceProfile]
+    topic_sources: Mapping[str, TopicSources]
+    identity_collisions: Mapping[Channel, dict[IdentityCollision, str]]
+    key_collisions: Mapping[str, dict[tuple[str, str], str]]
+    shared_keys: Mapping[str, list[SharedKey]]
+    compensating_services: Mapping[str, Collection[str]]
+    calling_services: Mapping[str, Collection[str]]
+    sending_services: Mapping[Channel, Collection[str]]
+    subscribing_services: Mapping[str, Collection[str]]
+    acting_subscribers: Mapping[str, Collection[str]]
+    feeders: Mapping[Channel, list[Feeder]]
+    forwarded_topics: Mapping[str, frozenset[Republication]]
+    relays: Mapping[tuple[str, bool], list[str]]
+    null_tests: Mapping[str, dict[str, str]]
+    callees: Mapping[str, tuple[str, ...]]
+
+    def get_message(self, channel: Channel) -> Message:
+        if channel.is_topic:
+            return self.topics[channel.name]
+        return self.profiles[get_service_name(channel.name)].callees[channel.name].input
+
+
+_NO_RELATIONS = Relations._make({} for _ in Relations._fields)
+
+
+class ModelIndex:
+    """The profiles of a model's services, and for each channel the services on both of its ends.
+
+    With `previous`, it takes over all that the services which differ do not touch.
+    """
+
+    def __init__(
+        self,
+        model: Model,
+        get_profile: Callable[[Service], ServiceProfile] = ServiceProfile,
+        previous: "ModelIndex | None" = None,
+    ) -> None:
+        self.model = model
+        old_services = previous.model.services if previous else {}
+        old_profiles = previous.profiles if previous else {}
+        self.profiles: dict[str, ServiceProfile] = {
+            name: old_profiles[name] if old_services.get(name) is service else get_profile(service)
+            for name, service in model.services.items()
+        }
+        names = sorted({name for name, _ in old_profiles.items() ^ self.profiles.items()})
+        old = previous.relations if previous else _NO_RELATIONS
+        self._normal_profiles = normal_profiles = {
+            name: old.profiles[name]
+            if old_profiles.get(name) is each
+            else each.get_normal_profile()
+            for name, each in self.profiles.items()
+        }
+        parts, changed = update_contributions(
+            previous._parts if previous else NO_CONTRIBUTIONS,
+            {name: (old.profiles.get(name), normal_profiles.get(name)) for name in names},
+        )
+        self._parts: Contributions = parts
+        self.sending_services, self.subscribing_services = parts.senders, parts.subscribers
+        topics = set(list_replaced_keys(old.topics, model.topics))
+        source_topics = topics | changed["outboxes"] | changed["subscribers"]
+        if model.facts is not old.facts:
+            source_topics.update(self._iter_reordered_topics(old.facts))
+        has_other_externals = bool(list_replaced_keys(old.externals, model.externals))
+        # What the routes to a channel, or to the calls of an external, have read.
+        self._route_reads: dict[Channel | str, set[Subject]] = (
+            dict(previous._route_reads) if previous else {}
+        )
+        changes = find_projection_changes(old.profiles, normal_profiles) if previous else set()
+        changes.update(("sending_services", channel) for channel in changed["senders"])
+        self._derived: DerivedRelations = DerivedRelations(
+            _NO_RELATIONS._replace(profiles=normal_profiles, sending_services=parts.senders),
+            previous._derived if previous else None,
+            changes,
+        )
+        rerouted = [
+            key for key, reads in self._route_reads.items() if not changes.isdisjoint(reads)
+        ]
+        self.topic_sources = _update_values(
+            old.topic_sources,
+            source_topics,
+            lambda topic: self._summarize_sources(topic) if topic in model.topics else None,
+        )
+        self.relations: Relations = Relations(
+            bounds={None: model.bounds},
+            externals=model.externals,
+            facts=model.facts,
+            topics=model.topics,
+            profiles=normal_profiles,
+            topic_sources=self.topic_sources,
+            identity_collisions=_update_values(
+                old.identity_collisions,
+                {
+                    *changed["sends"],
+                    *changed["requests"],
+                    *(Channel(topic, True) for topic in topics),
+                    *(key for key in rerouted if isinstance(key, Channel)),
+                },
+                self._find_identity_collisions,
+            ),
+            key_collisions=_update_values(
+                old.key_collisions,
+                changed["provider_keys"].union(parts.provider_keys if has_other_externals else ()),
+                self._find_key_collisions,
+            ),
+            shared_keys=_update_values(
+                old.shared_keys,
+                changed["external_keys"].union(
+                    parts.external_keys if has_other_externals else (),
+                    (key for key in rerouted if isinstance(key, str)),
+                ),
+                self._find_shared_keys,
+            ),
+            compensating_services=parts.compensators,
+            calling_services=parts.external_keys,
+            sending_services=parts.senders,
+            subscribing_services=parts.subscribers,
+            acting_subscribers=parts.acting_subscribers,
+            feeders=_update_values(
+                old.feeders,
+                changed["feeders"],
+                lambda channel: _join_values(parts.feeders, channel) or None,
+            ),
+            forwarded_topics=_update_values(
+                old.forwarded_topics,
+                changed["forwards"],
+                lambda topic: frozenset(_join_values(parts.forwards, topic)) or None,
+            ),
+            relays=_update_values(
+                old.relays, changed["relays"], lambda key: _join_values(parts.relays, key) or None
+            ),
+            null_tests=_update_values(old.null_tests, changed["null_tests"], self._find_null_tests),
+            callees=_update_values(
+                old.callees,
+                changed["callees"],
+                lambda name: tuple(_join_values(parts.callees, name)) or None,
+            ),
+        )
+
+    def _iter_reordered_topics(self, old_facts: Mapping[FactPath, FactValue]) -> Iterator[str]:
+        for topic, services in self._parts.outboxes.items():
+            paths = [("outboxes", o, "ordering") for names in services.values() for o in names if o]
+            paths.append(("topics", topic, "publish_order"))
+            if any(old_facts.get(path) != self.model.facts.get(path) for path in paths):
+                yield topic
+
+    def _find_null_tests(self, topic: str) -> dict[str, str] | None:
+        """A publisher in the model does not show that the topic has no other."""
+        return dict(_join_values(self._parts.null_tests, topic)) or None
+
+    def _find_identity_collisions(self, channel: Channel) -> dict[IdentityCollision, str] | None:
+        sends = _join_values(self._parts.sends, channel)
+        self._route_reads.pop(channel, None)
+        if not sends:
+            return None
+        if channel.is_topic:
+            message = self.model.topics[channel.name]
+        else:
+            (message,) = self._parts.requests[channel].values()
+        finder = self._create_route_finder(channel)
+        forwarded = find_forwarded_collisions(finder, channel, message, sends)
+        return forwarded | find_identity_collisions(message, sends) or None
+
+    def _find_shared_keys(self, name: str) -> list[SharedKey] | None:
+        keys = _join_values(self._parts.external_keys, name)
+        self._route_reads.pop(name, None)
+        if len(keys) < 2 or not is_key_stored(external := self.model.externals[name]):
+            return None
+        return find_shared_keys(self._create_route_finder(name), external, keys) or None
+
+    def _create_route_finder(self, target: Channel | str) -> RouteFinder:
+        reads = self._route_reads[target] = set()
+        view = create_view(self._derived, reads)
+        return RouteFinder(view.profiles, view.sending_services)
+
+    def _find_key_collisions(self, topic: str) -> dict[tuple[str, str], str] | None:
+        keys = _join_values(self._parts.provider_keys, topic)
+        return find_key_collisions(keys, self.model.externals) or None
+
+    def _summarize_sources(self, topic: str) -> TopicSources:
+        """Return the sources of `topic`, without the names of outboxes that do not matter.
+
+        Of several sources, the semantics observes only that they are several, and whether an outbox
+        has `ordering: none`, unless `publish_order` decides. So a new publisher changes no slice.
+        """
+        services = self._parts.outboxes.get(topic, {}).keys()
+        sources = set(_join_values(self._parts.outboxes, topic))
+        outboxes = sorted(outbox for outbox in sources if outbox is not None)
+        if len(sources) > 1:
+            facts = self.model.facts
+            unordered = [n for n in outboxes if facts.get(("outboxes", n, "ordering")) == "none"]
+            named = [] if ("topics", topic, "publish_order") in facts else unordered[:1]
+            outboxes = sorted([*named, *UNNAMED_OUTBOXES][:2])
+        is_consumed = not services.isdisjoint(self.subscribing_services.get(topic, ()))
+        return TopicSources(tuple(outboxes), sources == {None}, is_consumed and len(services) > 1)
+
+
+def list_replaced_keys(old: Mapping[_K, object], new: Mapping[_K, object]) -> list[_K]:
+    """Compare by identity and then by `repr`, as equality would confuse `1` and `true`."""
+    if old is new:
+        return []
+    get_old_value = old.get
+    replaced = [key for key, value in new.items() if get_old_value(key) is not value]
+    differing = [key for key in replaced if key not in old or repr(old[key]) != repr(new[key])]
+    has_removed_keys = len(old) + sum(key not in old for key in differing) > len(new)
+    return [*differing, *(old.keys() - new.keys() if has_removed_keys else ())]
+
+
+def _join_values(member: Mapping[_K, Mapping[str, Iterable[_V]]], key: _K) -> list[_V]:
+    """Return the items that the services contribute to `key`, in the order of their names."""
+    values = member.get(key, {})
+    return [item for service in sorted(values) for item in values[service]]
+
+
+def _update_values(
+    old: Mapping[_K, _V], keys: Iterable[_K], compute_value: Callable[[_K], _V | None]
+) -> Mapping[_K, _V]:
+    """Compute the values of `keys` again, keep the objects of equal ones, and remove `None`."""
+    changes = {key: value for key in keys if (value := compute_value(key)) != old.get(key)}
+    return update_entries(dict(old), changes) if changes else old

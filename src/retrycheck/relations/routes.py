@@ -1,0 +1,276 @@
+"""Follows values between operations, through calls, publishes and polled rows."""
+
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
+
+from retrycheck.analysis.footprints import Channel, is_send, iter_assignments
+from retrycheck.analysis.terms import Guard, LocalValue, Term, can_all_hold, substitute_term
+from retrycheck.model.expressions import BindingMember, Constant, Expression, Fresh, InputField
+from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import derive_relation
+from retrycheck.schema.requirements import get_service_name
+
+
+class Send(NamedTuple):
+    """`step` of `operation` gives another operation an input with `fields`."""
+
+    operation: str
+    step: Publish | Call | Insert
+    fields: dict[str, Term]
+
+
+class Route(NamedTuple):
+    """The step with `step_index` of `operation` leads to a step that uses `key` and `values`.
+
+    These and `guards` are in terms of the input of `operation`. `length` counts the sends between.
+    If the first step is a write, `reader` is the operation that reads a part of the key from it.
+    """
+
+    operation: str
+    step_index: int
+    key: tuple[Term, ...]
+    values: tuple[Term, ...] = ()
+    guards: frozenset[Guard] = frozenset()
+    length: int = 0
+    reader: str = ""
+
+    @property
+    def first_hop(self) -> tuple[str, int, str]:
+        return self.operation, self.step_index, self.reader
+
+
+class CalledStep(NamedTuple):
+    """`step` of `operation` runs within the step `entry` of a caller, or is `entry` itself.
+
+    `fields` is the input of `operation`, in terms of the caller's.
+    """
+
+    entry: Step
+    operation: str
+    step: Step
+    fields: Mapping[str, Term]
+
+
+class _Senders(NamedTuple):
+    """The members of `Relations` that routes read."""
+
+    profiles: Mapping[str, ServiceProfile]
+    sending_services: Mapping[Channel, Collection[str]]
+
+
+@derive_relation()
+def _find_senders(
+    senders: _Senders, channel: Channel, fields: tuple[str, ...]
+) -> Mapping[str, Any]:
+    """Return the operations with a send on `channel` that has no `fresh()` in `fields`."""
+    profiles = [
+        senders.profiles[each] for each in sorted(senders.sending_services.get(channel, ()))
+    ]
+    names = [
+        name
+        for profile in profiles
+        for name in profile.senders[channel]
+        if not fields
+        or any(
+            not any(type(send.values.get(field)) is Fresh for field in fields)
+            for send in profile.footprints[name].sends[channel]
+        )
+    ]
+    return {"names": names, "exists": bool(names)}
+
+
+class RouteFinder:
+    def __init__(
+        self,
+        profiles: Mapping[str, ServiceProfile],
+        sending_services: Mapping[Channel, Collection[str]],
+    ) -> None:
+        self._profiles = profiles
+        self._senders = _Senders(profiles, sending_services)
+        self._sends: dict[Channel, list[Send]] = {}
+        self._keyed_sends: dict[tuple[Channel, tuple[str, ...]], list[Send]] = {}
+
+    def get_profile(self, operation: str) -> ServiceProfile:
+        return self._profiles[get_service_name(operation)]
+
+    def get_input_channel(self, operation: str) -> Channel:
+        return self.get_profile(operation).footprints[operation].input_channel
+
+    def create_terms(self, operation: str, expressions: Iterable[Expression]) -> tuple[Term, ...]:
+        profile = self.get_profile(operation)
+        return tuple(profile.create_term(operation, each) for each in expressions)
+
+    def list_sends_to(self, operation: str) -> list[Send]:
+        """Return the steps of the model that give `operation` an input."""
+        channel = self.get_input_channel(operation)
+        if channel not in self._sends:
+            self._sends[channel] = list(self._iter_sends(operation, channel))
+        return self._sends[channel]
+
+    def has_sender(self, operation: str) -> bool:
+        channel = self.get_input_channel(operation)
+        if self.get_profile(operation).service.operations[operation].poll:
+            return bool(self.list_sends_to(operation))
+        return bool(_find_senders(self._senders, channel, ())["exists"])
+
+    def _list_keyed_sends(self, operation: str, names: tuple[str, ...]) -> list[Send]:
+        """Omit the sends with a `fresh()` in one of `names`, as no other step has that value."""
+        key = (channel := self.get_input_channel(operation), names)
+        if key not in self._keyed_sends:
+            self._keyed_sends[key] = list(self._iter_sends(operation, channel, names))
+        return self._keyed_sends[key]
+
+    def _iter_sends(
+        self, receiver: str, channel: Channel, names: tuple[str, ...] = ()
+    ) -> Iterator[Send]:
+        def is_keyed(step: Publish | Call | Insert) -> bool:
+            return not any(type(step.values.get(name)) is Fresh for name in names)
+
+        profile = self.get_profile(receiver)
+        if poll := profile.service.operations[receiver].poll:
+            for name, footprint in profile.footprints.items():
+                for step in footprint.steps if poll.table in footprint.written_tables else ():
+                    if isinstance(step, Insert) and step.table == poll.table and is_keyed(step):
+                        values = iter_assignments(step, profile.service.tables[poll.table])
+                        yield self._create_send(name, step, dict(reversed(list(values))))
+        for name in _find_senders(self._senders, channel, names)["names"]:
+            for send in filter(is_keyed, self.get_profile(name).footprints[name].sends[channel]):
+                yield self._create_send(name, send, send.values)
+
+    def _create_send(
+        self, operation: str, step: Publish | Call | Insert, values: dict[str, Expression]
+    ) -> Send:
+        terms = self.create_terms(operation, values.values())
+        return Send(operation, step, dict(zip(values, terms, strict=True)))
+
+    def list_routes(self, start: Route) -> list[Route]:
+        """Return `start`, and each route to it from a sender of a part of its key.
+
+        Routes that differ only in their guards are joined, so that their number is polynomial.
+        """
+        guards = self.get_profile(start.operation).get_guards(start.operation, start.step_index)
+        pending = [start._replace(guards=start.guards | guards)]
+        routes: dict[Route, Route] = {}
+        for route in pending:
+            name = route._replace(guards=frozenset(), length=0)
+            if known := routes.get(name):
+                if known.guards <= route.guards:
+                    continue
+                route = known._replace(guards=known.guards & route.guards)
+            routes[name] = route
+            pending += self._iter_stored_routes(route)
+            if any(isinstance(part, InputField) for part in route.key):
+                names = tuple(part.name for part in route.key if isinstance(part, InputField))
+                sends = self._list_keyed_sends(route.operation, names)
+                pending += filter(None, (self.extend_route(route, send) for send in sends))
+        return list(routes.values())
+
+    def _iter_stored_routes(self, route: Route) -> Iterator[Route]:
+        """Yield `route` from each write of a column from which it reads a part of its key."""
+        name, profile = route.operation, self.get_profile(route.operation)
+        flow = profile.get_data_flow(name)
+        members = [
+            part.expression
+            for part in route.key
+            if isinstance(part, LocalValue) and part.operation == name
+            if isinstance(part.expression, BindingMember)
+        ]
+        for use in sorted(flow.collect_uses(members)):
+            if isinstance(read := flow.steps[use.step_index], Read):
+                table = profile.service.tables[read.table]
+                for writer in sorted(
+                    {each for each, _ in profile.table_writers.get(read.table, ())}
+                ):
+                    for step in profile.footprints[writer].steps:
+                        if isinstance(step, Insert | Update) and step.table == read.table:
+                            values = dict(iter_assignments(step, table))
+                            if use.member in values:
+                                yield self._extend_to_write(route, read, writer, step, values)
+
+    def _extend_to_write(
+        self,
+        route: Route,
+        read: Read,
+        writer: str,
+        write: Insert | Update,
+        values: dict[str, Expression],
+    ) -> Route:
+        """A field of the reader that names no part of the row's key is unknown to the writer."""
+        name = route.operation
+        members = (BindingMember(read.binding or "", column) for column in values)
+        stored = dict(
+            zip(
+                self.create_terms(name, (*members, *read.key)),
+                self.create_terms(writer, (*values.values(), *write.key)),
+                strict=True,
+            )
+        )
+
+        def convert_term(term: Term) -> Term:
+            if isinstance(term, Constant):
+                return term
+            return stored.get(
+                term, LocalValue(name, term) if isinstance(term, InputField) else term
+            )
+
+        key, sent = (tuple(map(convert_term, terms)) for terms in (route.key, route.values))
+        guards = self.get_profile(writer).get_guards(writer, write.index)
+        return Route(writer, write.index, key, sent, guards, route.length + 1, name)
+
+    def extend_route(self, route: Route, send: Send) -> Route | None:
+        """Return `route` from `send` on, unless its guards exclude what that sends."""
+        guards = {g._replace(term=substitute_term(g.term, send.fields)) for g in route.guards}
+        guards |= self.get_profile(send.operation).get_guards(send.operation, send.step.index)
+        if not can_all_hold(guards):
+            return None
+        key, values = (
+            tuple(substitute_term(term, send.fields) for term in terms)
+            for terms in (route.key, route.values)
+        )
+        open_guards = frozenset(guard for guard in guards if not isinstance(guard.term, Constant))
+        return Route(send.operation, send.step.index, key, values, open_guards, route.length + 1)
+
+    def iter_called_steps(
+        self,
+        operation: str,
+        list_subscribers: Callable[[str], list[str]] = lambda topic: [],
+        entries: Iterable[Step] | None = None,
+    ) -> Iterator[CalledStep]:
+        """Yield the steps that `operation` can reach: its own, its callees', and subscribers'.
+
+        `entries` limits its own steps.
+        """
+        profile = self.get_profile(operation)
+        fields = {
+            name: InputField(name) for name in profile.service.operations[operation].input.fields
+        }
+        for entry in profile.footprints[operation].steps if entries is None else entries:
+            pending, visited = [CalledStep(entry, operation, entry, fields)], set()
+            for called in pending:
+                yield called
+                if not is_send(send := called.step):
+                    continue
+                names = [send.target] if isinstance(send, Call) else list_subscribers(send.topic)
+                for name in names:
+                    terms = self.resolve_terms(called, send.values.values())
+                    if (name, terms) not in visited:
+                        visited.add((name, terms))
+                        sent = dict(zip(send.values, terms, strict=True))
+                        pending += self._iter_callee_steps(entry, name, sent)
+
+    def _iter_callee_steps(
+        self, entry: Step, callee: str, fields: dict[str, Term]
+    ) -> Iterator[CalledStep]:
+        profile = self.get_profile(callee)
+        for step in profile.footprints[callee].steps:
+            guards = profile.get_guards(callee, step.index)
+            if can_all_hold(g._replace(term=substitute_term(g.term, fields)) for g in guards):
+                yield CalledStep(entry, callee, step, fields)
+
+    def resolve_terms(
+        self, called: CalledStep, expressions: Iterable[Expression]
+    ) -> tuple[Term, ...]:
+        """Return `expressions` of `called` in terms of the caller's input."""
+        terms = self.create_terms(called.operation, expressions)
+        return tuple(substitute_term(term, called.fields) for term in terms)

@@ -1,0 +1,377 @@
+"""Views of `Relations` that record reads by operation, table and channel instead of by service.
+
+A read is a *projection* of a profile. Two versions of a service differ only in the projections
+whose values differ, so an edit repeats only the queries that have read one of those. A member that
+no view knows counts as a read of the whole service.
+"""
+
+from __future__ import annotations
+
+from collections.abc import Callable, Hashable, Iterator, Mapping
+from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
+from weakref import WeakKeyDictionary
+
+from msgspec.structs import asdict
+
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import Footprint
+from retrycheck.analysis.terms import Guard, Term, create_term
+from retrycheck.model.declarations import Operation, Table
+from retrycheck.model.expressions import Expression
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.values import compute_digest
+
+if TYPE_CHECKING:
+    from retrycheck.relations.index import Relations
+
+_K = TypeVar("_K")
+_V = TypeVar("_V")
+_Derivation = TypeVar("_Derivation", bound=Callable[..., Mapping[Any, Any]])
+
+# The name of a member of `Relations` and one of its keys, or a projection of a profile.
+Subject = tuple[Hashable, ...]
+
+# Most edits of the steps keep these. Each holds only names, so equality compares it exactly.
+_FOOTPRINT_MEMBERS = frozenset(
+    (
+        "accessed_tables",
+        "callees",
+        "deleted_tables",
+        "externals",
+        "input_channel",
+        "is_request",
+        "tested_tables",
+        "written_tables",
+    )
+)
+_PROFILE_MAPPINGS = frozenset(
+    ("callees", "forwarded_topics", "pollers", "senders", "subscribers", "table_writers")
+)
+_PROJECTIONS = WeakKeyDictionary[ServiceProfile, dict[Subject, object]]()
+_REGISTERED_PROJECTIONS: dict[str, Callable[[ServiceProfile], object]] = {}
+_DERIVATIONS: dict[Hashable, tuple[int, Callable[..., Mapping[Any, Any]]]] = {}
+_SUBJECTS: dict[Subject, Subject] = {}
+_MAX_SUBJECT_COUNT = 2**22
+
+
+def register_projection(compute: Callable[[ServiceProfile], _V]) -> Callable[[ServiceProfile], _V]:
+    """Memoize `compute`. A query that calls it depends on its result, and not on what it reads.
+
+    Equality must compare that result exactly.
+    """
+    values = WeakKeyDictionary[ServiceProfile, _V]()
+
+    def get_value(profile: ServiceProfile) -> _V:
+        if isinstance(view := cast(object, profile), _ProfileView):
+            view._reads.add((compute.__name__, view.service.name))
+            profile = view._profile
+        if profile not in values:
+            values[profile] = compute(profile)
+        return values[profile]
+
+    _REGISTERED_PROJECTIONS[compute.__name__] = get_value
+    return get_value
+
+
+def _get_projections(profile: ServiceProfile) -> dict[Subject, object]:
+    if (values := _PROJECTIONS.get(profile)) is not None:
+        return values
+    service = profile.service
+    values = {("names", "operation", service.name): tuple(service.operations)}
+    for name, operation in service.operations.items():
+        footprint = profile.footprints[name]
+        members = (operation.input, operation.requirements, operation.bounds, operation.opt_outs)
+        values["exists", name] = True
+        values["steps", name] = footprint.digest
+        # The order of the fields is observable, and `compute_digest` sorts them.
+        values["operation", service.name, name] = (footprint.digest, repr(members))
+        values |= {("footprint", m, name): getattr(footprint, m) for m in _FOOTPRINT_MEMBERS}
+    values["names", "tables", service.name] = tuple(service.tables)
+    for name, table in service.tables.items():
+        values["tables", service.name, name] = True
+        values["declared table", service.name, name] = repr(table)
+        values |= {("table", m, service.name, name): repr(v) for m, v in asdict(table).items()}
+    for member in _PROFILE_MAPPINGS:
+        mapping = getattr(profile, member)
+        values["names", member, service.name] = tuple(mapping)
+        for key, value in mapping.items():
+            values[member, service.name, key] = compute_digest(repr(value))
+    values |= {(name, service.name): get(profile) for name, get in _REGISTERED_PROJECTIONS.items()}
+    _PROJECTIONS[profile] = values
+    return values
+
+
+def find_projection_changes(
+    old: Mapping[str, ServiceProfile], new: Mapping[str, ServiceProfile]
+) -> set[Subject]:
+    changes = set[Subject]()
+    for name in {name for name, _ in old.items() ^ new.items()}:
+        before, after = (
+            _get_projections(each[name]) if name in each else {} for each in (old, new)
+        )
+        changes.add(("profiles", name))
+        changes.update(key for key in {*before, *after} if before.get(key) != after.get(key))
+    return changes
+
+
+def intern_subjects(subjects: set[Subject]) -> tuple[Subject, ...]:
+    if len(_SUBJECTS) > _MAX_SUBJECT_COUNT:
+        _SUBJECTS.clear()
+    return tuple(map(_SUBJECTS.setdefault, subjects, subjects))
+
+
+class _Entry(NamedTuple):
+    values: Mapping[Any, Any] | Exception
+    reads: tuple[Subject, ...]
+
+
+class DerivedRelations:
+    """The results of the functions that `derive_relation` decorates, for one version of a model.
+
+    `changes` gains each item whose value differs from that in `parent`. An equal item stops the
+    invalidation, however much the function has read.
+    """
+
+    def __init__(
+        self, relations: Relations, parent: DerivedRelations | None, changes: set[Subject]
+    ) -> None:
+        self.relations = relations
+        self._entries: dict[Subject, _Entry] = dict(parent._entries) if parent else {}
+        # All versions share it, so it holds a superset of the readers in each.
+        self._readers: dict[Subject, set[Subject]] = parent._readers if parent else {}
+        for level in sorted({level for level, _ in _DERIVATIONS.values()}):
+            keys = set[Subject]().union(*filter(None, map(self._readers.get, changes)))
+            for key in keys:
+                entry = self._entries.get(key) if _DERIVATIONS[key[0]][0] == level else None
+                if entry is not None and not changes.isdisjoint(entry.reads):
+                    old, new = entry.values, self._compute_entry(key).values
+                    if isinstance(old, Exception) or isinstance(new, Exception):
+                        changes.add(key)
+                    elif old != new:
+                        changes.update((*key, k) for k in {*old, *new} if old.get(k) != new.get(k))
+
+    def get_values(self, key: Subject) -> Mapping[Any, Any]:
+        values = (self._entries.get(key) or self._compute_entry(key)).values
+        if isinstance(values, Exception):
+            raise values
+        return values
+
+    def _compute_entry(self, key: Subject) -> _Entry:
+        reads = set[Subject]()
+        values: Mapping[Any, Any] | Exception
+        try:
+            values = _DERIVATIONS[key[0]][1](create_view(self, reads), *key[1:])
+        except Exception as error:
+            values = error
+        entry = self._entries[key] = _Entry(values, intern_subjects(reads))
+        for subject in entry.reads:
+            self._readers.setdefault(subject, set()).add(key)
+        return entry
+
+
+def derive_relation(level: int = 0) -> Callable[[_Derivation], _Derivation]:
+    """Share a function of `Relations` and of hashable arguments between queries and runs.
+
+    It returns a mapping without views or `None`, whose values equality compares exactly. It may
+    call only functions of a lower `level`. A reader depends on the items that it looks up.
+    """
+
+    def decorate(function: _Derivation) -> _Derivation:
+        def get_mapping(relations: Relations, *arguments: Hashable) -> Mapping[Any, Any]:
+            if not isinstance(views := relations.profiles, _ProfileViews) or not views.derived:
+                return function(relations, *arguments)
+            views.reads.add(key := (function.__name__, *arguments))
+            return _RelationView(key, views.derived.get_values(key), views.reads)
+
+        _DERIVATIONS[function.__name__] = level, function
+        return cast(_Derivation, get_mapping)
+
+    return decorate
+
+
+def create_view(derived: DerivedRelations, reads: set[Subject]) -> Relations:
+    """Return a view for one query. What it returns must not be memoized beyond that query."""
+    relations = derived.relations
+    members: dict[str, Any] = {
+        name: _RelationView((name,), mapping, reads)
+        for name, mapping in relations._asdict().items()
+    }
+    members["profiles"] = _ProfileViews(relations.profiles, reads, derived)
+    return type(relations)(**members)
+
+
+class _RelationView(Mapping[_K, _V]):
+    """It cannot be iterated, as no subject stands for all keys."""
+
+    __slots__ = ("_mapping", "_prefix", "_reads")
+
+    def __init__(self, prefix: Subject, mapping: Mapping[_K, _V], reads: set[Subject]) -> None:
+        self._prefix, self._mapping, self._reads = prefix, mapping, reads
+
+    def __getitem__(self, key: _K) -> _V:
+        self._reads.add((*self._prefix, key))
+        return self._mapping[key]
+
+    def get(self, key: _K, default: Any = None) -> Any:
+        self._reads.add((*self._prefix, key))
+        return self._mapping.get(key, default)
+
+    def __contains__(self, key: Any) -> bool:
+        self._reads.add((*self._prefix, key))
+        return key in self._mapping
+
+    def __iter__(self) -> Iterator[_K]:
+        raise TypeError(f"a query cannot read all of {self._prefix}")
+
+    def __len__(self) -> int:
+        raise TypeError(f"a query cannot read all of {self._prefix}")
+
+
+class _MemberView(_RelationView[_K, _V]):
+    """A mapping of one service. An iteration reads its list of keys."""
+
+    __slots__ = ()
+
+    def __iter__(self) -> Iterator[_K]:
+        self._reads.add(("names", *self._prefix))
+        return iter(self._mapping)
+
+    def __len__(self) -> int:
+        self._reads.add(("names", *self._prefix))
+        return len(self._mapping)
+
+
+class _ProfileViews(dict[str, ServiceProfile]):
+    """Each service has one view, as analyses compare profiles by identity."""
+
+    def __init__(
+        self,
+        profiles: Mapping[str, ServiceProfile],
+        reads: set[Subject],
+        derived: DerivedRelations | None = None,
+    ) -> None:
+        self._profiles, self.reads, self.derived = profiles, reads, derived
+
+    def __missing__(self, name: str) -> ServiceProfile:
+        if name not in self._profiles:
+            self.reads.add(("profiles", name))
+        view = self[name] = cast(ServiceProfile, _ProfileView(self._profiles[name], self.reads))
+        return view
+
+    def _reject_access(self, *arguments: object) -> Any:
+        raise TypeError("a query can read profiles only by subscript")
+
+    get = items = keys = values = __contains__ = __iter__ = __len__ = _reject_access
+
+
+class _FootprintView:
+    def __init__(self, name: str, footprint: Footprint, reads: set[Subject]) -> None:
+        self._name, self._footprint, self._reads = name, footprint, reads
+
+    def __getattr__(self, member: str) -> Any:
+        is_projected = member in _FOOTPRINT_MEMBERS
+        self._reads.add(
+            ("footprint", member, self._name) if is_projected else ("steps", self._name)
+        )
+        value = self.__dict__[member] = getattr(self._footprint, member)
+        return value
+
+
+class _FootprintViews(Mapping[str, Footprint]):
+    def __init__(self, profile: ServiceProfile, reads: set[Subject]) -> None:
+        self._service, self._footprints = profile.service.name, profile.footprints
+        self._reads = reads
+        self._views: dict[str, Any] = {}
+
+    def __getitem__(self, name: str) -> Footprint:
+        if (view := self._views.get(name)) is None:
+            self._reads.add(("exists", name))
+            view = self._views[name] = _FootprintView(name, self._footprints[name], self._reads)
+        return cast(Footprint, view)
+
+    def __iter__(self) -> Iterator[str]:
+        self._reads.add(("names", "operation", self._service))
+        return iter(self._footprints)
+
+    def __len__(self) -> int:
+        self._reads.add(("names", "operation", self._service))
+        return len(self._footprints)
+
+
+class _TableView:
+    def __init__(self, name: Subject, table: Table, reads: set[Subject]) -> None:
+        self._name, self._table, self._reads = name, table, reads
+
+    def __getattr__(self, member: str) -> Any:
+        if member not in Table.__struct_fields__:
+            raise AttributeError(f"a query cannot read {member} of a table")
+        self._reads.add(("table", member, *self._name))
+        value = self.__dict__[member] = getattr(self._table, member)
+        return value
+
+
+class _TableViews(_MemberView[str, Any]):
+    __slots__ = ("_views",)
+
+    def __init__(self, prefix: Subject, tables: Mapping[str, Table], reads: set[Subject]) -> None:
+        super().__init__(prefix, tables, reads)
+        self._views: dict[str, _TableView] = {}
+
+    def __getitem__(self, name: str) -> Any:
+        if (view := self._views.get(name)) is None:
+            table = super().__getitem__(name)
+            view = self._views[name] = _TableView((self._prefix[1], name), table, self._reads)
+        return view
+
+    def get(self, key: str, default: Any = None) -> Any:
+        return self[key] if key in self else default  # noqa: SIM401
+
+
+class _ServiceView:
+    def __init__(self, profile: ServiceProfile, reads: set[Subject]) -> None:
+        self.name = name = profile.service.name
+        self.operations = _MemberView(("operation", name), profile.service.operations, reads)
+        self.tables = _TableViews(("tables", name), profile.service.tables, reads)
+
+
+class _ProfileView:
+    def __init__(self, profile: ServiceProfile, reads: set[Subject]) -> None:
+        self._profile, self._reads = profile, reads
+        self.service = _ServiceView(profile, reads)
+        self.footprints = _FootprintViews(profile, reads)
+        self._declarations: dict[str, Any] = {}
+
+    def __getattr__(self, member: str) -> Any:
+        value = getattr(self._profile, member)
+        if member in _PROFILE_MAPPINGS:
+            value = _MemberView((member, self.service.name), value, self._reads)
+        else:
+            self._reads.add(("profiles", self.service.name))
+        self.__dict__[member] = value
+        return value
+
+    def get_data_flow(self, name: str) -> DataFlow:
+        self._reads.add(("steps", name))
+        return self._profile.get_data_flow(name)
+
+    def get_guards(self, name: str, step_index: int) -> frozenset[Guard]:
+        self._reads.add(("operation", self.service.name, name))
+        return self._profile.get_guards(name, step_index)
+
+    def collect_nullable_fields(self, name: str) -> set[str]:
+        self._reads.add(("operation", self.service.name, name))
+        return self._profile.collect_nullable_fields(name)
+
+    def create_term(self, name: str, expression: Expression) -> Term:
+        return create_term(name, self.get_data_flow(name), self.service.tables, expression)
+
+    def can_report_cells(self, name: str) -> bool:
+        self.get_declarations(name)
+        return self._profile.can_report_cells(name)
+
+    def get_declarations(self, name: str) -> tuple[Footprint, Operation, dict[str, Any]]:
+        if (declarations := self._declarations.get(name)) is None:
+            declarations = self._declarations[name] = self._profile.get_declarations(name)
+            self._reads.add(("operation", self.service.name, name))
+            self._reads.update(("declared table", self.service.name, t) for t in declarations[2])
+        return cast(tuple[Footprint, Operation, dict[str, Any]], declarations)

@@ -1,0 +1,1 @@
+"""Slices, their tasks and their results."""

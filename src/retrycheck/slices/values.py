@@ -1,0 +1,83 @@
+"""A premise that the steps of several operations decide."""
+
+from collections.abc import Iterable
+from typing import Literal
+
+from msgspec.structs import replace
+
+from retrycheck.schema.facts import Fact, FactPath
+from retrycheck.schema.values import Value
+from retrycheck.slices.facts import sort_facts
+
+HazardKind = Literal[
+    "separates_keys",
+    "ends_calls",
+    "orders_locks",
+    "publishes_late",
+    "repeats_test",
+    "excludes_null",
+    "commits_first",
+    "asks_in_order",
+    "reads_writes",
+    "owns_keys",
+    "shares_job_key",
+    "scopes_sequence",
+    "is_analyzed",
+    "keeps_values",
+    "owns_marks",
+    "undoes_own_work",
+    "keeps_tombstone",
+    "arrives_in_order",
+]
+
+# The properties whose proofs need each premise, or `None` if all do.
+_REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
+    "separates_keys": ("recoverability",),
+    "ends_calls": ("recoverability",),
+    "orders_locks": ("recoverability",),
+    "publishes_late": ("recoverability",),
+    "repeats_test": ("race_freedom",),
+    "excludes_null": None,
+    "reads_writes": ("recoverability",),
+    "commits_first": ("recoverability",),
+    "asks_in_order": ("recoverability",),
+    "owns_keys": ("idempotency", "absorbs_duplicates", "ordering"),
+    "shares_job_key": ("idempotency", "absorbs_duplicates"),
+    "scopes_sequence": None,
+    "is_analyzed": None,
+    "keeps_values": ("recoverability",),
+    "undoes_own_work": ("recoverability",),
+    "keeps_tombstone": ("recoverability",),
+    "owns_marks": ("recoverability",),
+    "arrives_in_order": ("recoverability",),
+}
+
+
+class Hazard(Value, frozen=True):
+    """A premise of `operation` on `target`, which fails for `reason` unless that is empty.
+
+    Declaring `missing_facts` can make it hold. If it holds, that rests on `consumed_facts`.
+    """
+
+    operation: str
+    kind: HazardKind
+    target: str
+    reason: str
+    missing_facts: tuple[FactPath, ...] = ()
+    consumed_facts: tuple[Fact, ...] = ()
+
+    def concerns_property(self, name: str) -> bool:
+        properties = _REQUIREMENTS[self.kind]
+        return properties is None or name in properties
+
+
+def merge_hazards(hazards: Iterable[Hazard]) -> tuple[Hazard, ...]:
+    """Return one hazard for each premise: the first that fails, or else one with all the facts."""
+    merged: dict[tuple[str, str, str], Hazard] = {}
+    for hazard in hazards:
+        key = (hazard.operation, hazard.kind, hazard.target)
+        first = merged.setdefault(key, hazard)
+        if not first.reason:
+            facts = sort_facts({*first.consumed_facts, *hazard.consumed_facts})
+            merged[key] = hazard if hazard.reason else replace(first, consumed_facts=facts)
+    return tuple(merged.values())
