@@ -38,12 +38,17 @@ def add_company_arguments(parser: argparse.ArgumentParser) -> None:
     add("--scale", type=float, default=1, help="1 is 420 services")
     add("--wide-share", type=float, default=0.1, help="the fraction of the handlers that are wide")
     add("--legacy", action="store_true", help="use the company that release 0.1.0 can decide")
+    add("--tangled", action="store_true", help="use the company that forwards its identifiers")
 
 
 def create_company(arguments: argparse.Namespace) -> Company:
-    if arguments.legacy:
-        return generate_company(arguments.seed, arguments.scale, is_legacy=True)
-    return generate_company(arguments.seed, arguments.scale, wide_share=arguments.wide_share)
+    return generate_company(
+        arguments.seed,
+        arguments.scale,
+        wide_share=arguments.wide_share,
+        is_legacy=arguments.legacy,
+        is_tangled=arguments.tangled,
+    )
 
 
 def generate_schedule(arguments: argparse.Namespace, rng: random.Random) -> list[float]:

@@ -27,6 +27,7 @@ from benchmarks.company.fragments import (
 from benchmarks.company.handlers import render_steps
 from benchmarks.company.patterns import PATTERNS, get_pattern_bugs
 from benchmarks.company.services import ServiceDesigner
+from benchmarks.company.tangled import KEY_PREFIX_SHARE, seed_blocking_bugs
 from benchmarks.company.vocabulary import (
     BUSINESS_AREAS,
     ENTITIES,
@@ -88,6 +89,8 @@ def generate_company(seed: int, scale: float = 1, **options: Any) -> Company:
     regions = ["", *(f"_{region}" for region in REGIONS[1:])][: -int(-scale // 1)]
     catalog = Catalog(CompanyOptions(**options))
     is_legacy = catalog.options.is_legacy
+    if is_legacy and catalog.options.is_tangled:
+        raise ValueError("is_legacy and is_tangled cannot both be true")
     wide_share = 0 if is_legacy else catalog.options.wide_share
     if not 0 <= wide_share <= MAX_WIDE_SHARE:
         raise ValueError(f"wide_share must be from 0 to {MAX_WIDE_SHARE}, not {wide_share}")
@@ -134,10 +137,12 @@ def generate_company(seed: int, scale: float = 1, **options: Any) -> Company:
     files, seeded_bugs = render_shared_files(is_legacy), {}
     for topic in topics + wide_topics:
         files.update(render_topic_files(topic))
+    for handler in (handler for service in services for handler in service.handlers):
+        if rng.random() < BUG_PROBABILITY and (bugs := get_applicable_bugs(handler)):
+            handler.bug = rng.choice(bugs)
+    if catalog.options.is_tangled:
+        seed_blocking_bugs(topics[:MANAGED_TOPIC_COUNT], services, rng)
     for service in services:
-        for handler in service.handlers:
-            if rng.random() < BUG_PROBABILITY and (bugs := get_applicable_bugs(handler)):
-                handler.bug = rng.choice(bugs)
         files.update(render_service_files(service))
         seeded_bugs.update(get_seeded_bugs(service))
     return Company(topics, wide_topics, services, catalog, files, seeded_bugs)
@@ -212,7 +217,10 @@ def _create_service(name: str, team: str, options: CompanyOptions, rng: random.R
         is_legacy=options.is_legacy,
         outbox_ordering=rng.choices(["preserved", "none", None], [7, 1, 2])[0],
         has_runtime_file=rng.random() < 0.96,
+        has_key_prefix=not options.is_legacy,
     )
+    if options.is_tangled:
+        service.has_key_prefix = rng.random() < KEY_PREFIX_SHARE
     if options.has_all_facts:
         service.outbox_ordering = service.outbox_ordering or "none"
         service.has_runtime_file = True

@@ -35,12 +35,14 @@ class CompanyOptions:
     """`is_legacy` selects the company of release 36732d9, in the language of that release.
 
     Without `has_all_facts`, teams omit a few runtime facts. `wide_share` is the share of
-    operations that are wide handlers, of which the legacy company has none.
+    operations that are wide handlers, of which the legacy company has none. `is_tangled` selects
+    the company that `tangled.py` describes.
     """
 
     wide_share: float = 0.1
     has_all_facts: bool = False
     is_legacy: bool = False
+    is_tangled: bool = False
 
 
 @dataclass
@@ -176,6 +178,7 @@ class Service:
     facts: dict[str, Any] = field(default_factory=dict)
     outbox_ordering: str | None = None
     has_runtime_file: bool = True
+    has_key_prefix: bool = True
     comment: str = ""
 
     def exclude_connection_loss(self) -> None:

@@ -11,6 +11,7 @@ from benchmarks.company.assembly import Company, get_seeded_bugs
 from benchmarks.company.bugs import get_applicable_bugs
 from benchmarks.company.designs import MAX_STEP_COUNT, Handler, Service, Topic, iter_fragment_steps
 from benchmarks.company.files import render_service_files, render_topic_files
+from benchmarks.company.forwarding import is_forwarding_publish
 from benchmarks.company.fragments import FragmentGenerator, choose_topic
 from benchmarks.company.services import (
     ServiceDesigner,
@@ -35,7 +36,11 @@ EDIT_KINDS: Mapping[str, float] = {
     "busiest_topic": 0.5,
     "revert": 4.5,
     "wide_handler": 10,
+    "new_forward": 8,
+    "forward_removed": 8,
 }
+# Only the tangled company has these.
+TANGLED_EDIT_KINDS = ("new_forward", "forward_removed")
 MAX_ATTEMPT_COUNT = 2000
 WIDE_BUG_EDIT_PROBABILITY = 0.2
 # The topics below this index are not ordinary: an edit of each touches a large part of the company.
@@ -75,6 +80,8 @@ def iter_edits(
     editor, remaining_weights = _Editor(company, random.Random(seed)), dict(weights)
     if not any(service.wide_aggregates for service in company.services):
         remaining_weights.pop("wide_handler", None)
+    for kind in () if company.catalog.options.is_tangled else TANGLED_EDIT_KINDS:
+        remaining_weights.pop(kind, None)
     while remaining_weights:
         (kind,) = editor.rng.choices(list(remaining_weights), list(remaining_weights.values()))
         if edit := editor.generate_edit(kind):
@@ -159,6 +166,23 @@ class _Editor:
             if "entry_type" in step.get("values", ()):
                 step["values"]["entry_type"] = f"notice_{draft.number}"
         handler.success_steps = self.rng.choice([steps + new_steps, new_steps + steps])
+
+    def edit_new_forward(self, draft: _Draft) -> None:
+        """Add a publish under the identity of the input, which can close a cycle."""
+        handler = self._choose_correct_handler(draft)
+        if handler and handler.success_steps and count_steps(handler) < MAX_STEP_COUNT:
+            service = draft.services[0]
+            fragments = FragmentGenerator(self.company.catalog, service, handler, self.rng)
+            handler.success_steps += filter(
+                is_forwarding_publish, fragments.generate_outbox_publish()
+            )
+
+    def edit_forward_removed(self, draft: _Draft) -> None:
+        """Generate the identity of a message, as the advice for a collision says."""
+        if handler := self._choose_correct_handler(draft):
+            steps = iter_fragment_steps(handler)
+            if publishes := [s for s in steps if "outbox" in s and is_forwarding_publish(s)]:
+                self.rng.choice(publishes)["values"]["event_id"] = "fresh()"
 
     def edit_wide_handler(self, draft: _Draft) -> None:
         """Add an optional step to a wide handler, and sometimes a bug or its fix instead."""

@@ -7,10 +7,14 @@ would a cycle. A channel is a topic, or the qualified name of a request.
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 
-from benchmarks.company.designs import Handler, Service, iter_fragment_steps
+from benchmarks.company.designs import Handler, Service, Step, iter_fragment_steps
 
 # The channel of a handler's input, and one to which it sends that input's identity.
 Forward = tuple[str, str]
+
+
+def is_forwarding_publish(step: Step) -> bool:
+    return "publish" in step and step["values"]["event_id"] != "fresh()"
 
 
 def get_forward_targets(handler: Handler) -> set[str]:
@@ -18,8 +22,7 @@ def get_forward_targets(handler: Handler) -> set[str]:
     return {
         step.get("publish") or step["call"]
         for step in iter_fragment_steps(handler)
-        if "." in step.get("call", "")
-        or ("publish" in step and step["values"]["event_id"] != "fresh()")
+        if "." in step.get("call", "") or is_forwarding_publish(step)
     }
 
 

@@ -36,6 +36,9 @@ from benchmarks.company.vocabulary import (
 
 MAX_CALL_DEPTH = 3
 CALLEE_SAMPLE_SIZE = 12
+# Of the publishes through an outbox. The others forward the identity of their input.
+FRESH_IDENTITY_SHARE = 0.75
+TANGLED_FRESH_IDENTITY_SHARE = 0.1
 
 
 @dataclass(frozen=True)
@@ -109,13 +112,18 @@ class FragmentGenerator:
         )
         self.service_name = service.name
         self.is_legacy = service.is_legacy
+        self._is_tangled = catalog.options.is_tangled
+        self._avoids_collisions = not (self.is_legacy or self._is_tangled)
+        self._key_prefix = [service.name] if service.has_key_prefix else []
 
     def build_provider_key(self, purpose: str) -> list[str]:
-        """Return a key that no other subscriber of the handler's topic sends."""
-        return [*([] if self.is_legacy else [self.service_name]), purpose, self.identity]
+        """With the service's prefix, no other subscriber of the handler's topic sends this key."""
+        return [*self._key_prefix, purpose, self.identity]
 
     def _collect_colliding_targets(self) -> set[str]:
-        return set() if self.is_legacy else collect_colliding_targets(self._forwards, self._channel)
+        if not self._avoids_collisions:
+            return set()
+        return collect_colliding_targets(self._forwards, self._channel)
 
     def flip_coin(self, probability: float) -> bool:
         return self.rng.random() < probability
@@ -136,7 +144,7 @@ class FragmentGenerator:
     def generate_secondary_steps(self, count: int) -> list[Step]:
         """Return up to `count` different fragments for the handler's transaction."""
         weights = {
-            self.generate_outbox_publish: 6,
+            self.generate_outbox_publish: 30 if self._is_tangled else 6,
             self.generate_history_entry: 4,
             self.generate_total_update: 2,
             self.generate_hold_change: 2,
@@ -215,14 +223,18 @@ class FragmentGenerator:
     def _generate_publish(self, is_direct: bool) -> list[Step]:
         """Return a publish to a topic whose fields the handler can fill, or nothing."""
         handler = self.handler
-        has_fresh_id = not is_direct and self.flip_coin(0.75)
+        fresh_share = TANGLED_FRESH_IDENTITY_SHARE if self._is_tangled else FRESH_IDENTITY_SHARE
+        has_fresh_id = not is_direct and self.flip_coin(fresh_share)
         available = {*handler.fields, "event_id"}
         if has_fresh_id and handler.aggregate.has_version and reads_current_row(handler):
             available.add("version")
-        is_forward = not (has_fresh_id or self.is_legacy)
+        is_forward = not has_fresh_id and self._avoids_collisions
+        # A tangled handler also publishes about entities that its input does not name.
+        identifiers = list(self.catalog.topics) if self._is_tangled else self.identifiers
+        available.update(identifiers)
         topics = [
             topic
-            for identifier in self.identifiers
+            for identifier in identifiers
             for topic in self.catalog.topics.get(identifier, ())
             if topic.entity.key == identifier
             and topic.name not in self.used_targets
@@ -256,6 +268,8 @@ class FragmentGenerator:
                 values[name] = self.rng.choice(field_type)
             elif name in self.handler.fields:
                 values[name] = f"input.{name}"
+            elif name.endswith("_id"):
+                values[name] = self.handler.entity_key
             else:
                 values[name] = {
                     "sequence": "current.version + 1",

@@ -9,6 +9,7 @@ import pytest
 from benchmarks.company import EDIT_KINDS, generate_company, iter_edits
 from benchmarks.company.bugs import BUGS
 from benchmarks.company.designs import PatternAggregate, Service
+from benchmarks.company.edits import TANGLED_EDIT_KINDS
 from benchmarks.company.files import render_service_files, render_shared_files
 from benchmarks.company.patterns import PATTERNS, get_pattern_bugs
 from benchmarks.company.summary import compute_statistics
@@ -74,6 +75,15 @@ def test_no_identity_reaches_a_receiver_on_two_routes(company):
     assert ModelIndex(ModelLoader().load(company.files).model).relations.identity_collisions == {}
 
 
+def test_tangled_company_forwards_identities_in_cycles_through_its_busiest_topics():
+    company = generate_company(seed=1, scale=0.25, is_tangled=True)
+    forwards, busiest_topics = company.catalog.forwards, [t.name for t in company.topics[:3]]
+    assert len(forwards) > 250
+    assert set(itertools.permutations(busiest_topics, 2)) <= set(forwards)
+    handlers = [handler for service in company.services for handler in service.handlers]
+    assert {h.topic for h in handlers if h.bug == "inbox_key_is_generated"} >= set(busiest_topics)
+
+
 def test_wide_edit_changes_one_operation(small_company):
     loader = ModelLoader()
     base = loader.load(small_company.files).model.services
@@ -101,11 +111,14 @@ def test_legacy_company_and_its_edits_are_those_of_the_release():
     assert digests == ["71cb4a369ede2ea1", "ae2fdf8234a4356a"]
 
 
-def test_edits_are_valid_and_new(small_company):
+@pytest.mark.parametrize("is_tangled", [False, True])
+def test_edits_are_valid_and_new(is_tangled):
+    small_company = generate_company(seed=2, scale=0.1, is_tangled=is_tangled)
     loader = ModelLoader()
     base_hash = loader.load(small_company.files).model.content_hash
     edits = list(itertools.islice(iter_edits(small_company, 1, dict.fromkeys(EDIT_KINDS, 1)), 150))
-    assert {edit.kind for edit in edits} == EDIT_KINDS.keys()
+    absent_kinds = set() if is_tangled else set(TANGLED_EDIT_KINDS)
+    assert {edit.kind for edit in edits} == EDIT_KINDS.keys() - absent_kinds
     contents = [{}]
     for edit in edits:
         model = loader.load(small_company.files | edit.changed_files).model
