@@ -68,6 +68,7 @@ POLLER = {
 
 # The first value admits or checks more than the second. `None` is an absent key.
 ORDERED_VALUES = [
+    (f"{FIELDS}/event_id", "string", {"namespace": "order_events"}),
     (f"{FIELDS}/note", "string", "unique"),
     (f"{FIELDS}/note", "string", ["a", "b"]),
     (f"{FIELDS}/note", {"optional": "string"}, "string"),

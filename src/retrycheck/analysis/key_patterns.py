@@ -12,7 +12,7 @@ from typing import Literal, NamedTuple, assert_never
 
 from retrycheck.analysis.footprints import collect_input_fields, get_input_channel, iter_assignments
 from retrycheck.analysis.names import convert_to_snake_case
-from retrycheck.model.declarations import Operation, Table
+from retrycheck.model.declarations import FieldType, Operation, Table
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -184,6 +184,18 @@ class KeyAnalysis:
 
 def is_scoped_field(name: str, identity: tuple[str, ...]) -> bool:
     return name in identity and convert_to_snake_case(name).endswith(_IDENTIFIER_SUFFIXES)
+
+
+def can_hold_one_value(first: FieldType, second: FieldType) -> bool:
+    """Tell whether two fields of these types can be equal. Their names do not matter."""
+    if first.namespace and second.namespace and first.namespace != second.namespace:
+        return False
+    return not _collect_value_classes(first).isdisjoint(_collect_value_classes(second))
+
+
+def _collect_value_classes(type_: FieldType) -> set[type]:
+    classes = {"string": str, "unique": str, "int": int, "sequence": int, "bool": bool}
+    return set(map(type, type_.literals)) or {classes[type_.kind]}
 
 
 def has_call_result(key: KeyPattern) -> bool:

@@ -106,20 +106,29 @@ OPTIONAL_TYPE = Record(
     {"optional": Key(AnyOf((OPTIONAL_KINDS, _LIST_TYPE, RANGE_TYPE)), "This type, or null.", True)},
 )
 _COLUMN_TYPE = AnyOf((COLUMN_KINDS, _LIST_TYPE, RANGE_TYPE, OPTIONAL_TYPE))
+NAMESPACE_TYPE = Record(
+    "a `namespace` type",
+    {
+        "namespace": Key(Leaf.NAME, "Fields of different namespaces hold different values.", True),
+        "type": Key(AnyOf((FIELD_KINDS, RANGE_TYPE, OPTIONAL_TYPE)), "Default: string."),
+    },
+)
 ELEMENT_KINDS = OPTIONAL_KINDS
 _ELEMENT_TYPE = AnyOf((ELEMENT_KINDS, _LIST_TYPE, RANGE_TYPE, OPTIONAL_TYPE))
 LIST_OF_TYPE = Record(
     "a `list_of` type",
     {
         "list_of": Key(
-            AnyOf((_ELEMENT_TYPE, MappingOf(_ELEMENT_TYPE))),
+            AnyOf((_ELEMENT_TYPE, MappingOf(AnyOf((*_ELEMENT_TYPE.alternatives, NAMESPACE_TYPE))))),
             "The type of an element, or of each of its members.",
             True,
         ),
         "key": Key(_NAMES, "The members in which the elements of one list differ."),
     },
 )
-_FIELD_TYPE = AnyOf((FIELD_KINDS, _LIST_TYPE, RANGE_TYPE, OPTIONAL_TYPE, LIST_OF_TYPE))
+_FIELD_TYPE = AnyOf(
+    (FIELD_KINDS, _LIST_TYPE, RANGE_TYPE, OPTIONAL_TYPE, NAMESPACE_TYPE, LIST_OF_TYPE)
+)
 _MESSAGE_KEYS = {
     "fields": Key(MappingOf(_FIELD_TYPE), "The type of each field.", True),
     "identity": Key(_NAMES, "The fields that identify one logical message or request.", True),

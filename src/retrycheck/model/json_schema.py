@@ -35,6 +35,7 @@ _UNSPLIT_RECORDS = (
     grammar.ACCEPTANCE,
     grammar.RANGE_TYPE,
     grammar.OPTIONAL_TYPE,
+    grammar.NAMESPACE_TYPE,
     grammar.LIST_OF_TYPE,
 )
 

@@ -10,6 +10,7 @@ AssumptionCode = Literal[
     "callee-starts",
     "continuation-window",
     "distinct-identities",
+    "distinct-namespaces",
     "distinct-provider-keys",
     "distinct-results",
     "failures-end",
@@ -43,6 +44,7 @@ _TEXTS: dict[AssumptionCode, str] = {
     "continuation-window": "the `retry_window` of a continuation includes the wait for its first "
     "attempt",
     "distinct-identities": "identities that senders take from different sources never collide",
+    "distinct-namespaces": "fields of different namespaces never hold one value",
     "distinct-provider-keys": "provider keys from different sources, and those that other services "
     "send for other topics, never collide",
     "distinct-results": "two applied calls return different values, apart from their outcomes",

@@ -6,6 +6,7 @@ from retrycheck.model import grammar
 from retrycheck.model.compiler.field_types import (
     check_literal_count,
     compile_column_value,
+    compile_field_type,
     compile_list_type,
     compile_type,
     read_typed_names,
@@ -28,7 +29,7 @@ def compile_message(reader: NodeReader, node: Node, record: grammar.Record) -> M
         if "list_of" in get_entries(item):
             lists[name] = compile_list_type(reader, item)
         else:
-            scalars[name] = compile_type(reader, item, grammar.FIELD_KINDS)
+            scalars[name] = compile_field_type(reader, item, grammar.FIELD_KINDS)
     if len(reader.diagnostics) > error_count:
         return None
     message = build_message(scalars, lists, (), DEFAULT_ITEM_COUNT)

@@ -12,7 +12,13 @@ from retrycheck.model.compiler.value_types import (
 )
 from retrycheck.model.declarations import FieldType
 from retrycheck.model.lists import WHOLE_ELEMENT, ListType
-from retrycheck.model.syntax.nodes import MappingNode, Node, ScalarNode, SequenceNode
+from retrycheck.model.syntax.nodes import (
+    MappingNode,
+    Node,
+    ScalarNode,
+    SequenceNode,
+    get_entries,
+)
 from retrycheck.model.syntax.reader import (
     NodeReader,
     describe_node,
@@ -39,6 +45,19 @@ def read_typed_names(reader: NodeReader, node: Node | None, noun: str) -> dict[s
     return dict(sorted(entries.items()))
 
 
+def compile_field_type(reader: NodeReader, node: Node, kinds: grammar.Choice) -> FieldType:
+    """Unlike a column, a field or a member of a list's elements can have a `namespace`."""
+    if "namespace" not in get_entries(node):
+        return compile_type(reader, node, kinds)
+    entries = reader.read_record(node, grammar.NAMESPACE_TYPE)
+    inner = entries.get("type")
+    type_ = _PLAIN_TYPES["string"] if inner is None else compile_type(reader, inner, kinds)
+    if inner is not None and type_.kind in ("bool", "list"):
+        message = "a `namespace` needs a string or an integer, not a Boolean or a list of literals"
+        reader.report(inner, "type-mismatch", message, "remove `namespace`")
+    return replace(type_, namespace=reader.read_name(entries["namespace"]))
+
+
 def compile_type(reader: NodeReader, node: Node, kinds: grammar.Choice) -> FieldType:
     if isinstance(node, ScalarNode):
         return _PLAIN_TYPES[reader.read_choice(node, kinds, _OTHER_FORMS)]
@@ -55,6 +74,9 @@ def compile_type(reader: NodeReader, node: Node, kinds: grammar.Choice) -> Field
     if "list_of" in node.entries:
         message = "`list_of` is allowed only as the whole type of a field"
         hint = "keep the elements in a table of their own; an absent list is an empty one"
+    elif "namespace" in node.entries:
+        message = "`namespace` is allowed only as the whole type of a field or a member"
+        hint = "write `{namespace: orders, type: {optional: string}}`; a column takes none"
     reader.report(node, "invalid-value", message, hint)
     return _PLAIN_TYPES["string"]
 
@@ -67,7 +89,8 @@ def compile_list_type(reader: NodeReader, node: Node) -> ListType:
     if isinstance(element, MappingNode) and list(element.entries) not in _TYPE_KEYS:
         nodes = read_typed_names(reader, element, "member")
     members = {
-        name: compile_type(reader, item, grammar.ELEMENT_KINDS) for name, item in nodes.items()
+        name: compile_field_type(reader, item, grammar.ELEMENT_KINDS)
+        for name, item in nodes.items()
     }
     key = reader.read_names(entries.get("key"))
     if key and WHOLE_ELEMENT in members:

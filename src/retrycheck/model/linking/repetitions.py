@@ -1,7 +1,7 @@
 """Allow several files to repeat the declaration of a topic or an external.
 
 The copies of a topic may list different fields, so that each repository can adopt a new field at
-its own time. The topic has the fields of all copies.
+its own time. The topic has the fields of all copies, and each `namespace` that any declares.
 """
 
 import itertools
@@ -12,7 +12,7 @@ import msgspec
 from retrycheck.model.errors import Diagnostic, format_location
 from retrycheck.model.linking.interfaces import Export
 from retrycheck.model.lists import get_scalar_fields
-from retrycheck.model.syntax.nodes import decode_fragment, encode_fragment, get_entries
+from retrycheck.model.syntax.nodes import Node, decode_fragment, encode_fragment, get_entries
 from retrycheck.model.syntax.parsing import Part
 from retrycheck.model.syntax.reader import NodeReader
 
@@ -26,12 +26,39 @@ def remove_repetitions(reader: NodeReader, parts: Sequence[Part]) -> Sequence[Pa
         return parts
     _report_contradictions(reader, complete)
     # The choice must not depend on file names, which the model's hash ignores.
-    (chosen, _), *others = sorted(complete, key=lambda pair: pair[1].digest)
-    result = [part for part in parts if part is chosen or not isinstance(part.compiled, Export)]
+    (chosen, _), *others = _adopt_namespaces(sorted(complete, key=lambda pair: pair[1].digest))
+    result = [chosen, *(part for part in parts if not isinstance(part.compiled, Export))]
     if chosen.fragment.section == "topics":
-        known_fields = set(get_entries(get_entries(decode_fragment(chosen.fragment))["fields"]))
+        known_fields = set(_get_fields(decode_fragment(chosen.fragment)))
         result += filter(None, (_extract_new_fields(part, known_fields) for part, _ in others))
     return result
+
+
+def _adopt_namespaces(copies: Sequence[tuple[Part, Export]]) -> list[tuple[Part, Export]]:
+    """Give each field of a topic the type of a copy that declares its `namespace`."""
+    declarers = {
+        name: part
+        for part, export in copies
+        for name, type_ in (get_scalar_fields(export.topic) if export.topic else {}).items()
+        if type_.namespace
+    }
+    adopted = []
+    for part, export in copies:
+        types = export.topic.fields if export.topic else {}
+        if names := [name for name in declarers if name in types and not types[name].namespace]:
+            node, fragment = decode_fragment(part.fragment), part.fragment
+            for name in names:
+                _get_fields(node)[name] = _get_fields(decode_fragment(declarers[name].fragment))[
+                    name
+                ]
+            fragment = encode_fragment("topics", fragment.name, fragment.file, node)
+            part = Part(fragment, part.location, None)
+        adopted.append((part, export))
+    return adopted
+
+
+def _get_fields(topic: Node) -> dict[str, Node]:
+    return get_entries(get_entries(topic)["fields"])
 
 
 def find_partial_fields(parts: Sequence[Part]) -> dict[str, Diagnostic]:
@@ -94,7 +121,10 @@ def _normalize_export(export: Export) -> dict[str, str]:
     if (topic := export.topic) is None:
         members = msgspec.to_builtins(export.external)
     else:
-        fields: dict[str, object] = dict(get_scalar_fields(topic))
+        fields: dict[str, object] = {}
+        for name, type_ in get_scalar_fields(topic).items():
+            fields[name] = msgspec.structs.replace(type_, namespace="")
+            fields |= {f"{name}.namespace": type_.namespace} if type_.namespace else {}
         for name, field in topic.lists.items():
             fields[name] = (field, {member: topic.fields[member] for member in field.elements[0]})
         members = {_FIELD_PREFIX + name: msgspec.to_builtins(v) for name, v in fields.items()}

@@ -99,7 +99,9 @@ def _format_type(field_type: Members) -> str:
         f"{end[:3]}: {field_type[end]}" for end in ("minimum", "maximum") if end in field_type
     ]:
         text = f"{{{text}: {{{', '.join(ends)}}}}}"
-    return f"{{optional: {text}}}" if field_type.get("optional") else text
+    text = f"{{optional: {text}}}" if field_type.get("optional") else text
+    namespace = field_type.get("namespace")
+    return f"{{namespace: {namespace}, type: {text}}}" if namespace else text
 
 
 def _compare_identity(old: Members, new: Members, name: str) -> Iterator[str]:

@@ -6,7 +6,7 @@ from typing import Any
 
 Members = dict[str, Any]
 
-_KNOWN_MEMBERS = {"kind", "literals", "minimum", "maximum", "optional"}
+_KNOWN_MEMBERS = {"kind", "literals", "minimum", "maximum", "optional", "namespace"}
 _LIST_PART = re.compile(r"\[\d+\]|\.length$")
 
 
@@ -26,6 +26,8 @@ def list_predecessors(old: dict[str, Members], new: dict[str, Members], name: st
 def is_widening(old: Members, new: Members) -> bool:
     """Return whether `new` admits every value of `old`, up to a rename of its string literals."""
     if any(old.get(name) != new.get(name) for name in {*old, *new} - _KNOWN_MEMBERS):
+        return False
+    if new.get("namespace") not in (None, old.get("namespace")):
         return False
     if _is_nullable(old) and not _is_nullable(new):
         return False
