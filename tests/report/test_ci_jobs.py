@@ -185,6 +185,55 @@ def test_jobs_of_a_project(repository, job):
     assert repository.run_script(job[1]).returncode == 2
 
 
+def publish_from_shallow_clone(repository, script, commit):
+    """Return the result of the job in a clone of depth 1, and the head's file afterwards."""
+    clone = (
+        f"rm -rf ../clone ../head; git init -q ../clone; cd ../clone; "
+        f"git fetch -q --depth=1 file://{repository.path} {commit}; git checkout -q FETCH_HEAD"
+    )
+    result = repository.run_script(f"{clone}\n{script}", GITHUB_SHA=commit, CI_COMMIT_SHA=commit)
+    repository.run_script('retrycheck pull ../head --project "$PROJECT"')
+    return result, (repository.path.parent / "head/billing/a.yaml").read_text()
+
+
+def commit_comment(repository, comment, commit_time):
+    (repository.path / "models/a.yaml").write_text(
+        f"{yaml.safe_dump(create_model('proven'))}# {comment}"
+    )
+    script = "git add models; git commit -q --no-gpg-sign -m Edit; git rev-parse HEAD"
+    return repository.run_script(script, GIT_COMMITTER_DATE=f"@{commit_time} +0000").stdout.strip()
+
+
+@pytest.mark.parametrize("job", PROJECT_JOBS.values(), ids=PROJECT_JOBS)
+def test_job_for_an_earlier_commit_does_not_revert_the_head(repository, job):
+    # The clock of the fourth commit is behind, and the fifth reverts to the first.
+    edits = (("one", 1000), ("two", 2000), ("three", 3000), ("four", 2500), ("one", 5000))
+    one, two, three, four, revert = (commit_comment(repository, *edit) for edit in edits)
+    for commit, option, expected_error, expected_comment in (
+        (two, "", None, "two"),
+        (four, "", None, "four"),
+        (one, "", f"was committed before {four}", "four"),
+        (two, "", "was published as version 1", "four"),
+        (three, "", f"is an ancestor of {four}", "four"),
+        (three, "--allow-older", None, "three"),
+        (four, "", None, "four"),
+        (revert, "", None, "one"),
+    ):
+        script = f"{job[1].strip()} --no-wait {option}"
+        result, head = publish_from_shallow_clone(repository, script, commit)
+        assert result.returncode == (2 if expected_error else 0), result.stderr
+        assert (expected_error or "published billing") in result.stderr
+        assert head.endswith(f"# {expected_comment}")
+
+
+def test_publication_without_a_label_has_the_commit_of_unchanged_files(repository):
+    publish = 'retrycheck publish models --project "$PROJECT" --component billing --no-wait'
+    commit_comment(repository, "one", 1000)
+    commit_comment(repository, "two", 1000)
+    scripts = ("true", "git checkout -q HEAD^", "echo >> models/a.yaml")
+    assert [repository.run_script(f"{s}; {publish}").returncode for s in scripts] == [0, 2, 0]
+
+
 @pytest.mark.parametrize("jobs", [REPOSITORY_JOBS, PROJECT_JOBS], ids=["repository", "project"])
 def test_comment_replaces_only_its_own_and_never_stays_green(repository, jobs):
     others = [

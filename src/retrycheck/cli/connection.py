@@ -29,7 +29,13 @@ _DEFAULT_URL = f"http://127.0.0.1:{DEFAULT_PORT}"
 _DEFAULT_URL_RETRY_SECONDS = 10.0
 _NOTICE_INTERVAL_SECONDS = 5.0
 # Refusals that the user's input caused. Every other error is a failure of the service.
-_INVALID_INPUT_CODES = ("invalid_model", "invalid_request", "idempotency_key_reused", "not_found")
+_INVALID_INPUT_CODES = (
+    "invalid_model",
+    "invalid_request",
+    "idempotency_key_reused",
+    "not_found",
+    "stale_publication",
+)
 
 
 def add_connection_arguments(parser: argparse.ArgumentParser) -> None:

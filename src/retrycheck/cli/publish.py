@@ -9,14 +9,21 @@ from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import add_deadline_argument, add_model_argument, read_source
 from retrycheck.cli.output import ReportWriter
 from retrycheck.cli.projects import add_project_arguments, get_labels
+from retrycheck.cli.revisions import read_revision
 from retrycheck.client.errors import ServiceError
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
+from retrycheck.client.protocol import COMMIT_LABEL
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_model_argument(parser, "*")
     add_project_arguments(parser, is_required=True)
     parser.add_argument("--remove", action="store_true", help="remove the component from the head")
+    parser.add_argument(
+        "--allow-older",
+        action="store_true",
+        help="publish even if a later commit of the component was published",
+    )
     add_output_arguments(parser)
     add_connection_arguments(parser)
     add_deadline_argument(parser, DEFAULT_DEADLINE_SECONDS)
@@ -40,7 +47,13 @@ def run_command(arguments: argparse.Namespace) -> int:
     with open_client(arguments) as client:
         files = source.files if source else None
         status = client.publish_component(
-            project, component, files, labels=labels, deadline_seconds=arguments.deadline
+            project,
+            component,
+            files,
+            labels=labels,
+            deadline_seconds=arguments.deadline,
+            revision=read_revision(labels.get(COMMIT_LABEL), arguments.models),
+            allow_older=arguments.allow_older,
         )
         if status.error is not None:
             writer.write_errors(status.error)

@@ -10,6 +10,7 @@ from msgspec import Meta
 
 from retrycheck.client.limits import (
     DEFAULT_DEADLINE_SECONDS,
+    MAX_ANCESTOR_COUNT,
     MAX_DEADLINE_SECONDS,
     MAX_LABEL_COUNT,
     MAX_LISTED_RUN_COUNT,
@@ -28,6 +29,10 @@ Labels = Annotated[dict[str, str], Meta(max_length=MAX_LABEL_COUNT)]
 ListedRunCount = Annotated[int, Meta(ge=1, le=MAX_LISTED_RUN_COUNT)]
 WaitSeconds = Annotated[float, Meta(ge=0, le=MAX_WAIT_SECONDS)]
 ManifestPage = list[tuple[str, HexDigest]]
+CommitId = Annotated[str, Meta(pattern=r"^[0-9A-Za-z._-]+$", max_length=64)]
+
+# This label names the commit of a publication that has no `revision`.
+COMMIT_LABEL = "commit"
 
 RunState = Literal["queued", "running", "finished", "invalid", "failed"]
 
@@ -78,10 +83,23 @@ class Submission(RunRequest):
             raise ValueError("`removed` needs `is_partial`, which needs `base`")
 
 
+class Revision(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A commit, its Unix time, and the nearest `ancestors` that the client knows."""
+
+    commit: CommitId
+    committed_at: Annotated[int, Meta(ge=0)]
+    ancestors: Annotated[list[CommitId], Meta(max_length=MAX_ANCESTOR_COUNT)] = []
+
+
 class Publication(RunRequest):
-    """The new files of a component. With `is_removal` there are none, and it leaves the head."""
+    """The new files of a component. With `is_removal` there are none, and it leaves the head.
+
+    It is refused if a later commit of the component was published, unless it has `allow_older`.
+    """
 
     is_removal: bool = False
+    revision: Revision | None = None
+    allow_older: bool = False
 
 
 class Upload(msgspec.Struct, forbid_unknown_fields=True):

@@ -31,6 +31,9 @@ from retrycheck.schema.options import RunOptions
 from retrycheck.schema.pending import PendingNames
 
 _POLL_SECONDS = 2.0
+# During an upgrade, a server can lack these members of `Publication`.
+_ORDER_MEMBERS = ("revision", "allow_older")
+_UNKNOWN_ORDER_MESSAGES = tuple(f"unknown field `{name}`" for name in _ORDER_MEMBERS)
 
 _Reply = TypeVar("_Reply")
 
@@ -89,7 +92,13 @@ class ServiceClient:
         path = f"{_get_project_path(project)}/components/{_quote_name(component)}"
         publication = Publication(is_removal=files is None, **members)
         body = msgspec.to_builtins(publication)
-        response = self._sender.send_files(path, body, files, idempotency_key)
+        try:
+            response = self._sender.send_files(path, body, files, idempotency_key)
+        except RefusalError as error:
+            if not error.reply.message.endswith(_UNKNOWN_ORDER_MESSAGES):
+                raise
+            body |= dict.fromkeys(_ORDER_MEMBERS)
+            response = self._sender.send_files(path, body, files, idempotency_key)
         return _decode_reply(response, PublicationStatus, "the status of a publication")
 
     def get_project(self, project: str) -> ProjectStatus:

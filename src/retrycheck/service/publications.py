@@ -8,6 +8,7 @@ tries the pending ones again. Components that need each other can so be publishe
 import asyncio
 import contextlib
 import functools
+import time
 from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping, Sequence
 from http import HTTPStatus
 from typing import NamedTuple
@@ -30,6 +31,7 @@ from retrycheck.service.storage import projects
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
 from retrycheck.service.storage.projects import Head, HeadChange, PublicationRequest
+from retrycheck.service.storage.publication_order import build_origin, check_order
 from retrycheck.service.storage.runs import RunDetails
 from retrycheck.service.storage.transactions import DamagedDataError, Mode
 from retrycheck.service.submissions import (
@@ -92,7 +94,10 @@ class PublicationService:
         files = self._manifests.build_files(
             files.list_files(get_component_prefix(component)), files
         )
-        request = PublicationRequest(*sender, digest, project, component, files, has_project_scope)
+        origin = build_origin(body, time.time())
+        request = PublicationRequest(
+            *sender, digest, project, component, files, has_project_scope, origin
+        )
         status = None
         async with self._locks.setdefault(project, asyncio.Lock()):
             while status is None:
@@ -110,6 +115,8 @@ class PublicationService:
         # If a retry is saved after this read, the head is out of date, and so is not replaced.
         if status := await database.run(Mode.READ, projects.find_publication, request):
             return status
+        if not body.allow_older:
+            await database.run(Mode.READ, check_order, project, request.component, request.origin)
         change = await self._decide_change(request, body, head)
         if not is_connected():
             # `head` may have a newer publication, which the client sent after it gave this one up.

@@ -161,7 +161,10 @@ ROUTES = (
             200: Reply("The publication is durable.", PublicationStatus),
             404: Reply("There is no such component to remove."),
             409: Reply("The service lacks the blobs in `missing`. Nothing was published."),
-            422: Reply("Nothing was published: `idempotency_key_reused` or `run_failed`."),
+            422: Reply(
+                "Nothing was published: `stale_publication`, `idempotency_key_reused` or "
+                "`run_failed`."
+            ),
         },
         body=Publication,
         parameters=("project", "component", "idempotency_key"),
