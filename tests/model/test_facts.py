@@ -37,6 +37,10 @@ NAMES = {
 KEY = KeyFields(("order_id",))
 AT_LEAST_ONCE = {"delivery": "at_least_once"}
 RETRY = {**AT_LEAST_ONCE, "message_expiry": "assumed_excluded"}
+REDRIVE = {**AT_LEAST_ONCE, "after_failure": "requeue", "dead_letter_loss": "assumed_excluded"}
+CONSUMER_GROUP = {"share_group": "assumed_excluded"}
+LATE_REDELIVERY = {"redelivery_after_drop": "possible"}
+COMPETING = {"after_failure": "requeue", "routing": "round_robin"}
 
 
 def build_files(section, entry):
@@ -77,7 +81,23 @@ def test_duration_is_in_seconds(text, seconds):
         ("topics", "rabbitmq", {}),
         ("pools", "redis_streams", {"handoff": "overlapping"}),
         ("operations", "pubsub", {"redelivery": "possible", "redelivery_after_drop": "possible"}),
-        ("operations", "rabbitmq", {"redelivery_after_drop": "excluded"}),
+        ("operations", "rabbitmq", LATE_REDELIVERY),
+        ("operations", "nats_jetstream", LATE_REDELIVERY),
+        (
+            "operations",
+            "{broker: nats_jetstream, acknowledge: after_handler, on_failure: retry}",
+            RETRY,
+        ),
+        (
+            "operations",
+            "{broker: kafka_share, acknowledge: after_handler, on_failure: retry}",
+            {"delivery": "best_effort", **COMPETING, **LATE_REDELIVERY},
+        ),
+        (
+            "operations",
+            "{broker: kafka_share, acknowledge: after_handler, on_failure: redrive}",
+            REDRIVE | COMPETING,
+        ),
         ("operations", "redis_pubsub", {"drop": "possible"}),
         ("operations", "{broker: redis_streams, acknowledge: automatic}", {"drop": "possible"}),
         (
@@ -88,22 +108,22 @@ def test_duration_is_in_seconds(text, seconds):
         (
             "operations",
             "{broker: rabbitmq, acknowledge: automatic}",
-            {"drop": "possible", "redelivery_after_drop": "excluded"},
+            {"drop": "possible", **LATE_REDELIVERY},
         ),
         (
             "operations",
             "{broker: kafka, key: order_id, acknowledge: after_handler, on_failure: retry}",
-            {**RETRY, "after_failure": "block", "routing": KEY},
+            {**RETRY, **CONSUMER_GROUP, "after_failure": "block", "routing": KEY},
         ),
         (
             "operations",
             "{broker: kafka, acknowledge: after_handler, on_failure: redrive}",
-            {**AT_LEAST_ONCE, "after_failure": "requeue"},
+            REDRIVE | CONSUMER_GROUP,
         ),
         (
             "operations",
             "{broker: kafka, on_failure: skip}",
-            {"delivery": "best_effort", "redelivery_after_drop": "possible"},
+            {"delivery": "best_effort", **LATE_REDELIVERY, **CONSUMER_GROUP},
         ),
         (
             "operations",
@@ -195,7 +215,7 @@ def test_fact_that_contradicts_preset_of_another_file_is_an_error(
 
 def test_explicit_fact_fills_in_what_preset_leaves_open():
     entry = "{preset: {broker: kafka, key: order_id}, delivery: at_least_once}"
-    assert load_entry("operations", entry) == {**AT_LEAST_ONCE, "routing": KEY}
+    assert load_entry("operations", entry) == {**AT_LEAST_ONCE, **CONSUMER_GROUP, "routing": KEY}
 
 
 def test_unknown_broker_gets_every_product_and_no_spelling_suggestion():

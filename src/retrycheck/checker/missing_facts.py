@@ -9,6 +9,7 @@ from retrycheck.schema.facts import Fact, FactPath, FactValue
 from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.traces import Semantics, Trace
 from retrycheck.semantics.traces.replay import Baseline, ReplayError, replay_trace
+from retrycheck.slices.assumptions import PRESET_MARKERS
 from retrycheck.slices.facts import add_facts, is_replay_path, iter_fact_paths, list_absent_facts
 from retrycheck.slices.slices import UNNAMED_OUTBOXES, Slice
 
@@ -19,8 +20,8 @@ _GROUP_NAMES = {
     **dict.fromkeys(("routing", "pool", "concurrency", "handoff"), "members"),
     **dict.fromkeys(("ordering", "publish_order", "after_failure"), "order"),
 }
-# A declared `delivery` takes the place of the first two, and the last changes no execution.
-_UNNAMED_ATTRIBUTES = ("redelivery", "drop", "message_expiry")
+# A declared `delivery` takes the place of the first two, and a marker changes no execution.
+_UNNAMED_ATTRIBUTES = ("redelivery", "drop", *PRESET_MARKERS)
 # No model can declare this pool, as its name is not printable.
 _UNBOUNDED_POOL = "\0"
 

@@ -66,6 +66,14 @@ def _define_possibility(
     )
 
 
+def _define_marker(attribute: str, description: str) -> FactDefinition:
+    """Define a condition of a preset. It changes no execution, and proofs list it as assumed."""
+    choices = ("assumed_excluded",)
+    return FactDefinition(
+        "operations", attribute, description, choices, None, None, None, _DELIVERED, True
+    )
+
+
 _DEFINITIONS = (
     FactDefinition(
         "operations",
@@ -139,16 +147,9 @@ _DEFINITIONS = (
         _SUBSCRIBERS,
         is_partial=True,
     ),
-    FactDefinition(
-        "operations",
-        "message_expiry",
-        "`delivery` holds only if no message expires. It changes no execution.",
-        ("assumed_excluded",),
-        may_value=None,
-        must_value=None,
-        operation_kinds=_DELIVERED,
-        is_partial=True,
-    ),
+    _define_marker("message_expiry", "`delivery` holds only if no message expires."),
+    _define_marker("dead_letter_loss", "`delivery` holds only if no dead letter is lost."),
+    _define_marker("share_group", "The facts of `kafka` hold only for a consumer group."),
     FactDefinition(
         "pools",
         "concurrency",

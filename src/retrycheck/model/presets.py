@@ -28,7 +28,8 @@ class Broker:
     """`facts` holds, by section of `runtime`, what no setting changes.
 
     `keyed_facts` maps a section to the attribute that `key` sets. `automatic_deliveries` lists
-    what `delivery` can be under automatic acknowledgement.
+    what `delivery` can be under automatic acknowledgement. With `has_delivery_limit`, no setting
+    lets the broker retry a message for ever.
     """
 
     product: str
@@ -38,26 +39,33 @@ class Broker:
     acknowledgements: tuple[Acknowledgement, ...] = get_args(Acknowledgement)
     retry_blocks: bool = False
     has_idempotent_producer: bool = False
+    has_delivery_limit: bool = False
 
+
+_LATE_REDELIVERY: _Facts = {"redelivery_after_drop": "possible"}
+_COMPETING_CONSUMERS: _Facts = {"routing": "round_robin", "after_failure": "requeue"}
 
 BROKERS = {
     "kafka": Broker(
-        "Apache Kafka",
-        {"operations": {"redelivery_after_drop": "possible"}},
+        "Apache Kafka consumer groups",
+        {"operations": _LATE_REDELIVERY | {"share_group": "assumed_excluded"}},
         keyed_facts={"topics": "ordering", "operations": "routing"},
         retry_blocks=True,
         has_idempotent_producer=True,
     ),
+    "kafka_share": Broker(
+        "Apache Kafka share groups",
+        {"operations": _COMPETING_CONSUMERS | _LATE_REDELIVERY},
+        has_delivery_limit=True,
+    ),
+    "nats_jetstream": Broker(
+        "NATS JetStream",
+        {"operations": _LATE_REDELIVERY},
+        automatic_deliveries=("at_most_once", "best_effort"),
+    ),
     "sqs_standard": Broker(
         "Amazon SQS standard queues",
-        {
-            "topics": {"ordering": "none"},
-            "operations": {
-                "routing": "round_robin",
-                "after_failure": "requeue",
-                "redelivery_after_drop": "possible",
-            },
-        },
+        {"topics": {"ordering": "none"}, "operations": _COMPETING_CONSUMERS | _LATE_REDELIVERY},
     ),
     "sqs_fifo": Broker(
         "Amazon SQS FIFO queues",
@@ -66,10 +74,10 @@ BROKERS = {
     ),
     "rabbitmq": Broker(
         "RabbitMQ",
-        {"operations": {"redelivery_after_drop": "excluded"}},
+        {"operations": _LATE_REDELIVERY},
         automatic_deliveries=("at_most_once", "best_effort"),
     ),
-    "pubsub": Broker("Google Cloud Pub/Sub", {"operations": {"redelivery_after_drop": "possible"}}),
+    "pubsub": Broker("Google Cloud Pub/Sub", {"operations": _LATE_REDELIVERY}),
     "redis_pubsub": Broker(
         "Redis Pub/Sub",
         automatic_deliveries=("at_most_once", "best_effort"),
@@ -138,6 +146,8 @@ def _derive_consumer_facts(
             for name in broker.automatic_deliveries
             if DELIVERIES[name].retry or not tries_again
         ]
+    elif on_failure == "retry" and broker.has_delivery_limit:
+        deliveries = ["best_effort"]
     else:
         deliveries = ["at_least_once" if tries_again else "best_effort"]
         if on_failure == "retry":
@@ -145,7 +155,7 @@ def _derive_consumer_facts(
             if broker.retry_blocks:
                 facts["after_failure"] = "block"
         elif on_failure == "redrive":
-            facts["after_failure"] = "requeue"
+            facts |= {"after_failure": "requeue", "dead_letter_loss": "assumed_excluded"}
     return [{**facts, "delivery": name, **_split_delivery(name)} for name in deliveries]
 
 

@@ -1,13 +1,16 @@
 """What a proof can take for granted. Reports store the codes, so they never change."""
 
+from collections.abc import Collection, Iterable
 from typing import Literal
 
+from retrycheck.schema.facts import Fact
 from retrycheck.schema.verdicts import Assumption
 
 AssumptionCode = Literal[
     "awaited-row",
     "bounded-lists",
     "callee-starts",
+    "consumer-group",
     "continuation-window",
     "distinct-identities",
     "distinct-namespaces",
@@ -25,6 +28,7 @@ AssumptionCode = Literal[
     "merged-keys",
     "merged-sends",
     "new-result-rows",
+    "no-dead-letter-loss",
     "no-late-request",
     "no-message-expiry",
     "no-statement-in-flight",
@@ -41,6 +45,8 @@ _TEXTS: dict[AssumptionCode, str] = {
     "awaited-row": "a row for which an input waits is written in the end",
     "bounded-lists": "a list longer than `bounds.items` behaves like the shorter ones",
     "callee-starts": "a callee in the same service can start while its caller occupies a member",
+    "consumer-group": "a consumer with the preset `kafka` is in a consumer group; a share group "
+    "has the preset `kafka_share`",
     "continuation-window": "the `retry_window` of a continuation includes the wait for its first "
     "attempt",
     "distinct-identities": "identities that senders take from different sources never collide",
@@ -61,8 +67,10 @@ _TEXTS: dict[AssumptionCode, str] = {
     "merged-keys": "inputs that share the key of an inbox row or a call need only one effect",
     "merged-sends": "inputs that send one identity need only one effect",
     "new-result-rows": "no row exists yet under a value that a call returns",
+    "no-dead-letter-loss": "each dead letter reaches its queue, and is sent again before it "
+    "expires",
     "no-late-request": "a called operation writes nothing once its caller has given up",
-    "no-message-expiry": "no message expires before it is handled",
+    "no-message-expiry": "no message expires, or reaches a delivery limit, before it is handled",
     "no-statement-in-flight": "no statement of an attempt that has ended is still in flight",
     "ordered-publishers": "publishers outside the model send the messages of one key in order",
     "outbox-relay": "the relay of an outbox publishes every committed row",
@@ -74,3 +82,24 @@ _TEXTS: dict[AssumptionCode, str] = {
 }
 
 ASSUMPTIONS = {code: Assumption(code, text) for code, text in _TEXTS.items()}
+
+# By the marker that a preset supplies: its assumption, and the attributes that rest on it.
+PRESET_MARKERS: dict[str, tuple[AssumptionCode, tuple[str, ...]]] = {
+    "message_expiry": ("no-message-expiry", ("delivery", "drop")),
+    "dead_letter_loss": ("no-dead-letter-loss", ("delivery", "drop")),
+    "share_group": ("consumer-group", ("delivery", "drop", "routing", "after_failure")),
+}
+
+
+def collect_preset_assumptions(
+    facts: Iterable[Fact], consumed_facts: Collection[Fact]
+) -> set[Assumption]:
+    """Return the conditions under which the presets behind `facts` supply `consumed_facts`."""
+    consumed_paths = {fact.path for fact in consumed_facts}
+    assumptions = set()
+    for fact in facts:
+        if marker := PRESET_MARKERS.get(fact.path[2]):
+            code, attributes = marker
+            if any((*fact.path[:2], attribute) in consumed_paths for attribute in attributes):
+                assumptions.add(ASSUMPTIONS[code])
+    return assumptions

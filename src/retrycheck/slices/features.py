@@ -78,6 +78,8 @@ CORE_FEATURES = parse_features(
     ordering=absent ordering=declared ordering=total ordering=none ordering=preserved
     retry_window=absent retry_window=declared retry_window=unlimited
     message_expiry=absent message_expiry=assumed_excluded
+    dead_letter_loss=absent dead_letter_loss=assumed_excluded
+    share_group=absent share_group=assumed_excluded
     """
 )
 

@@ -153,4 +153,6 @@ def report_preset_conflicts(
             f"`{preset.broker}` at {format_location(locations[PRESET_KEY])}, which {reason}"
         )
         hint = f"remove `{attribute}`, correct the settings, or replace the preset with its facts"
+        if preset.broker == "kafka":
+            hint += "; a member of a share group has the preset `kafka_share`"
         reader.report(locations[attribute], "contradictory-facts", message, hint)
