@@ -132,9 +132,48 @@ _FIELD_TYPE = AnyOf(
 _MESSAGE_KEYS = {
     "fields": Key(MappingOf(_FIELD_TYPE), "The type of each field.", True),
     "identity": Key(_NAMES, "The fields that identify one logical message or request.", True),
+    "open": Key(Leaf.BOOLEAN, "Senders outside the model also send it."),
 }
 TOPIC = Record("a topic", {**_MESSAGE_KEYS})
 REQUEST = Record("a request", {**_MESSAGE_KEYS})
+
+BOUND_RANGES = {
+    name: IntegerRange(allowed[0], allowed[-1])
+    for name, allowed in requirements.BOUND_RANGES.items()
+} | {
+    "items": IntegerRange(1, limits.MAX_LIST_ELEMENTS),
+    "faults": IntegerRange(0, requirements.MAX_BOUND),
+}
+_BOUND_KEYS = {
+    "inputs": Key(BOUND_RANGES["inputs"], "Inputs in one scenario. Default: 2."),
+    "concurrency": Key(BOUND_RANGES["concurrency"], "Attempts at once. Default: 2."),
+    "retries": Key(BOUND_RANGES["retries"], "Retries of each input. Default: 1."),
+    "redeliveries": Key(BOUND_RANGES["redeliveries"], "Redeliveries of each input. Default: 1."),
+    "items": Key(BOUND_RANGES["items"], "Elements of a list. Default: 2."),
+}
+_FAULTS = Key(BOUND_RANGES["faults"], "Faults in one execution of a flow. Default: 2.")
+BOUNDS = Record("the `bounds` of an operation", {**_BOUND_KEYS})
+MODEL_BOUNDS = Record("`bounds`", {**_BOUND_KEYS, "faults": _FAULTS})
+INTENT_BOUNDS = Record(
+    "the `bounds` of a flow or an external",
+    {"inputs": Key(BOUND_RANGES["inputs"], "Inputs from outside. Default: 2."), "faults": _FAULTS},
+)
+_OWN_BOUNDS = Key(INTENT_BOUNDS, "Overrides the bounds of the model, key by key.")
+_ACCEPTED_KIND = Key(Leaf.NAME, "The kind of the finding. Default: every kind.")
+_ACCEPTANCE_REASON = Key(Leaf.NAME, "Why the finding is tolerable.", True)
+_ACCEPT_DESCRIPTION = "The findings that do not set the exit code."
+EFFECT_ACCEPTANCE, FLOW_ACCEPTANCE = (
+    Record(
+        "an entry of `accept`",
+        {
+            "requirement": Key(Choice((requirement,)), "The requirement, of which there is one."),
+            "target": Key(Leaf.NAME, "The target of the finding. Default: every target."),
+            "kind": _ACCEPTED_KIND,
+            "reason": _ACCEPTANCE_REASON,
+        },
+    )
+    for requirement in ("once_per", "invariants")
+)
 
 EXTERNAL_IDEMPOTENCY = Choice(("none", "by_key", "read_only", "overwrite"))
 ON_MISMATCH = Choice(("fail", "replay"))
@@ -148,7 +187,41 @@ EXTERNAL = Record(
         "failed_outcomes": Key(_NAMES, "Those of `outcomes` that change nothing, as a decline."),
         "on_mismatch": Key(ON_MISMATCH, "What a repeat with other `values` does."),
         "retention": Key(Leaf.DURATION, "How long a key is kept, such as 24h."),
+        "once_per": Key(_NAMES, "The names for whose values one call may do work, or `step`."),
+        "bounds": _OWN_BOUNDS,
+        "accept": Key(ListOf(EFFECT_ACCEPTANCE), _ACCEPT_DESCRIPTION),
     },
+)
+
+_FLOW_CONDITIONS = {
+    "invariant": Key(_EXPRESSIONS, "The conditions that every `row` meets after every step."),
+    "final_state": Key(_EXPRESSIONS, "The conditions that every counted `row` meets in the end."),
+}
+ASSUME = Record("`assume`", {**_FLOW_CONDITIONS})
+FLOW = Record(
+    "a flow",
+    {
+        "key": Key(_NAMES, "The names of the parts of the key. Each key has one `row`.", True),
+        "counters": Key(_NAMES, "The names of the counters, which start at 0.", True),
+        **_FLOW_CONDITIONS,
+        "before": Key(MappingOf(_EXPRESSIONS), "What `row` meets just before each counter grows."),
+        "assume": Key(ASSUME, "Trusted: the executions that fail these are discarded."),
+        "covers": Key(_NAMES, "The externals of which every call must count for this flow."),
+        "bounds": _OWN_BOUNDS,
+        "accept": Key(ListOf(FLOW_ACCEPTANCE), _ACCEPT_DESCRIPTION),
+    },
+)
+COUNTER = Record(
+    "a count",
+    {
+        "key": Key(_EXPRESSIONS, "One expression for each part of the flow's key.", True),
+        "amount": Key(Leaf.EXPRESSION, "The integer that is added. Default: 1."),
+        "when": Key(Leaf.EXPRESSION, "The condition under which it counts."),
+    },
+)
+_COUNTS = Key(
+    MappingOf(AnyOf((_EXPRESSIONS, COUNTER))),
+    "The key for each <flow>.<counter>, and on a call the values of its external's `once_per`.",
 )
 
 INITIAL = Choice(("any", "absent", "present"))
@@ -184,6 +257,7 @@ _WORK_KEYS = {
     "bookkeeping": _BOOKKEEPING,
     "required": Key(Leaf.BOOLEAN, "Every input must execute the step."),
     "compensates": Key(Leaf.NAME, "The `as` of the write or call whose work this step undoes."),
+    "counts": _COUNTS,
 }
 _ON_ERROR = Key(_STEPS, "Runs after an error, a conflict or an abort. The attempt continues.")
 _ABANDONED = Key(Leaf.BOOLEAN, "The input ends here without its work, on purpose.")
@@ -324,25 +398,8 @@ ACCEPTANCE = Record(
     {
         "requirement": Key(REQUIREMENT_NAME, "The requirement that the finding violates.", True),
         "target": Key(Leaf.NAME, "The external, operation, table or topic of the finding.", True),
-        "kind": Key(Leaf.NAME, "The kind of the finding. Default: every kind."),
-        "reason": Key(Leaf.NAME, "Why the finding is tolerable.", True),
-    },
-)
-
-BOUND_RANGES = {
-    name: IntegerRange(allowed[0], allowed[-1])
-    for name, allowed in requirements.BOUND_RANGES.items()
-} | {"items": IntegerRange(1, limits.MAX_LIST_ELEMENTS)}
-BOUNDS = Record(
-    "`bounds`",
-    {
-        "inputs": Key(BOUND_RANGES["inputs"], "Inputs in one scenario. Default: 2."),
-        "concurrency": Key(BOUND_RANGES["concurrency"], "Attempts at once. Default: 2."),
-        "retries": Key(BOUND_RANGES["retries"], "Retries of each input. Default: 1."),
-        "redeliveries": Key(
-            BOUND_RANGES["redeliveries"], "Redeliveries of each input. Default: 1."
-        ),
-        "items": Key(BOUND_RANGES["items"], "Elements of a list. Default: 2."),
+        "kind": _ACCEPTED_KIND,
+        "reason": _ACCEPTANCE_REASON,
     },
 )
 
@@ -363,7 +420,8 @@ OPERATION = Record(
         "poll": Key(POLL, "The rows that the operation handles."),
         "steps": Key(_STEPS, "What one attempt does.", True),
         "requires": Key(REQUIRES, "The requirements to check."),
-        "accept": Key(ListOf(ACCEPTANCE), "The findings that do not set the exit code."),
+        "accept": Key(ListOf(ACCEPTANCE), _ACCEPT_DESCRIPTION),
+        "counts": Key(_COUNTS.shape, "The key for each <flow>.<counter> that an input adds to."),
         "bounds": Key(BOUNDS, "Overrides the bounds of the model, key by key."),
     },
 )
@@ -437,9 +495,10 @@ DOCUMENT = Record(
         "format": Key(IntegerRange(1, 1), "The version of the model language."),
         "topics": Key(MappingOf(TOPIC), "The topics."),
         "externals": Key(MappingOf(EXTERNAL), "The systems outside the model."),
+        "flows": Key(MappingOf(FLOW), "The business rules over several services."),
         "services": Key(MappingOf(SERVICE), "The services."),
         "runtime": Key(RUNTIME, "Facts about the deployment. An absent fact is unknown."),
-        "bounds": Key(BOUNDS, "The bounds of a search."),
+        "bounds": Key(MODEL_BOUNDS, "The bounds of a search."),
         "$schema": Key(Leaf.TEXT, "The location of the JSON Schema, for editors."),
     },
     extension_prefix="x-",

@@ -14,3 +14,10 @@ class OperationLocations(Value, frozen=True):
     steps: tuple[Location, ...]
     requirements: dict[str, Location]
     acceptances: tuple[Location, ...] = ()
+
+
+class IntentLocations(Value, frozen=True):
+    """The positions of a flow or of an external's `once_per`, and of each entry of its `accept`."""
+
+    declaration: Location
+    acceptances: tuple[Location, ...] = ()

@@ -9,6 +9,7 @@ from typing import NamedTuple
 from retrycheck.model import grammar
 from retrycheck.model.compiler.arguments import ArgumentCompiler, Entries
 from retrycheck.model.compiler.contexts import ServiceContext, TableTypes
+from retrycheck.model.compiler.counts import CountCompiler
 from retrycheck.model.compiler.expression_parser import ExpressionParser
 from retrycheck.model.compiler.names import RESERVED_WORDS
 from retrycheck.model.compiler.scopes import Bindings, Definition, Scope, join_bindings
@@ -83,6 +84,7 @@ class BlockCompiler:
         self.kind = kind
         self.parser = ExpressionParser(context.reader, scope)
         self.arguments = ArgumentCompiler(context, scope, self.parser)
+        self.counts = CountCompiler(context, scope, self.parser, self.arguments)
         self.locations: list[Location] = []
         self.named_steps: list[NamedStep] = []
         self.iterations: tuple[Iteration, ...] = ()

@@ -10,7 +10,12 @@ from retrycheck.model.syntax.nodes import Node
 from retrycheck.model.syntax.reader import NodeReader
 from retrycheck.schema.locations import Location
 
-_NOUNS = {"topic": "a topic", "external": "an external", "operation": "an operation"}
+_NOUNS = {
+    "topic": "a topic",
+    "external": "an external",
+    "operation": "an operation",
+    "flow": "a flow",
+}
 _INVALID_EXPORT = Export(b"")
 
 

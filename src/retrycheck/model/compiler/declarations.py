@@ -36,6 +36,12 @@ def compile_message(reader: NodeReader, node: Node, record: grammar.Record) -> M
     return replace(message, identity=read_field_names(reader, entries["identity"], message))
 
 
+def read_open(reader: NodeReader, node: Node | None) -> bool | None:
+    """Return the `open` of the topic or request at `node`, or `None` if it has none."""
+    value = get_entries(node).get("open")
+    return None if value is None else reader.read_boolean(value)
+
+
 def read_field_names(reader: NodeReader, node: Node, message: Message | None) -> tuple[str, ...]:
     """Return a list of names, and check each against `message`, unless that is `None`."""
     names = reader.read_names(node)
@@ -104,15 +110,17 @@ def compile_table(reader: NodeReader, node: Node) -> tuple[Table, dict[str, Fiel
     return (table, key_types) if has_valid_columns else None
 
 
-def compile_bounds(reader: NodeReader, node: Node | None) -> tuple[dict[str, int], int | None]:
+def compile_bounds(
+    reader: NodeReader, node: Node | None, record: grammar.Record = grammar.BOUNDS
+) -> tuple[dict[str, int], int | None]:
     """Return the bounds of a search that `node` names, and its `items`."""
     if node is None:
         return {}, None
-    entries = reader.read_record(node, grammar.BOUNDS)
+    entries = reader.read_record(node, record)
     bounds = {
         name: reader.read_integer(entries[name], allowed)
         for name, allowed in sorted(grammar.BOUND_RANGES.items())
-        if name in entries
+        if name in entries and name in record.keys
     }
     return bounds, bounds.pop("items", None)
 

@@ -86,14 +86,19 @@ class ExpressionParser:
         return self._checker.check_operand(term, BOOLEAN, "a condition").expression
 
     def check_functions(
-        self, node: Node, expression: Expression, role: str, *, allows_expired: bool = False
+        self,
+        node: Node,
+        expression: Expression,
+        role: str,
+        *,
+        allows_expired: bool = False,
+        hint: str = "store the value in a column, and use `row.<column>`",
     ) -> None:
         """Report `fresh()` and `expired()` in an expression that must depend on a row alone."""
         for part in iter_subexpressions(expression):
             if isinstance(part, Fresh) or (isinstance(part, Expired) and not allows_expired):
                 name = "fresh" if isinstance(part, Fresh) else "expired"
                 message = f"`{name}()` is not allowed in {role}"
-                hint = "store the value in a column, and use `row.<column>`"
                 self._reader.report(node, "invalid-expression", message, hint)
 
     def _parse_node(self, node: Node, row: Definition | None, is_condition: bool) -> Term:

@@ -207,7 +207,7 @@ class NameResolver:
         base, _, member = token.text.partition(".")
         if base == "input":
             if not self._scope.has_input:
-                hint = "a condition of a table or of `poll` can use only `row.<column>`"
+                hint = "a condition of a table, of a flow or of `poll` can use only `row.<column>`"
                 return Problem("invalid-expression", "`input` is not defined here", hint)
             if (list_name := member.partition(".")[0]) in self._scope.lists:
                 hint = (

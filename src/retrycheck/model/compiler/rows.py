@@ -10,13 +10,11 @@ from msgspec.structs import replace
 
 from retrycheck.model import grammar
 from retrycheck.model.compiler.contexts import ServiceContext, TableTypes
-from retrycheck.model.compiler.expression_parser import ExpressionParser
 from retrycheck.model.compiler.field_types import compile_column_value, compile_key_literal
 from retrycheck.model.compiler.initial_rows import iter_excluded_values
-from retrycheck.model.compiler.scopes import Definition, Scope
+from retrycheck.model.compiler.row_conditions import compile_row_condition, compile_row_conditions
 from retrycheck.model.compiler.value_types import get_value_type
 from retrycheck.model.declarations import FieldType, Message, Poll, Table, Transition
-from retrycheck.model.expressions import Expression
 from retrycheck.model.syntax.nodes import Node, ScalarNode, get_entries, get_items, is_null
 from retrycheck.model.syntax.reader import NodeReader
 
@@ -30,16 +28,11 @@ def add_assertions(context: ServiceContext, name: str, types: TableTypes, node: 
         return types.table
     reader = context.reader
     columns = _get_row_types(context, name, types)
-    conditions, error_count = {}, len(reader.diagnostics)
-    for option in ("invariant", "final_state"):
-        items = get_items(entries[option]) if option in entries else []
-        if option in entries and (
-            is_null(entries[option]) or not reader.check_item_count(entries[option], len(items))
-        ):
-            items = items[:1] or [entries[option]]
-        conditions[option] = tuple(
-            _compile_condition(reader, item, columns, f"`{option}`") for item in items
-        )
+    error_count = len(reader.diagnostics)
+    conditions = {
+        option: compile_row_conditions(reader, entries.get(option), columns, f"`{option}`")
+        for option in ("invariant", "final_state")
+    }
     transitions = {}
     for column, item in sorted(
         reader.read_mapping(entries.get("transitions"), "`transitions`").items()
@@ -80,7 +73,7 @@ def compile_poll(context: ServiceContext, node: Node) -> tuple[Poll, Message | N
         reader.report(entries["table"], "conflicting-keys", message, hint)
     columns = _get_row_types(context, name, types)
     where, abandoned = (
-        _compile_condition(
+        compile_row_condition(
             reader,
             entries[option],
             columns,
@@ -103,21 +96,6 @@ def compile_poll(context: ServiceContext, node: Node) -> tuple[Poll, Message | N
 def _get_row_types(context: ServiceContext, name: str, types: TableTypes) -> dict[str, FieldType]:
     keys = {column: context.infer_key_type(name, types, column) for column in types.table.key}
     return dict(sorted((keys | types.table.columns).items()))
-
-
-def _compile_condition(
-    reader: NodeReader,
-    node: Node,
-    columns: dict[str, FieldType],
-    role: str,
-    *,
-    allows_expired: bool = False,
-) -> Expression:
-    parser = ExpressionParser(reader, Scope({}, has_input=False))
-    row = Definition("row", columns={name: get_value_type(item) for name, item in columns.items()})
-    condition = parser.compile_condition(node, row)
-    parser.check_functions(node, condition, role, allows_expired=allows_expired)
-    return condition
 
 
 def _compile_transitions(

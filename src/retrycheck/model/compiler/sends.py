@@ -41,6 +41,7 @@ def compile_publish(blocks: BlockCompiler, index: int, entries: Entries) -> Step
         blocks.locations[index], entries.get("values"), name, message
     )
     marks = blocks.read_marks(index, entries, None)
+    blocks.counts.add_step(index, entries)
     return Publish(index, name, values, outbox, *marks, blocks.compile_handler(entries, start))
 
 
@@ -53,7 +54,12 @@ def compile_call(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     )
     marks = blocks.read_marks(index, entries, None)
     return Call(
-        index, target, key, values, *_compile_reply(blocks, "call", outcomes, entries), *marks
+        index,
+        target,
+        key,
+        values,
+        *_compile_reply(blocks, index, "call", outcomes, entries),
+        *marks,
     )
 
 
@@ -70,7 +76,7 @@ def compile_lookup(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
         message, hint = "the `key` of a `lookup` is empty", "write the `key` of the call"
         reader.report(entries["key"], "invalid-value", message, hint)
     outcomes = external.outcomes if external else ()
-    return Lookup(index, target, key, *_compile_reply(blocks, "lookup", outcomes, entries))
+    return Lookup(index, target, key, *_compile_reply(blocks, index, "lookup", outcomes, entries))
 
 
 def _compile_call_key(
@@ -82,6 +88,7 @@ def _compile_call_key(
 
 def _compile_reply(
     blocks: BlockCompiler,
+    index: int,
     kind: Literal["call", "lookup"],
     outcomes: tuple[str, ...],
     entries: Entries,
@@ -90,6 +97,8 @@ def _compile_reply(
     if outcomes and "on_timeout" in entries:
         outcomes += ("timeout",)
     binding = blocks.bind_result(entries, Definition(kind, build_list_type(outcomes)))
+    if kind == "call":
+        blocks.counts.add_step(index, entries)
     return (
         blocks.reader.read_boolean(entries.get("retry")),
         blocks.compile_branches(entries["on_timeout"], None)[0]

@@ -10,6 +10,7 @@ from retrycheck.model.compiler.declarations import (
     compile_bounds,
     compile_message,
     compile_table,
+    read_open,
 )
 from retrycheck.model.compiler.requirements import (
     add_default_requirements,
@@ -27,6 +28,7 @@ from retrycheck.model.declarations import (
     Service,
 )
 from retrycheck.model.hashing import compute_frozen_digest, freeze_operation
+from retrycheck.model.intent import NO_COUNTS, OperationCounts
 from retrycheck.model.linking.interfaces import get_operation_kind, get_text
 from retrycheck.model.lists import resize_lists
 from retrycheck.model.locations import OperationLocations
@@ -61,6 +63,7 @@ class _Body(NamedTuple):
     bounds: dict[str, int]
     steps: tuple[Step, ...]
     step_locations: tuple[Location, ...]
+    counts: OperationCounts
 
 
 class _DeclaredOperation(NamedTuple):
@@ -102,6 +105,15 @@ def compile_service(
     # `Model.earlier_hash` ignores the namespaces, and the loader adds them to `content_hash`.
     bare = {key: [replace(a, namespace="") for a in items] for key, items in acceptances.items()}
     frozen_digest = compute_frozen_digest((name, tables, frozen_digests, *([bare] if bare else [])))
+    counts = {f"{name}.{key}": bodies[key].counts for key in nodes}
+    counts = {key: item for key, item in counts.items() if item != NO_COUNTS}
+    open_requests = tuple(
+        f"{name}.{key}"
+        for key, item in nodes.items()
+        if read_open(reader, get_entries(item).get("request"))
+    )
+    if counts or open_requests:
+        frozen_digest = compute_digest((frozen_digest, counts, open_requests))
     operations = add_default_requirements(
         context, {key: item.operation for key, item in declared.items()}, tables
     )
@@ -117,6 +129,8 @@ def compile_service(
             operations,
             compute_digest((frozen_digest, digests, acceptances)),
             acceptances,
+            counts,
+            open_requests,
         ),
         frozen_digest,
         digests,

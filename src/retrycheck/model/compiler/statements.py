@@ -46,6 +46,7 @@ def compile_insert(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     arguments = blocks.arguments
     start = blocks.start_statement(entries)
     name, table, key, row = arguments.compile_row(entries, "insert")
+    blocks.counts.add_step(index, entries)
     on_conflict = blocks.reader.read_choice(entries.get("on_conflict"), grammar.ON_CONFLICT)
     for option in ("where", "set"):
         if option in entries and on_conflict != "update":
@@ -69,6 +70,7 @@ def compile_insert(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
 def compile_update(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     start = blocks.start_statement(entries)
     name, table, key, row = blocks.arguments.compile_row(entries, "update")
+    blocks.counts.add_step(index, entries)
     where = blocks.arguments.compile_where(entries, row)
     assignments = blocks.arguments.compile_columns(entries.get("set"), table, row)
     binding = blocks.bind_result(entries, _WRITE_RESULT)
@@ -80,6 +82,7 @@ def compile_update(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
 def compile_delete(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     start = blocks.start_statement(entries)
     name, table, key, row = blocks.arguments.compile_row(entries, "delete")
+    blocks.counts.add_step(index, entries)
     where = blocks.arguments.compile_where(entries, row)
     binding = blocks.bind_result(entries, _WRITE_RESULT)
     marks = blocks.read_marks(index, entries, table)

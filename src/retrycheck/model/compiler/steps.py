@@ -10,6 +10,7 @@ from retrycheck.model.compiler.value_types import (
     get_value_type,
 )
 from retrycheck.model.declarations import Message
+from retrycheck.model.intent import NO_COUNTS, OperationCounts
 from retrycheck.model.limits import MAX_LET_BINDINGS, MAX_NESTING_DEPTH, MAX_STEPS_PER_OPERATION
 from retrycheck.model.linking.interfaces import (
     get_operation_kind,
@@ -35,8 +36,8 @@ from retrycheck.schema.locations import Location
 
 def compile_steps(
     context: ServiceContext, operation: Node, message: Message | None
-) -> tuple[tuple[Step, ...], tuple[Location, ...]]:
-    """Return the steps of `operation`, whose input is `message`, and their locations by index."""
+) -> tuple[tuple[Step, ...], tuple[Location, ...], OperationCounts]:
+    """Return the steps of `operation`, their locations by index, and its counts."""
     entries = get_entries(operation)
     step_entries = list(iter_step_entries(operation))
     has_compensations = any("compensates" in step for step in step_entries)
@@ -48,6 +49,7 @@ def compile_steps(
             blocks = BlockCompiler(
                 context, scope, get_operation_kind(entries), _COMPILERS, known_steps
             )
+            blocks.counts.add_operation(entries)
             steps = blocks.compile_block(entries.get("steps"))
             known_steps = blocks.named_steps
         if (
@@ -70,8 +72,8 @@ def compile_steps(
         )
         hint = "split it; a `for_each` counts once for each of `bounds.items`, and a case nests"
         context.reader.report(operation.get_key_location(), "limit-exceeded", text, hint)
-        return (), ()
-    return steps, tuple(blocks.locations)
+        return (), (), NO_COUNTS
+    return steps, tuple(blocks.locations), blocks.counts.build_counts()
 
 
 def _build_scope(step_entries: list[Entries], message: Message | None) -> Scope:

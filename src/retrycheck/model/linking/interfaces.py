@@ -14,16 +14,19 @@ from retrycheck.model.compiler.declarations import (
     compile_external,
     compile_message,
     compile_table,
+    read_open,
 )
+from retrycheck.model.compiler.intent import compile_effect, compile_flow
 from retrycheck.model.declarations import External, FieldType, Message
 from retrycheck.model.facts import OperationKind
 from retrycheck.model.hashing import compute_frozen_digest
+from retrycheck.model.intent import Effect, Flow
 from retrycheck.model.syntax.nodes import MappingNode, Node, ScalarNode, get_entries, get_items
 from retrycheck.model.syntax.reader import NodeReader, normalize_text
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Value, compute_digest
 
-Namespace = Literal["topic", "external", "operation"]
+Namespace = Literal["topic", "external", "operation", "flow"]
 
 _BLOCK_KEYS = frozenset(
     {"transaction", "then", "else", "steps", "on_busy", "on_timeout", "on_error"}
@@ -45,12 +48,18 @@ class Signature(Value, frozen=True, tag="signature"):
 
 
 class Export(Value, frozen=True, tag="export", array_like=True):
-    """A declaration that others may refer to. At most one member is set, and none if invalid."""
+    """A declaration that others may refer to. It has no member but `digest` if it is invalid.
+
+    `is_open` accompanies `topic`, and `effect` accompanies `external`, if they are declared.
+    """
 
     digest: bytes
     topic: Message | None = None
     external: External | None = None
     signature: Signature | None = None
+    flow: Flow | None = None
+    effect: Effect | None = None
+    is_open: bool | None = None
 
 
 class ServiceInterface(Value, frozen=True, tag="interface", array_like=True):
@@ -118,24 +127,32 @@ def iter_step_entries(operation: Node) -> Iterator[dict[str, Node]]:
 
 
 def compile_export(reader: NodeReader, section: str, name: str, node: Node) -> Export:
-    """Compile a declaration of the `section` `topics` or `externals`."""
+    """Compile a declaration of the `section` `topics`, `externals` or `flows`."""
+    if section == "flows":
+        flow = compile_flow(reader, name, node)
+        return Export(compute_digest(flow), flow=flow)
     if section == "topics":
         reader.check_name(name, node, "a topic")
         topic = compile_message(reader, node, grammar.TOPIC)
-        return Export(compute_frozen_digest(topic), topic=topic)
+        return Export(compute_frozen_digest(topic), topic=topic, is_open=read_open(reader, node))
     reader.check_name(name, node, "an external", forbidden=".")
     external = compile_external(reader, node)
-    return Export(compute_frozen_digest(external), external=external)
+    effect = compile_effect(reader, name, node, external)
+    digest = compute_frozen_digest(external if effect is None else (external, effect))
+    return Export(digest, external=external, effect=effect)
 
 
 def build_interface(service: str, node: Node) -> ServiceInterface:
     exports = {}
-    references = set()
+    references = set[str]()
     sources = defaultdict(set)
     compensation_callees = set()
     for name, operation in get_entries(get_entries(node).get("operations")).items():
         statuses = {"ok"}
+        references.update(_iter_flow_keys(get_entries(operation)))
         for step in iter_step_entries(operation):
+            if "counts" in step:
+                references.update(_iter_flow_keys(step))
             if "publish" in step:
                 topic, outbox = get_text(step["publish"]), get_text(step.get("outbox"))
                 references.add(get_export_key("topic", topic))
@@ -160,6 +177,12 @@ def build_interface(service: str, node: Node) -> ServiceInterface:
         {topic: tuple(sorted(names)) for topic, names in sorted(sources.items())},
         tuple(sorted(compensation_callees)),
     )
+
+
+def _iter_flow_keys(entries: dict[str, Node]) -> Iterator[str]:
+    for name in get_entries(entries.get("counts")):
+        if "." in name:
+            yield get_export_key("flow", name.partition(".")[0])
 
 
 def _build_signature(entries: dict[str, Node], statuses: set[str], service: Node) -> Signature:

@@ -12,11 +12,13 @@ import itertools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
 
 from retrycheck.files import MAX_MODEL_BYTES
+from retrycheck.model import grammar
 from retrycheck.model.compiler.contexts import Imports
 from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime, compile_runtime
@@ -24,6 +26,7 @@ from retrycheck.model.compiler.services import CompiledService, compile_service,
 from retrycheck.model.declarations import External, Message, Service
 from retrycheck.model.errors import Diagnostic, InvalidModelError, build_limit_error
 from retrycheck.model.hashing import compute_frozen_digest
+from retrycheck.model.intent import DEFAULT_FAULT_BOUND, NO_INTENT, Intent
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.linking.fact_checks import FactChecker
 from retrycheck.model.linking.fact_groups import find_preset
@@ -36,6 +39,7 @@ from retrycheck.model.linking.indexes import (
     update_index,
     update_sorted,
 )
+from retrycheck.model.linking.intent import check_flows, locate_intent, update_intent
 from retrycheck.model.linking.interfaces import (
     Export,
     ServiceInterface,
@@ -50,7 +54,8 @@ from retrycheck.model.linking.memo import LoaderCaches
 from retrycheck.model.linking.parallel_jobs import ParallelMap, map_jobs
 from retrycheck.model.linking.repetitions import find_partial_fields, remove_repetitions
 from retrycheck.model.lists import resize_lists
-from retrycheck.model.syntax.nodes import Fragment
+from retrycheck.model.locations import IntentLocations
+from retrycheck.model.syntax.nodes import Fragment, Node
 from retrycheck.model.syntax.parsing import ParsedFile, Part, parse_file
 from retrycheck.model.syntax.reader import FailFastReader, NodeReader
 from retrycheck.schema.locations import Location
@@ -59,6 +64,7 @@ from retrycheck.schema.requirements import Bounds, get_service_name
 _FILES_DECODER = msgspec.msgpack.Decoder(list[ParsedFile])
 _SERVICES_DECODER = msgspec.msgpack.Decoder(list[CompiledService | None])
 _MISSING_EXPORT = Export(bytes(32))
+_NOUNS = {"topics": "topic", "externals": "external", "flows": "flow"}
 
 
 @dataclass
@@ -78,6 +84,8 @@ class LinkState:
     partial_fields: dict[str, dict[str, Diagnostic]] = field(default_factory=dict)
     externals: SortedSection[External] = field(default_factory=SortedSection)
     declaration_locations: dict[str, Location] = field(default_factory=dict)
+    intent: Intent = NO_INTENT
+    intent_locations: dict[str, IntentLocations] = field(default_factory=dict)
     interfaces: dict[str, ServiceInterface] = field(default_factory=dict)
     exports: dict[str, Export] = field(default_factory=dict)
     importers: dict[str, frozenset[str]] = field(default_factory=dict)
@@ -119,7 +127,7 @@ class Linker:
         old, new = self._old, self._new
         removed, added = self._update_files(contents)
         new.declarations, keys = update_index(old.declarations, removed, added, _get_declared_keys)
-        names: dict[str, list[str]] = {"topics": [], "externals": [], "services": [], "bounds": []}
+        names: dict[str, list[str]] = defaultdict(list)
         for section, name in sorted(keys):
             names[section].append(name)
         if names["bounds"]:
@@ -132,6 +140,9 @@ class Linker:
         service_names = sorted(importers.union(names["services"]))
         self._update_services(service_names)
         self._check_partial_fields(names["topics"])
+        if names["flows"] or names["externals"]:
+            imports = self._build_imports(new.exports)
+            check_flows(self._reader, new.intent, imports, partial(self._get_node, "flows"))
         changed_keys = [*export_keys, *map(get_service_key, service_names)]
         self._update_runtime(removed, added, changed_keys, names["services"])
         if not (self._reader.diagnostics or new.exports or new.interfaces):
@@ -199,10 +210,17 @@ class Linker:
         parts = self._new.declarations.get((section, name), ())
         return sorted(parts, key=lambda part: part.fragment.file) if len(parts) > 1 else parts
 
+    def _get_node(self, section: str, name: str) -> Node:
+        """Return the merged declaration. `_link_export` reports the errors of merging."""
+        parts = remove_repetitions(NodeReader(), self._get_parts(section, name))
+        return NodeReader().merge_fragments(_list_fragments(parts))
+
     def _update_bounds(self) -> None:
         fragments = _list_fragments(self._get_parts("bounds", ""))
         node = self._reader.merge_fragments(fragments) if fragments else None
-        bounds, item_count = compile_bounds(self._reader, node)
+        bounds, item_count = compile_bounds(self._reader, node, grammar.MODEL_BOUNDS)
+        fault_bound = bounds.pop("faults", DEFAULT_FAULT_BOUND)
+        self._new.intent = msgspec.structs.replace(self._new.intent, fault_bound=fault_bound)
         self._new.bounds = Bounds(**bounds)
         self._new.item_count = item_count or DEFAULT_ITEM_COUNT
 
@@ -214,12 +232,13 @@ class Linker:
         importers = map(new.interfaces.get, new.importers.get(get_export_key("topic", name), ()))
         counts = [count for topic, count in iter_item_counts(importers) if topic == name]
         topic = resize_lists(export.topic, max([new.item_count, *counts]))
-        return Export(compute_frozen_digest(topic), topic=topic)
+        return Export(compute_frozen_digest(topic), topic=topic, is_open=export.is_open)
 
     def _update_exports(self, names: dict[str, list[str]]) -> list[str]:
         """Return the keys of the exports that were added, removed or changed."""
         old, new = self._old, self._new
         externals = {name: self._link_export("externals", name) for name in names["externals"]}
+        flows = {name: self._link_export("flows", name) for name in names["flows"]}
         interfaces = {name: self._link_interface(name) for name in names["services"]}
         new.interfaces = update_sorted(old.interfaces, interfaces)
         new.importers = _update_importers(old, interfaces)
@@ -230,16 +249,22 @@ class Linker:
             {n: (e.topic, e.digest) if e and e.topic else None for n, e in topics.items()}
         )
         new.externals = old.externals.apply_changes(
-            {n: (e.external, e.digest) if e and e.external else None for n, e in externals.items()}
+            {
+                n: (e.external, compute_frozen_digest(e.external)) if e and e.external else None
+                for n, e in externals.items()
+            }
         )
+        new.intent = update_intent(new.intent, externals, flows, topics)
+        self._locate_intent({"externals": externals, "flows": flows})
         locations = {
             f"{noun} {name}": next((part.location for part in self._get_parts(section, name)), None)
-            for section, noun in (("topics", "topic"), ("externals", "external"))
+            for section, noun in _NOUNS.items()
             for name in names[section]
         }
         new.declaration_locations = update_entries(old.declaration_locations, locations)
         exports = {get_export_key("topic", name): export for name, export in topics.items()}
         exports |= {get_export_key("external", name): export for name, export in externals.items()}
+        exports |= {get_export_key("flow", name): export for name, export in flows.items()}
         for name in interfaces.keys() & old.interfaces.keys():
             exports |= dict.fromkeys(old.interfaces[name].exports)
         for interface in filter(None, interfaces.values()):
@@ -251,6 +276,16 @@ class Linker:
         }
         new.exports = update_entries(old.exports, changes)
         return list(changes)
+
+    def _locate_intent(self, sections: dict[str, dict[str, Export | None]]) -> None:
+        changes = {
+            f"{_NOUNS[section]} {name}": locate_intent(self._get_node(section, name))
+            if export and (export.flow or export.effect)
+            else None
+            for section, exports in sections.items()
+            for name, export in exports.items()
+        }
+        self._new.intent_locations = update_entries(self._old.intent_locations, changes)
 
     def _check_partial_fields(self, edited_topics: list[str]) -> None:
         """Only its publishers can give a topic a required field that one of its copies lacks."""

@@ -1,7 +1,8 @@
 """Allow several files to repeat the declaration of a topic or an external.
 
 The copies of a topic may list different fields, so that each repository can adopt a new field at
-its own time. The topic has the fields of all copies, and each `namespace` that any declares.
+its own time. The topic has the fields of all copies, and each `namespace` that any declares. A copy
+may also omit `open`, `once_per`, `bounds` and `accept`, so one repository can declare them.
 """
 
 import itertools
@@ -9,7 +10,9 @@ from collections.abc import Sequence
 
 import msgspec
 
+from retrycheck.model.compiler.intent import EFFECT_KEYS
 from retrycheck.model.errors import Diagnostic, format_location
+from retrycheck.model.intent import NO_EFFECT
 from retrycheck.model.linking.interfaces import Export
 from retrycheck.model.lists import get_scalar_fields
 from retrycheck.model.syntax.nodes import Node, decode_fragment, encode_fragment, get_entries
@@ -17,21 +20,25 @@ from retrycheck.model.syntax.parsing import Part
 from retrycheck.model.syntax.reader import NodeReader
 
 _FIELD_PREFIX = "fields."
+_OMITTABLE_KEYS = frozenset({"open", *EFFECT_KEYS})
 
 
 def remove_repetitions(reader: NodeReader, parts: Sequence[Part]) -> Sequence[Part]:
     """Return parts that define each member once, and report each copy that contradicts another."""
     complete = [(part, part.compiled) for part in parts if isinstance(part.compiled, Export)]
-    if len(complete) < 2:
+    if len(complete) < 2 or parts[0].fragment.section == "flows":
         return parts
     _report_contradictions(reader, complete)
     # The choice must not depend on file names, which the model's hash ignores.
-    (chosen, _), *others = _adopt_namespaces(sorted(complete, key=lambda pair: pair[1].digest))
+    copies = _adopt_namespaces(sorted(complete, key=lambda pair: pair[1].digest))
+    (chosen, _), *others = copies
     result = [chosen, *(part for part in parts if not isinstance(part.compiled, Export))]
     if chosen.fragment.section == "topics":
         known_fields = set(_get_fields(decode_fragment(chosen.fragment)))
         result += filter(None, (_extract_new_fields(part, known_fields) for part, _ in others))
-    return result
+    declaring = [part for part, export in copies if export.effect or export.is_open is not None]
+    known_keys = set(get_entries(decode_fragment(chosen.fragment))) if declaring else set()
+    return result + list(filter(None, (_extract_new_keys(p, known_keys) for p in declaring)))
 
 
 def _adopt_namespaces(copies: Sequence[tuple[Part, Export]]) -> list[tuple[Part, Export]]:
@@ -116,6 +123,17 @@ def _extract_new_fields(part: Part, known_fields: set[str]) -> Part | None:
     return Part(encode_fragment("topics", fragment.name, fragment.file, node), part.location, None)
 
 
+def _extract_new_keys(part: Part, known_keys: set[str]) -> Part | None:
+    """Return a part with the omittable keys of `part` that `known_keys` lacks, and add them."""
+    node, fragment = decode_fragment(part.fragment), part.fragment
+    entries = get_entries(node)
+    for key in entries.keys() - (_OMITTABLE_KEYS - known_keys):
+        del entries[key]
+    known_keys.update(entries)
+    encoded = encode_fragment(fragment.section, fragment.name, fragment.file, node)
+    return Part(encoded, part.location, None) if entries else None
+
+
 def _normalize_export(export: Export) -> dict[str, str]:
     """Return each member and field as text, in which the order of a list does not show."""
     if (topic := export.topic) is None:
@@ -129,7 +147,13 @@ def _normalize_export(export: Export) -> dict[str, str]:
             fields[name] = (field, {member: topic.fields[member] for member in field.elements[0]})
         members = {_FIELD_PREFIX + name: msgspec.to_builtins(v) for name, v in fields.items()}
         members["identity"] = topic.identity
-    return {key: _format_unordered(value) for key, value in members.items()}
+    effect = export.effect or NO_EFFECT
+    declared = (effect.once_per, effect.bounds or None, effect.acceptances or None, export.is_open)
+    return {key: _format_unordered(value) for key, value in members.items()} | {
+        key: repr(value)
+        for key, value in zip((*EFFECT_KEYS, "open"), declared, strict=True)
+        if value is not None
+    }
 
 
 def _format_unordered(value: object) -> str:
