@@ -6,7 +6,13 @@ from typing import NamedTuple
 from retrycheck.lints.collection import ANALYSES, create_fault_hazard
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import DerivedRelations, Subject, create_view, intern_subjects
-from retrycheck.slices.values import Hazard
+from retrycheck.relations.work_limit import (
+    WorkLimitError,
+    create_limit_hazard,
+    limit_work,
+    spend_work,
+)
+from retrycheck.slices.values import Hazard, merge_hazards
 
 
 class Query(NamedTuple):
@@ -51,8 +57,12 @@ def _run_query(derived: DerivedRelations, service: str, name: str, index: int) -
     reads: set[Subject] = {("exists", name)}
     view, hazards = create_view(derived, reads), list[Hazard]()
     try:
-        for hazard in ANALYSES[index](view, view.profiles[service], name):
-            hazards.append(hazard)
+        with limit_work():
+            for hazard in ANALYSES[index](view, view.profiles[service], name):
+                spend_work()
+                hazards.append(hazard)
+    except WorkLimitError:
+        return Query((create_limit_hazard(name),), intern_subjects(reads), False)
     except Exception as error:  # A defect must cost only the proofs of this operation.
         return Query((*hazards, create_fault_hazard(name, error)), intern_subjects(reads), True)
-    return Query(tuple(hazards), intern_subjects(reads), False)
+    return Query(merge_hazards(hazards), intern_subjects(reads), False)

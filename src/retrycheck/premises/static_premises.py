@@ -32,7 +32,7 @@ from retrycheck.relations.sequence_scopes import find_uncovered_column, iter_seq
 from retrycheck.relations.skipped_work import SkippedWork, can_do_work
 from retrycheck.schema.facts import Fact, FactPath, FactValue
 from retrycheck.schema.goals import FindingKey, Goal
-from retrycheck.schema.verdicts import Assumption
+from retrycheck.schema.verdicts import Assumption, UnknownCause
 from retrycheck.slices.assumptions import ASSUMPTIONS
 from retrycheck.slices.blockers import Blocker
 from retrycheck.slices.values import Hazard
@@ -89,8 +89,10 @@ class StaticPremises:
     def find_blocker(self, premise: Premise, operation: str) -> Blocker | None:
         key = FindingKey(premise.kind.replace("_", "-"), f"{premise.channel.name} {premise.field}")
         missing_facts: tuple[FactPath, ...] = ()
+        cause: UnknownCause = "dependency"
         if hazard := self._hazards.get((operation, premise.kind, premise.field)):
             reason: str | None = hazard.reason
+            cause = hazard.cause
             key, missing_facts = FindingKey(key.kind, hazard.target), hazard.missing_facts
         else:
             reason = self._find_reason(premise, operation)
@@ -99,7 +101,7 @@ class StaticPremises:
         if premise.kind == "retries_within" and self._get_window(operation) is None:
             missing_facts = (("operations", operation, "retry_window"),)
         goal_id = f"{operation}/{premise.kind}"
-        return Blocker(goal_id, "unknown", "dependency", reason, missing_facts, (key,))
+        return Blocker(goal_id, "unknown", cause, reason, missing_facts, (key,))
 
     def list_facts(self, premise: Premise, operation: str) -> tuple[Fact, ...]:
         """Return the facts that `operation` needs, as a member of `premise`."""

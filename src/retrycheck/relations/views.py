@@ -7,6 +7,7 @@ no view knows counts as a read of the whole service.
 
 from __future__ import annotations
 
+import copy
 from collections.abc import Callable, Hashable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 from weakref import WeakKeyDictionary
@@ -19,6 +20,7 @@ from retrycheck.analysis.terms import Guard, Term, create_term
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Expression
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.work_limit import limit_work, spend_work
 from retrycheck.schema.values import compute_digest
 
 if TYPE_CHECKING:
@@ -153,16 +155,17 @@ class DerivedRelations:
     def get_values(self, key: Subject) -> Mapping[Any, Any]:
         values = (self._entries.get(key) or self._compute_entry(key)).values
         if isinstance(values, Exception):
-            raise values
+            raise copy.copy(values)  # The entry must not keep a traceback.
         return values
 
     def _compute_entry(self, key: Subject) -> _Entry:
         reads = set[Subject]()
         values: Mapping[Any, Any] | Exception
         try:
-            values = _DERIVATIONS[key[0]][1](create_view(self, reads), *key[1:])
+            with limit_work():
+                values = _DERIVATIONS[key[0]][1](create_view(self, reads), *key[1:])
         except Exception as error:
-            values = error
+            values = error.with_traceback(None)
         entry = self._entries[key] = _Entry(values, intern_subjects(reads))
         for subject in entry.reads:
             self._readers.setdefault(subject, set()).add(key)
@@ -173,7 +176,8 @@ def derive_relation(level: int = 0) -> Callable[[_Derivation], _Derivation]:
     """Share a function of `Relations` and of hashable arguments between queries and runs.
 
     It returns a mapping without views or `None`, whose values equality compares exactly. It may
-    call only functions of a lower `level`. A reader depends on the items that it looks up.
+    call only functions of a lower `level`. A reader depends on the items that it looks up. Each
+    call has a limit on work of its own, and its readers get its `WorkLimitError`.
     """
 
     def decorate(function: _Derivation) -> _Derivation:
@@ -209,14 +213,17 @@ class _RelationView(Mapping[_K, _V]):
         self._prefix, self._mapping, self._reads = prefix, mapping, reads
 
     def __getitem__(self, key: _K) -> _V:
+        spend_work()
         self._reads.add((*self._prefix, key))
         return self._mapping[key]
 
     def get(self, key: _K, default: Any = None) -> Any:
+        spend_work()
         self._reads.add((*self._prefix, key))
         return self._mapping.get(key, default)
 
     def __contains__(self, key: Any) -> bool:
+        spend_work()
         self._reads.add((*self._prefix, key))
         return key in self._mapping
 
@@ -284,6 +291,7 @@ class _FootprintViews(Mapping[str, Footprint]):
         self._views: dict[str, Any] = {}
 
     def __getitem__(self, name: str) -> Footprint:
+        spend_work()
         if (view := self._views.get(name)) is None:
             self._reads.add(("exists", name))
             view = self._views[name] = _FootprintView(name, self._footprints[name], self._reads)

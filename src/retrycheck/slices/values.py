@@ -65,6 +65,7 @@ class Hazard(Value, frozen=True):
     reason: str
     missing_facts: tuple[FactPath, ...] = ()
     consumed_facts: tuple[Fact, ...] = ()
+    cause: Literal["dependency", "limit"] = "dependency"
 
     def concerns_property(self, name: str) -> bool:
         properties = _REQUIREMENTS[self.kind]

@@ -1,0 +1,50 @@
+"""The planner's limit on work gives unknown, and depends on the model alone."""
+
+import contextlib
+
+import pytest
+
+from benchmarks.company import generate_company
+from retrycheck.lints import queries
+from retrycheck.model.loader import ModelLoader
+from retrycheck.planner.planner import Planner
+from retrycheck.relations import work_limit
+from retrycheck.schema.options import RunOptions
+from tests.support.models import REPOSITORY_ROOT
+from tests.support.runs import get_obligations, run_model
+
+
+@pytest.fixture
+def work_counts(monkeypatch):
+    """The work of each query of a lint, in the order in which they ran."""
+    counts = []
+
+    @contextlib.contextmanager
+    def record_work():
+        with work_limit.limit_work() as counter:
+            yield counter
+        counts.append(counter.count)
+
+    monkeypatch.setattr(queries, "limit_work", record_work)
+    return counts
+
+
+def test_analysis_that_reaches_the_limit_makes_its_operation_unknown(monkeypatch):
+    paths = (REPOSITORY_ROOT / "examples" / "freight").glob("*.yaml")
+    files = {path.name: path.read_bytes() for path in paths}
+    monkeypatch.setattr(queries, "ANALYSES", [lambda *_: work_limit.spend_work(10**9)])
+    obligations = get_obligations(run_model(ModelLoader().load(files))).values()
+    assert {obligation.verdict for obligation in obligations} == {"unknown"}
+    assert all("limit" in {b.cause for b in obligation.blockers} for obligation in obligations)
+
+
+def test_work_does_not_depend_on_memos(work_counts):
+    company = generate_company(seed=3, scale=0.05, is_tangled=True)
+    model = ModelLoader().load(company.files).model
+    first_planner = Planner("")
+    first_planner.plan_run(model, RunOptions())
+    cold_counts = work_counts.copy()
+    work_counts.clear()
+    Planner("").plan_run(model, RunOptions())
+    assert work_counts == cold_counts
+    assert max(cold_counts) > 1000
