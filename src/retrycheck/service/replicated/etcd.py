@@ -2,6 +2,7 @@
 
 import base64
 import json
+import re
 import subprocess
 from collections.abc import Mapping
 from typing import Any
@@ -12,6 +13,7 @@ from retrycheck.service.replicated.directory import remove_directory
 from retrycheck.service.replicated.fences import FENCE_PREFIX, encode_key
 from retrycheck.service.replicated.gate import Generation, Position
 from retrycheck.service.replicated.members import Member, Members, Port
+from retrycheck.service.replicated.programs import Programs
 from retrycheck.service.replicated.settings import NodeSettings
 
 
@@ -42,9 +44,8 @@ def start_etcd(
         "SNAPSHOT_COUNT": "5000",
         "LOGGER": "zap",
         "LOG_LEVEL": "error",
-        # The source address of a peer need not be its listed one. etcd 3.6 renamed the option.
-        "EXPERIMENTAL_PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
-        "PEER_SKIP_CLIENT_SAN_VERIFICATION": "true",
+        # The source address of a peer need not be its listed one.
+        _select_address_check_option(directory.programs): "true",
     }
     for prefix in ("", "PEER_"):
         options |= {
@@ -56,6 +57,13 @@ def start_etcd(
     # etcd refuses an unknown option, but ignores an unknown variable.
     environment = {f"ETCD_{name}": str(value) for name, value in options.items()}
     return directory.programs.start_program(directory.programs.etcd, environment=environment)
+
+
+def _select_address_check_option(programs: Programs) -> str:
+    """etcd 3.6 renamed the option, and refuses to start with both names."""
+    output = programs.run_program(programs.etcd, "--version").stdout
+    prefix = "EXPERIMENTAL_" if re.search(r"etcd Version: 3\.[45]\.", output) else ""
+    return f"{prefix}PEER_SKIP_CLIENT_SAN_VERIFICATION"
 
 
 class EtcdUnavailableError(Exception):
