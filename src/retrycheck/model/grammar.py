@@ -187,6 +187,7 @@ EXTERNAL = Record(
         "failed_outcomes": Key(_NAMES, "Those of `outcomes` that change nothing, as a decline."),
         "on_mismatch": Key(ON_MISMATCH, "What a repeat with other `values` does."),
         "retention": Key(Leaf.DURATION, "How long a key is kept, such as 24h."),
+        "renamed_from": Key(Leaf.NAME, "Trusted: its name in the base, whose keys it keeps."),
         "once_per": Key(_NAMES, "The names for whose values one call may do work, or `step`."),
         "bounds": _OWN_BOUNDS,
         "accept": Key(ListOf(EFFECT_ACCEPTANCE), _ACCEPT_DESCRIPTION),
@@ -237,6 +238,7 @@ TABLE = Record(
         "unique": Key(Leaf.BOOLEAN, "Whether the key has a unique constraint. Default: true."),
         "bookkeeping": Key(Leaf.BOOLEAN, "Writes to the table are not work, as for an inbox."),
         "retention": Key(Leaf.DURATION, "How long a row is kept, such as 30d."),
+        "renamed_from": Key(Leaf.NAME, "Trusted: its name in the base, whose rows it keeps."),
         "invariant": Key(_EXPRESSIONS, "The conditions that every committed `row` meets."),
         "transitions": Key(
             MappingOf(MappingOf(ListOf(Leaf.LITERAL))),
@@ -390,7 +392,8 @@ def _build_requirement_key(definition: PropertyDefinition) -> Key:
 
 REQUIRES = Record(
     "`requires`",
-    {name: _build_requirement_key(item) for name, item in PROPERTIES.items() if item.is_declarable},
+    {name: _build_requirement_key(item) for name, item in PROPERTIES.items() if item.is_declarable}
+    | {"rollout": Key(Leaf.BOOLEAN, "An edit is safe while its base still runs. Default: true.")},
 )
 REQUIREMENT_NAME = Choice(tuple(PROPERTIES))
 ACCEPTANCE = Record(

@@ -73,6 +73,7 @@ def compile_external(reader: NodeReader, node: Node) -> External | None:
         tuple(sorted(reader.read_names(entries.get("failed_outcomes"), allow_empty=True))),
         reader.read_optional_choice(entries.get("on_mismatch"), grammar.ON_MISMATCH),
         _read_retention(reader, entries),
+        reader.read_name(entries.get("renamed_from")) or None,
     )
     if len(reader.diagnostics) == error_count:
         _check_external(reader, entries, external)
@@ -106,6 +107,7 @@ def compile_table(reader: NodeReader, node: Node) -> tuple[Table, dict[str, Fiel
         reader.read_boolean(entries.get("unique"), default=True),
         reader.read_boolean(entries.get("bookkeeping")),
         _read_retention(reader, entries),
+        renamed_from=reader.read_name(entries.get("renamed_from")) or None,
     )
     return (table, key_types) if has_valid_columns else None
 

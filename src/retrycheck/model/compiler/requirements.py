@@ -8,7 +8,7 @@ from retrycheck.model import grammar
 from retrycheck.model.compiler.contexts import ServiceContext
 from retrycheck.model.compiler.declarations import read_field_names
 from retrycheck.model.compiler.value_types import get_value_type
-from retrycheck.model.declarations import Acceptance, Message, Operation, Table
+from retrycheck.model.declarations import Acceptance, Message, Operation, OptOut, Table
 from retrycheck.model.facts import OperationKind
 from retrycheck.model.linking.interfaces import get_export_key, get_text
 from retrycheck.model.properties import DEFAULT_RECOVERABILITY, PROPERTIES, PropertyDefinition
@@ -27,11 +27,11 @@ def compile_requirements(
     kind: OperationKind,
     node: Node | None,
     inputs: dict[str, Message | None],
-) -> tuple[dict[RequirementName, Requirement], tuple[RequirementName, ...]]:
+) -> tuple[dict[RequirementName, Requirement], tuple[OptOut, ...]]:
     """Return the requirements that `node` lists, and the defaults that it opts out of."""
     nodes = context.reader.read_record(node, grammar.REQUIRES)
     requirements = {}
-    opt_outs = []
+    opt_outs: list[OptOut] = []
     for name in filter(nodes.__contains__, _DECLARABLE):
         definition = PROPERTIES[name]
         if BOOLEAN_OPTIONS.get(get_text(nodes[name]).lower()) is False:
@@ -44,6 +44,8 @@ def compile_requirements(
             message = f"`{name}` is allowed only in an operation that has a `request`"
             hint = f"remove it; a {kind} has no reply"
             context.reader.report(nodes[name].get_key_location(), "request-only", message, hint)
+    if not context.reader.read_boolean(nodes.get("rollout"), default=True):
+        opt_outs.append("rollout")
     return requirements, tuple(opt_outs)
 
 

@@ -176,6 +176,7 @@ _RULES: dict[str, dict[str, _Rule]] = {
         "on_duplicate": _unless_unkeyed(_report_change),
         "on_mismatch": _report_unless_default,
         "retention": _unless_unkeyed(_compare_retention),
+        "renamed_from": _ignore_change,
     },
     "table": {
         "key": _compare_table_key,
@@ -186,6 +187,7 @@ _RULES: dict[str, dict[str, _Rule]] = {
         # Each operation that uses the table has it as a mark.
         "bookkeeping": _ignore_change,
         "retention": _compare_retention,
+        "renamed_from": _ignore_change,
         "invariant": _compare_conditions,
         "final_state": _compare_conditions,
         "transitions": _compare_transitions,

@@ -188,7 +188,9 @@ class _Graph:
         """Yield each exemption of `name` with its target, which is empty if it covers all steps."""
         _, operation = self._operations[name]
         obligations = self._report.find_obligations(name)
-        yield from ((f"an opt-out of {each}", "") for each in operation.opt_outs)
+        yield from (
+            (f"an opt-out of {each}", "") for each in operation.opt_outs if each != "rollout"
+        )
         kinds = {"abandoned": "an `abandoned` mark", "reconciles": "a `reconciles` mark"}
         yield from ((kinds[mark.kind], "") for mark in operation.marks if mark.kind in kinds)
         keys: list[tuple[str, FindingKey]] = [

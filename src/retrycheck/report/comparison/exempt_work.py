@@ -25,7 +25,7 @@ def iter_exempt_work(report: LazyReport, renames: Renames, name: str) -> Iterato
             if old_counts[key] and key not in inboxes and (has_new_step or is_merged):
                 yield f"further work goes to the `bookkeeping` {key}"
         elif members.get("idempotency") != "read_only":
-            for requirement in (each for each in new.opt_outs if each in old.opt_outs):
+            for requirement in sorted({*new.opt_outs} & {*old.opt_outs} - {"rollout"}):
                 lost_keys = _collect_lost_targets(renames, requirement)
                 if key in lost_keys or (
                     has_new_step and (lost_keys or requirement == "idempotency")
