@@ -4,7 +4,9 @@ import json
 
 import pytest
 
-from tests.support.cluster import run_command
+from retrycheck.schema.options import RunOptions
+from tests.support.bug_cases import BUG_DIRECTORY
+from tests.support.cluster import run_command, wait_until
 from tests.support.models import REPOSITORY_ROOT
 
 HOT_TEXT = (REPOSITORY_ROOT / "benchmarks" / "hot_operation.yaml").read_text()
@@ -14,6 +16,11 @@ SHORTEN_THRESHOLD = """
 from retrycheck.service import slow_checks
 
 slow_checks.SLOW_CHECK_SECONDS = 0.5
+"""
+REMOVE_FINDING_LIMIT = """
+from retrycheck.checker import layers
+
+layers._DISPROVEN_LIMITS = layers.FULL_LIMITS
 """
 DUPLICATING_TEXT = """
 externals: {mailer: {idempotency: none}}
@@ -65,3 +72,17 @@ def test_run_waits_for_a_slow_check_that_its_edit_adds(submit):
     exit_code, report = submit([DUPLICATING_TEXT], [DUPLICATING_TEXT, HOT_TEXT], "--deadline=8")
     assert exit_code == 4
     assert {"within the deadline" in reason for reason in list_reasons(report)} == {True}
+
+
+def test_cancelled_run_reports_the_counterexample_that_a_worker_has_found(sqlite_deployment):
+    server = sqlite_deployment.start_server()
+    sqlite_deployment.start_workers(server, prelude=REMOVE_FINDING_LIMIT)
+    client = sqlite_deployment.create_client(server)
+    path = BUG_DIRECTORY / "no_answer/job_table_with_counter/payout_bug.yaml"
+    options = RunOptions(select=("payouts.work/idempotency",))
+    run_id = client.submit_run({"model.yaml": path.read_bytes()}, options, 600).id
+    # The counterexample takes under 1,000 states.
+    wait_until(lambda: (p := client.get_status(run_id).progress) and p.state_count > 100_000)
+    client.cancel_run(run_id)
+    (obligation,) = json.loads(client.wait_for_report(run_id))["obligations"]
+    assert (obligation["verdict"], obligation["check_cause"]) == ("disproven", "cancelled")

@@ -17,6 +17,9 @@ class TaskExecutor:
     def open_stream(self, deliver_results):
         return _TaskStream(self._executor, deliver_results)
 
+    async def fetch_interim_results(self, task_keys):
+        return {}
+
 
 class _TaskStream:
     def __init__(self, executor, deliver_results):

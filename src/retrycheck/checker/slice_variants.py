@@ -41,7 +41,8 @@ def check_with_awaited_results(slice_: Slice, search: LayeredSearch) -> LocalRes
         replace(slice_, goal=replace(slice_.goal, closed_findings=closed)), search
     )
     if rest.verdict != "proven":
-        return result
+        # Without the fault, `rest` may be the proof that refutes `keys`.
+        return result if rest.is_cacheable else rest
     if other.cause is None:
         return join_proofs(slice_, rest, replace(other, repeats=()))
     return replace(create_unknown(other.cause, other.reason), missing_facts=other.missing_facts)

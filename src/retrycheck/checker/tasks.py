@@ -2,6 +2,7 @@
 
 from retrycheck.schema.values import Value
 from retrycheck.slices.engines import SearchEngine, TaskResult
+from retrycheck.slices.results import LocalResult
 from retrycheck.slices.searches import ScenarioSearch, SearchResult, SearchTask
 
 
@@ -10,7 +11,7 @@ class PendingSearch(Value, frozen=True):
 
     `results` took `search_seconds`. The scheduler runs `tasks` and their subtasks, adds the result
     under `key` to `completed_searches`, and runs the check again with that mapping. This process
-    can go on with `engine`.
+    can go on with `engine`. `interim_result` is the disproof that stands if the check ends here.
     """
 
     key: bytes
@@ -20,3 +21,4 @@ class PendingSearch(Value, frozen=True):
     tasks: list[SearchTask]
     completed_searches: dict[bytes, SearchResult]
     search_seconds: float
+    interim_result: LocalResult | None = None

@@ -72,6 +72,9 @@ class LocalExecutor:
     def get_progress(self, task_key: bytes) -> SearchProgress | None:
         return self._pool.get_progress(task_key) if self._pool else None
 
+    async def fetch_interim_results(self, task_keys: Sequence[bytes]) -> dict[bytes, LocalResult]:
+        return self._pool.get_interim_results(task_keys) if self._pool else {}
+
     async def _apply_rules(self, task: CheckTask) -> LocalResult | None:
         # Yielding lets the event loop accept the workers while a long queue of checks runs here.
         await asyncio.sleep(0)

@@ -17,7 +17,7 @@ from retrycheck.checker.tasks import PendingSearch
 from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.schema.values import Value
 from retrycheck.slices.engines import TaskResult
-from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.results import LocalResult, create_unknown, end_check_early
 from retrycheck.slices.searches import EngineName, SearchLimits, SearchResult, SearchTask
 
 HEARTBEAT_SECONDS = 1.0
@@ -74,6 +74,7 @@ class CheckSuspended(Message, frozen=True):
     prefix: TasksSearched
     tasks: list[SearchTask]
     completed_searches: dict[bytes, msgspec.Raw]
+    interim_result: LocalResult | None = None
 
 
 class ItemFailed(Message, frozen=True):
@@ -231,11 +232,14 @@ def encode_outcome(request: CheckRequest, result: LocalResult | PendingSearch) -
             for key, completed in result.completed_searches.items()
             if key not in request.completed_searches
         },
+        interim_result=result.interim_result,
     )
 
 
-def encode_fault(cause: str) -> msgspec.Raw:
-    return encode_raw(create_unknown("fault", f"A fault prevented a verdict: {cause}."))
+def encode_fault(cause: str, interim_result: LocalResult | None = None) -> msgspec.Raw:
+    effect = "prevented a verdict" if interim_result is None else "ended the check"
+    unknown = create_unknown("fault", f"A fault {effect}: {cause}.")
+    return encode_raw(end_check_early(unknown, interim_result))
 
 
 def describe_error(error: BaseException) -> str:

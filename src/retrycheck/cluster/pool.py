@@ -42,6 +42,7 @@ from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.statistics import PoolStatistics, SearchProgress
 from retrycheck.cluster.transport import Connection, Listener, TransportError
 from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.results import LocalResult
 
 _LOGGER = logging.getLogger(__name__)
 
@@ -92,6 +93,10 @@ class WorkerPool:
     def get_progress(self, task_key: bytes) -> SearchProgress | None:
         """Return the progress of a check whose search is spread over workers, or else `None`."""
         return self._scheduler.get_progress(task_key)
+
+    def get_interim_results(self, task_keys: Iterable[bytes]) -> dict[bytes, LocalResult]:
+        """Return the disproofs of the unfinished checks that are searching for further findings."""
+        return self._scheduler.get_interim_results(task_keys)
 
     def get_statistics(self) -> PoolStatistics:
         return self._scheduler.get_statistics()

@@ -6,7 +6,7 @@ from typing import Protocol
 import msgspec
 
 from retrycheck.schema.values import Value
-from retrycheck.slices.results import CheckTask
+from retrycheck.slices.results import CheckTask, LocalResult
 
 
 class CacheEntry(Value, frozen=True):
@@ -55,3 +55,6 @@ class StreamExecutor(Protocol):
 
         A fault that retries cannot overcome gives an unknown result, not an exception.
         """
+
+    async def fetch_interim_results(self, task_keys: Sequence[bytes]) -> dict[bytes, LocalResult]:
+        """Return the disproofs of the pending checks, of any stream, that have found one."""

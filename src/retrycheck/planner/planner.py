@@ -141,6 +141,7 @@ class ServicePlan:
                 self._slices[slice_key] = SharedSlice(slice_, footprints, self._key_salt)
             shared, premises = self._slices[slice_key], self._static.collect_goal_premises(goal)
             doubts = tuple(each for each in self.context.doubts if each.operation == goal.operation)
+            has_acceptances = goal.operation in self.profile.service.acceptances
             # The last two are all that a check reads of the service's other operations.
             key = (
                 name[0],
@@ -149,17 +150,18 @@ class ServicePlan:
                 self._layers,
                 premises,
                 doubts,
+                has_acceptances,
                 collect_invariant_premises(replace(shared.slice, goal=goal), shared.footprints),
                 frozenset(iter_lock_premises(shared.slice.operation, shared.footprints)),
             )
             self._members[name] = self._known_members.get(key) or self._create_member(
-                Check(shared, goal, self._layers, premises, doubts)
+                Check(shared, goal, self._layers, premises, doubts), has_acceptances
             )
             self._known_members[key] = self._members[name]
         return self._members[name]
 
-    def _create_member(self, check: Check) -> Member:
-        member = Member(check)
+    def _create_member(self, check: Check, has_acceptances: bool) -> Member:
+        member = Member(check, has_acceptances)
         known = self._known_members.setdefault(check.task_key, member)
         if known.check.outcome is None:
             self._known_members[check.task_key] = member

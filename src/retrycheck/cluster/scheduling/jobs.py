@@ -14,6 +14,7 @@ from retrycheck.cluster.scheduling.leases import Lease
 from retrycheck.cluster.scheduling.slots import Worker
 from retrycheck.cluster.statistics import SearchProgress
 from retrycheck.slices.engines import TaskResult
+from retrycheck.slices.results import LocalResult
 from retrycheck.slices.searches import SearchTask, TaskPosition
 
 # The estimate of a task until one has ended, and the least estimate.
@@ -26,7 +27,8 @@ _MAX_BATCH_BYTES = 2**20
 class CheckJob:
     """While a check has `flows`, it is queued, delayed, in a batch, or suspended on a search.
 
-    `worker` is the one that suspended it, whose memos are warm.
+    `worker` is the one that suspended it, whose memos are warm. `interim_result` is the
+    disproof that it has found so far.
     """
 
     key: bytes
@@ -37,6 +39,7 @@ class CheckJob:
     scenario_search: "SearchJob | None" = None
     loss_count: int = 0
     worker: Worker | None = None
+    interim_result: LocalResult | None = None
 
 
 def are_results_of(results: Sequence[TaskResult], tasks: Sequence[SearchTask]) -> bool:

@@ -44,6 +44,7 @@ from retrycheck.cluster.scheduling.searches import SearchTable
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.scheduling.slots import SlotTable, Worker
 from retrycheck.cluster.statistics import PoolStatistics, SearchProgress
+from retrycheck.slices.results import LocalResult
 
 _BATCH_BYTES = 2**20
 # In a run with this many waiting checks for each worker, a worker claims a range of consecutive
@@ -198,6 +199,10 @@ class Scheduler:
         check = self._checks.get(task_key)
         return check.scenario_search.get_progress() if check and check.scenario_search else None
 
+    def get_interim_results(self, task_keys: Iterable[bytes]) -> dict[bytes, LocalResult]:
+        checks = filter(None, map(self._checks.get, task_keys))
+        return {check.key: check.interim_result for check in checks if check.interim_result}
+
     def get_statistics(self) -> PoolStatistics:
         return PoolStatistics(
             worker_count=len(self.slots.workers),
@@ -326,6 +331,7 @@ class Scheduler:
             case CheckSuspended() if outcome.key not in check.completed_searches:
                 check.completed_searches |= outcome.completed_searches
                 check.loss_count, check.worker = 0, worker
+                check.interim_result = outcome.interim_result or check.interim_result
                 worker.record_lowering(outcome.key)
                 self.searches.attach_check(check, outcome)
             case ItemFailed(error):
@@ -363,7 +369,7 @@ class Scheduler:
 
     def _fail_check(self, check: CheckJob, cause: str) -> None:
         self._faulted_checks_total += 1
-        self._finish_check(check, encode_fault(cause))
+        self._finish_check(check, encode_fault(cause, check.interim_result))
 
     def _finish_check(self, check: CheckJob, result: msgspec.Raw) -> None:
         del self._checks[check.key]

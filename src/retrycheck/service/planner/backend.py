@@ -6,6 +6,7 @@ from retrycheck.service.planner.messages import (
     FindMissingChunks,
     GetEntries,
     GetFrames,
+    GetInterimResults,
     PutEntries,
     ServerRequest,
 )
@@ -39,5 +40,7 @@ class PlannerBackend:
                     return await retry_until_available(lambda: read_frames(database, digests))
                 except DamagedDataError:
                     return None
+            case GetInterimResults(task_keys):
+                return self.workers.get_interim_results(task_keys)
             case FindMissingChunks(pages):
                 return await retry_until_available(lambda: find_missing_chunks(database, pages))

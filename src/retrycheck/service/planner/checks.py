@@ -15,7 +15,8 @@ from retrycheck.cluster import pool
 from retrycheck.cluster.messages import encode_raw
 from retrycheck.pipeline.interfaces import EncodedResult, ResultCallback
 from retrycheck.service.planner.channel import Channel
-from retrycheck.slices.results import CheckTask
+from retrycheck.service.planner.messages import GetInterimResults
+from retrycheck.slices.results import CheckTask, LocalResult
 
 # These bound the encoded tasks that one run keeps in its server, yet occupy 1,000 workers while
 # the planner evaluates the run.
@@ -113,6 +114,10 @@ class RemoteExecutor:
 
     def open_stream(self, deliver_results: ResultCallback) -> "_RemoteStream":
         return _RemoteStream(self._workers, self._submitter, deliver_results)
+
+    async def fetch_interim_results(self, task_keys: Sequence[bytes]) -> dict[bytes, LocalResult]:
+        request = GetInterimResults(list(task_keys))
+        return await self._workers.channel.call(request, dict[bytes, LocalResult])
 
 
 class _RemoteStream:

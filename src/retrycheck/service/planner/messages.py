@@ -142,4 +142,10 @@ class FindMissingChunks(Request, frozen=True):
     pages: ReportPages
 
 
-ServerRequest = GetFrames | GetEntries | PutEntries | FindMissingChunks
+class GetInterimResults(Request, frozen=True):
+    """`dict[bytes, LocalResult]`: by task key, the disproofs that unfinished checks have found."""
+
+    task_keys: list[bytes]
+
+
+ServerRequest = GetFrames | GetEntries | PutEntries | FindMissingChunks | GetInterimResults
