@@ -71,7 +71,7 @@ def test_an_invalid_base_says_so_and_excuses_nothing(tmp_path):
     path = tmp_path / "invalid.yaml"
     path.write_text("service: {}")
     result = run_command("check", PROVEN_PATH, "--base", path, "--format=markdown")
-    assert (result.returncode, result.stderr.startswith(f"the base {path} is invalid")) == (0, True)
+    assert (result.returncode, result.stderr.startswith(f"the base {path} is invalid")) == (3, True)
     assert "judged without a base" in result.stdout
     assert run_command("check", DISPROVEN_PATH, "--base", path).returncode == 1
     for base_path in (PROVEN_PATH, path):

@@ -128,7 +128,6 @@ def test_selected_sender_fails_for_a_step_that_its_finding_reaches(prefix):
     assert run_command("check", *arguments, "--jobs=1", cwd=directory).returncode == 3
 
 
-@pytest.mark.xfail(strict=True, reason="The check of a sender outside the selection does not run.")
 @pytest.mark.parametrize("prefix", ["", "hazard_"])
 def test_selected_receiver_fails_for_a_step_that_the_finding_of_its_sender_reaches(prefix):
     directory = BUG_DIRECTORY / "gate/select_hides_exposed_step"
@@ -153,10 +152,9 @@ def test_invalid_base_hides_no_opt_out(cluster, tmp_path, command):
         arguments = (command, edit_path, "--base", tmp_path / name, *options)
         result = run_command(*arguments, environment=cluster.get_environment())
         assert (result.returncode, "✅ retrycheck" in result.stdout) == (expected_code, False)
-        assert ("opts out of" in result.stderr) == (name != "empty")
+        assert ("without a valid base" in result.stderr) == (name != "empty")
 
 
-@pytest.mark.xfail(strict=True, reason="An invalid base has no declarations to compare.")
 def test_invalid_base_hides_no_stronger_declaration(tmp_path):
     text = (BUG_DIRECTORY / "gate/rename_hides_moved_work/atomic_operation_base.yaml").read_text()
     (tmp_path / "base.yaml").write_text(text.replace("by_key", "none") + "service: {}")

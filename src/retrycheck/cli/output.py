@@ -27,7 +27,6 @@ if TYPE_CHECKING:
 
 _MAX_TERMINAL_WIDTH = 160
 _MAX_NOTICE_LINE_COUNT = 6
-_MAX_NAMED_EXEMPTION_COUNT = 5
 _NO_OBLIGATION_MESSAGE = (
     "the model has no requirement, so nothing was checked\n"
     "  hint: an operation that writes, calls or publishes has requirements, unless it opts out"
@@ -40,7 +39,6 @@ class ReportWriter:
     def __init__(self, arguments: argparse.Namespace, component: str | None = None) -> None:
         self._arguments = arguments
         self._format = get_format(arguments)
-        self._has_invalid_base = False
         self._settings = ViewSettings(
             model_root=get_model_root(arguments),
             file_prefix="" if component is None else get_component_prefix(component),
@@ -66,21 +64,15 @@ class ReportWriter:
 
     def note_invalid_base(self, base: str, errors: object) -> None:
         """An edit that repairs the base must be able to pass, so that is no error of this run."""
-        self._has_invalid_base = True
+        self._settings = self._settings._replace(has_invalid_base=True)
         self.add_notice(
             f"the base {base} is invalid, so the model is judged without a base:\n{errors}"
         )
-
-    def _note_exemptions(self, view: "ReportView") -> None:
-        """Without a valid base, each opt-out, `accept` and mark of the model may be new."""
-        if exemptions := view.list_exemptions():
-            self._settings = self._settings._replace(has_uncompared_exemptions=True)
-            names = "; ".join(exemptions[:_MAX_NAMED_EXEMPTION_COUNT])
-            self.add_notice(
-                "without a valid base, each opt-out, `accept` and mark may be a weakening, and "
-                f"needs --allow-weakened. The model has {len(exemptions):,}, such as: {names}"
-            )
-            view.settings = self._settings
+        self.add_notice(
+            "without a valid base, any requirement may have been removed and any declaration "
+            "strengthened; compare with the last valid model, or review the edit and pass "
+            "--allow-weakened"
+        )
 
     def write_report(self, report_json: bytes, base_json: bytes | None = None) -> ExitCode:
         with _convert_report_errors():
@@ -140,7 +132,7 @@ class ReportWriter:
             return self._write_view(create_lazy_view(report, base, self._settings))
 
     def _can_copy_report(self) -> bool:
-        return self._format == "json" and not self._has_invalid_base
+        return self._format == "json" and not self._settings.has_invalid_base
 
     def _copy_report(self, blocks: Iterator[bytes]) -> ExitCode:
         """Write JSON as it is decompressed, unless a `--select` has to be checked against it."""
@@ -155,8 +147,6 @@ class ReportWriter:
         return self._write_output(header, blocks, format_summary(header), exit_code)
 
     def _write_view(self, view: "ReportView") -> ExitCode:
-        if self._has_invalid_base:
-            self._note_exemptions(view)
         blocks = view.encode_json() if self._format == "json" else [self._render_view(view)]
         summary = ". ".join(view.list_summary_lines())
         return self._write_output(view.report.header, blocks, summary, _get_exit_code(view))

@@ -75,7 +75,7 @@ _REVERSALS = {"==": "==", "!=": "!=", "<": ">", "<=": ">=", ">": "<", ">=": "<="
 
 # What is known on the paths to a step, by expression or `_Row`; `None` if there is no path. The
 # entry of `Exists` or `_Row` can be null if the row or the call's result can be absent.
-_Known = dict[Hashable, ValueSet] | None
+Known = dict[Hashable, ValueSet] | None
 
 
 class SentField(NamedTuple):
@@ -146,15 +146,23 @@ def compute_sent_values(
     profile: ServiceProfile, context: ServiceContext, names: Sequence[str]
 ) -> ServiceValues:
     """`names` is a result of `list_influencing_operations`."""
-    analysis = _ServiceAnalysis(profile, context, names)
-    operations = profile.service.operations
+    analysis = ServiceAnalysis(profile, context, names)
+    follow_operations(analysis, names, OperationAnalysis)
+    return analysis.values
+
+
+def follow_operations(
+    analysis: "ServiceAnalysis", names: Sequence[str], analysis_type: "type[OperationAnalysis]"
+) -> None:
+    """Follow the operations `names` until no column of `analysis` gains a value."""
+    operations = analysis.profile.service.operations
     read_columns: dict[str, set[Column]] = {}
     pending = list(names)
     for round_index in itertools.count(1):
         previous = dict(analysis.columns)
         for name in pending:
             analysis.read_columns = read_columns[name] = set()
-            _OperationAnalysis(analysis, operations[name]).follow_operation()
+            analysis_type(analysis, operations[name]).follow_operation()
         changed = {
             column for column, values in analysis.columns.items() if values != previous[column]
         }
@@ -163,10 +171,9 @@ def compute_sent_values(
             break
         for column in changed if round_index >= _EXACT_ROUND_COUNT else ():
             analysis.columns[column] = previous[column].widen(analysis.columns[column])
-    return analysis.values
 
 
-class _ServiceAnalysis:
+class ServiceAnalysis:
     def __init__(
         self, profile: ServiceProfile, context: ServiceContext, names: Sequence[str]
     ) -> None:
@@ -200,8 +207,8 @@ class _ServiceAnalysis:
         return self.columns[Column(table, name)]
 
 
-class _OperationAnalysis:
-    def __init__(self, service: _ServiceAnalysis, operation: Operation) -> None:
+class OperationAnalysis:
+    def __init__(self, service: ServiceAnalysis, operation: Operation) -> None:
         self._service = service
         self._operation = operation
         self._definitions: dict[str, list[Step]] = {}
@@ -212,7 +219,7 @@ class _OperationAnalysis:
             for name, _ in step.bindings if isinstance(step, Let) else ():
                 self._definitions.setdefault(name, []).append(step)
         self._table = ""
-        self._exits: list[_Known] = []
+        self._exits: list[Known] = []
 
     @functools.cached_property
     def _nullable_fields(self) -> set[str]:
@@ -220,7 +227,7 @@ class _OperationAnalysis:
 
     def follow_operation(self) -> None:
         """The input of a poller is a row that meets its `where`."""
-        known: _Known = {}
+        known: Known = {}
         if (poll := self._operation.poll) and poll.where:
             self._table = poll.table
             known = self._assume(poll.where, True, known)
@@ -228,13 +235,13 @@ class _OperationAnalysis:
             known = {InputField(k.name): v for k, v in known.items() if isinstance(k, RowColumn)}
         self.follow_steps(self._operation.steps, known)
 
-    def follow_steps(self, steps: Iterable[Step], known: _Known) -> _Known:
+    def follow_steps(self, steps: Iterable[Step], known: Known) -> Known:
         for step in steps:
             if known is not None:
                 known = self._follow_step(step, known)
         return known
 
-    def _follow_step(self, step: Step, before: dict[Hashable, ValueSet]) -> _Known:
+    def _follow_step(self, step: Step, before: dict[Hashable, ValueSet]) -> Known:
         known, exit_count = dict(before), len(self._exits)
         for part in get_key(step):
             self._service.values.key_results[self._operation.name] |= self._evaluate(
@@ -273,10 +280,10 @@ class _OperationAnalysis:
         if handler is None:
             return after
         # An error can strike after any statement, so the handler sees what any end has bound.
-        ends: list[_Known] = [before, after, *self._exits[exit_count:]]
+        ends: list[Known] = [before, after, *self._exits[exit_count:]]
         return self._join(after, self.follow_steps(handler, functools.reduce(self._join, ends)))
 
-    def _follow_call(self, step: Call | Lookup, known: dict[Hashable, ValueSet]) -> _Known:
+    def _follow_call(self, step: Call | Lookup, known: dict[Hashable, ValueSet]) -> Known:
         if isinstance(step, Call) and step.calls_operation:
             self._record_send(step, known)
         timed_out = dict(known)
@@ -479,7 +486,7 @@ class _OperationAnalysis:
             return self._get_column_values(operation.poll.table, name)
         return _get_input_values(operation, name, self._nullable_fields)
 
-    def _assume(self, condition: Expression, is_true: bool, known: _Known) -> _Known:
+    def _assume(self, condition: Expression, is_true: bool, known: Known) -> Known:
         """Return what is known where `condition` is true, or else where it is not."""
         if known is None:
             return None
@@ -513,16 +520,16 @@ class _OperationAnalysis:
             return self._restrict(condition, values_, known)
         return known
 
-    def _restrict(
-        self, expression: Expression, values: ValueSet, known: dict[Hashable, ValueSet]
-    ) -> dict[Hashable, ValueSet]:
+    def _restrict(self, expression: Expression, values: ValueSet, known: Known) -> Known:
+        if known is None:
+            return None
         if isinstance(expression, BindingMember) and not values.can_be_null:
             return known | {expression: values, Exists(expression.binding): ANY_VALUE}
         if isinstance(expression, InputField | Binding | RowColumn | BindingMember):
             return known | {expression: values}
         return known
 
-    def _join(self, first: _Known, second: _Known) -> _Known:
+    def _join(self, first: Known, second: Known) -> Known:
         if first is None or second is None:
             return second if first is None else first
         joined: dict[Hashable, ValueSet] = {}

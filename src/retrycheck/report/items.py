@@ -10,6 +10,7 @@ from retrycheck.schema.changes import Change
 from retrycheck.schema.findings import AcceptEntry, FindingReport
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.summaries import UnreachableStep
 from retrycheck.schema.traces import Segment
 
 # The most severe is first.
@@ -20,17 +21,21 @@ LABELS = (
     "unknown",
     "incomplete",
     "unmatched",
+    "unreachable",
     "accepted",
     "renamed",
     "proven",
 )
+# These items belong to no obligation, and do not set the exit code.
+WARNING_LABELS = ("unmatched", "unreachable")
 FAILING_VERDICTS = ("disproven", "unknown")
 
 
 class Item(msgspec.Struct, frozen=True):
     """A finding of `obligation`, the rest of its verdict, or something that has no obligation.
 
-    `label` is an effective verdict, the kind of `change`, or `unmatched` for an entry of `accept`.
+    `label` is an effective verdict, the kind of `change`, `unmatched` for an entry of `accept`,
+    or `unreachable` for a step.
     """
 
     id: str
@@ -59,8 +64,8 @@ class Item(msgspec.Struct, frozen=True):
             keys = [each.key for each in findings if replace(each.key, part="") == key]
             suffix = f", {keys.index(self.finding.key) + 1}" if self.finding.key in keys[1:] else ""
             return f"{self.id} ({key.kind}: {key.qualified_target}{suffix})"
-        if self.label == "unmatched":
-            return f"{self.id} (unmatched: {self.location.line}:{self.location.column})"
+        if self.label in WARNING_LABELS:
+            return f"{self.id} ({self.label}: {self.location.line}:{self.location.column})"
         return self.id if self.obligation is not None else f"{self.id} ({self.label})"
 
 
@@ -100,6 +105,11 @@ def create_unmatched_item(entry: AcceptEntry) -> Item:
     subject = entry.target if entry.kind is None else f"{entry.target} ({entry.kind})"
     message = f"The `accept` entry for {subject} matches no finding."
     return Item(entry.obligation_id, "unmatched", entry.location, message)
+
+
+def create_unreachable_item(step: UnreachableStep) -> Item:
+    message = f"No execution performs `{step.subject}`, so no verdict says anything about it."
+    return Item(step.operation, "unreachable", step.location, message)
 
 
 def get_sort_key(item: Item) -> tuple[int, bool]:

@@ -14,7 +14,12 @@ from retrycheck.report.header import ReportHeader
 from retrycheck.schema.findings import AcceptEntry, ExposedSteps, FindingReport
 from retrycheck.schema.report import REPORT_FORMAT, AssumptionSummary, ObligationReport, Report
 from retrycheck.schema.requirements import get_service_name
-from retrycheck.schema.summaries import Declaration, OperationSummary, ServiceSummary
+from retrycheck.schema.summaries import (
+    Declaration,
+    OperationSummary,
+    ServiceSummary,
+    UnreachableStep,
+)
 from retrycheck.schema.traces import Semantics
 
 _Decoded = TypeVar("_Decoded")
@@ -32,6 +37,7 @@ class _Outline(ReportHeader, frozen=True, kw_only=True):
     declarations: dict[str, msgspec.Raw] = {}
     assumptions: tuple[AssumptionSummary, ...] = ()
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
+    unreachable_steps: tuple[UnreachableStep, ...] = ()
     exposed_steps: ExposedSteps = {}
     exempt_steps: ExposedSteps = {}
     unchecked_steps: ExposedSteps = {}
@@ -56,6 +62,7 @@ class LazyReport:
         self.declarations = outline.declarations
         self.assumptions = outline.assumptions
         self.unmatched_acceptances = outline.unmatched_acceptances
+        self.unreachable_steps = outline.unreachable_steps
         self.exposed_steps = outline.exposed_steps
         self.exempt_steps = outline.exempt_steps
         self.unchecked_steps = outline.unchecked_steps

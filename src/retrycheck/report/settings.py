@@ -22,12 +22,12 @@ class ViewSettings(NamedTuple):
     notices: tuple[str, ...] = ()
     allow_weakened: bool = False
     pending_components: Mapping[str, PendingNames | None] = {}
-    has_uncompared_exemptions: bool = False
+    has_invalid_base: bool = False
 
     @property
     def needs_review(self) -> bool:
         """Whether a report without a comparison fails, even if all of it is proven."""
-        has_doubt = bool(self.pending_components) or self.has_uncompared_exemptions
+        has_doubt = bool(self.pending_components) or self.has_invalid_base
         return has_doubt and not self.allow_weakened
 
     def is_own_file(self, location: Location) -> bool:

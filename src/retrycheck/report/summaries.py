@@ -17,6 +17,7 @@ from retrycheck.report.hazard_steps import HazardRole, list_hazard_digests
 from retrycheck.report.marks import iter_marks
 from retrycheck.report.opted_out_steps import list_opted_out_steps
 from retrycheck.report.step_summaries import StepSummary, get_step_summary
+from retrycheck.report.unreachable_steps import list_unreachable_steps
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.locations import Location
 from retrycheck.schema.summaries import Declaration, OperationSummary, ServiceSummary
@@ -128,6 +129,7 @@ def _summarize_operation(
         non_null_columns=tuple(sorted(columns - profile.null_tested_columns)),
         merging_key=_get_merging_key(operation, steps.summary),
         opted_out_steps=list_opted_out_steps(plan, operation, locations),
+        unreachable_steps=list_unreachable_steps(plan, operation.name, loaded),
     )
 
 

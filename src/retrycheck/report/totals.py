@@ -10,6 +10,8 @@ from retrycheck.schema.findings import CHAIN_KIND, AcceptEntry, EffectiveVerdict
 from retrycheck.schema.goals import FindingKey, StepReference
 from retrycheck.schema.options import is_selected
 from retrycheck.schema.report import AssumptionSummary, ObligationReport
+from retrycheck.schema.requirements import RequirementName
+from retrycheck.schema.summaries import UnreachableStep
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES, Assumption, Verdict
 from retrycheck.slices.blockers import Blocker
 
@@ -37,6 +39,7 @@ class Totals:
     accepted_duplicates: Counter[StepReference] = field(default_factory=Counter)
     exempt_sends: Counter[StepReference] = field(default_factory=Counter)
     hazard_roles: Counter[HazardRole] = field(default_factory=Counter)
+    unreachable_steps: Counter[UnreachableStep] = field(default_factory=Counter)
 
     def add_part(self, part: "Totals", sign: int) -> None:
         for member in fields(self):
@@ -45,6 +48,12 @@ class Totals:
                 counts[key] += sign * count
                 if not counts[key]:
                     del counts[key]
+
+    def add_duplicates(self, obligations: Sequence[ObligationReport]) -> None:
+        """Count what `obligations` say of repeated sends, also if the selection omits them."""
+        self.open_ids.update(item.id for item in obligations if item.check_cause is not None)
+        self.duplicates += _count_duplicates(obligations, is_accepted=False)
+        self.accepted_duplicates += _count_duplicates(obligations, is_accepted=True)
 
     @property
     def is_complete(self) -> bool:
@@ -69,6 +78,16 @@ class Totals:
         )
         return sorted(entries, key=lambda entry: (entry.operation, entry.location, repr(entry)))
 
+    def list_unreachable_steps(self, globs: tuple[str, ...]) -> list[UnreachableStep]:
+        steps = (
+            step
+            for step in self.unreachable_steps
+            if any(
+                is_selected(f"{step.operation}/{name}", globs) for name in get_args(RequirementName)
+            )
+        )
+        return sorted(steps, key=lambda step: (step.operation, step.location, step.subject))
+
     def iter_unreported_blockers(self) -> Iterator[Blocker]:
         """Yield those whose goal and findings no obligation has."""
         return (b for b in self.blockers if (b.goal_id, b.finding_keys) not in self.findings)
@@ -86,15 +105,12 @@ def count_totals(
         causes=Counter(causes),
         assumptions=Counter(a for item in obligations for a in item.assumptions),
         matched_entries=Counter(matched_entries),
-        open_ids=Counter(item.id for item in obligations if item.check_cause is not None),
         findings=Counter(
             (item.id, tuple(f.key for f in item.findings if f.kind != CHAIN_KIND))
             for item in obligations
             if item.findings
         ),
         blockers=Counter(blockers),
-        duplicates=_count_duplicates(obligations, is_accepted=False),
-        accepted_duplicates=_count_duplicates(obligations, is_accepted=True),
     )
 
 

@@ -7,7 +7,6 @@ from functools import cached_property
 import msgspec
 
 from retrycheck.report.comparison.compare import compare_reports
-from retrycheck.report.comparison.exempt_work import get_level, is_below_default, map_operations
 from retrycheck.report.comparison.weakening import is_mark_applicable
 from retrycheck.report.header import format_count, format_summary
 from retrycheck.report.items import (
@@ -15,6 +14,7 @@ from retrycheck.report.items import (
     Item,
     create_change_item,
     create_unmatched_item,
+    create_unreachable_item,
     get_sort_key,
     list_obligation_items,
 )
@@ -98,18 +98,6 @@ class ReportView(msgspec.Struct, dict=True):
             marks += [m for callee in callees for m in callee.marks if m.kind == "abandoned"]
         return list(dict.fromkeys(marks))
 
-    def list_exemptions(self) -> list[str]:
-        """Describe each opt-out, `accept`, lower level and mark, except those of inboxes."""
-        texts: list[str] = []
-        report = self.report.get_whole_report()
-        for name, each in map_operations(report).items():
-            texts += (f"{name} opts out of {requirement}" for requirement in each.opt_outs)
-            texts += (f"{name} accepts {e.requirement} on {e.target}" for e in each.acceptances)
-            texts += (f"{name} has `{m.kind}` on {m.subject}" for m in each.marks if not m.is_inbox)
-            if is_below_default(level := get_level(report, name), name, each):
-                texts.append(f"{name} has the level {level}")
-        return texts
-
     def _list_callees(self, operation: OperationSummary) -> list[OperationSummary]:
         """Return the operations that `operation` calls, directly or through others."""
         reached, keys = [operation], set[str]()
@@ -134,6 +122,7 @@ class ReportView(msgspec.Struct, dict=True):
             if obligation.id not in changed_ids:
                 others += list_obligation_items(obligation, None)
         others += map(create_unmatched_item, self.report.unmatched_acceptances)
+        others += map(create_unreachable_item, self.report.unreachable_steps)
         return [item for item in self._changed_items if item.change] + sorted(
             others, key=get_sort_key
         )

@@ -1,5 +1,6 @@
 """The options of a run that affect its report."""
 
+import functools
 from fnmatch import fnmatchcase
 
 from retrycheck.schema.requirements import BOUND_RANGES
@@ -26,4 +27,14 @@ class RunOptions(Value, frozen=True):
 
 
 def is_selected(obligation_id: str, globs: tuple[str, ...]) -> bool:
-    return not globs or any(fnmatchcase(obligation_id, glob) for glob in globs)
+    if not globs:
+        return True
+    literals, patterns = _split_globs(globs)
+    return obligation_id in literals or any(fnmatchcase(obligation_id, glob) for glob in patterns)
+
+
+@functools.lru_cache(maxsize=16)
+def _split_globs(globs: tuple[str, ...]) -> tuple[frozenset[str], tuple[str, ...]]:
+    """A selection can name thousands of obligations."""
+    literals = frozenset(glob for glob in globs if set("*?[").isdisjoint(glob))
+    return literals, tuple(glob for glob in globs if glob not in literals)

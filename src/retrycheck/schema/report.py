@@ -17,7 +17,7 @@ from retrycheck.schema.locations import Location
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.requirements import Bounds, Requirement
 from retrycheck.schema.steps import NamedDigest
-from retrycheck.schema.summaries import Declaration, ServiceSummary
+from retrycheck.schema.summaries import Declaration, ServiceSummary, UnreachableStep
 from retrycheck.schema.traces import Counterexample, Segment
 from retrycheck.schema.values import Record
 from retrycheck.schema.verdicts import Assumption, Coverage, Verdict
@@ -123,6 +123,7 @@ class Report(Record, frozen=True):
     declarations: dict[str, Declaration] = {}
     assumptions: tuple[AssumptionSummary, ...] = ()
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
+    unreachable_steps: tuple[UnreachableStep, ...] = ()
     earlier_model_hash: str | None = None
     exposed_steps: ExposedSteps = {}
     exempt_steps: ExposedSteps = {}

@@ -7,7 +7,7 @@ from retrycheck.report.diagnostics import ModelErrors
 from retrycheck.report.formats.terminal import Terminal
 from retrycheck.report.formats.text import iter_execution_lines, iter_note_lines
 from retrycheck.report.formats.wording import iter_notes, iter_report_notes, list_acceptance_lines
-from retrycheck.report.items import Item
+from retrycheck.report.items import WARNING_LABELS, Item
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import ReportView
 from retrycheck.schema.locations import Location
@@ -23,7 +23,7 @@ _OMISSION = "%0A[The web report, or --format text, has the rest.]"
 def render_report(view: ReportView) -> bytes:
     settings = view.settings
     lines = [
-        _format_item(view, i) for i in view.items if view.is_failure(i) or i.label == "unmatched"
+        _format_item(view, i) for i in view.items if view.is_failure(i) or i.label in WARNING_LABELS
     ]
     lines += (_format_command("warning", {}, [notice]) for notice in settings.notices)
     summary = [". ".join(view.list_summary_lines()), *filter(None, [settings.page_url])]

@@ -26,6 +26,7 @@ _LABEL_RULES = {
     "incomplete": "A fault or a deadline left the comparison with the base incomplete",
     "accepted": "Only accepted findings of other operations block a requirement",
     "unmatched": "An entry of `accept` matches no finding",
+    "unreachable": "No execution performs a step",
 }
 _LEVELS = {"disproven": "error", "accepted": "note"}
 # In a SARIF message, brackets form links and braces form placeholders.

@@ -13,6 +13,7 @@ _SGR_CODES = {
     "weakened": "1;33",
     "incomplete": "1;33",
     "unmatched": "1;33",
+    "unreachable": "1;33",
     "accepted": "1;36",
     "renamed": "1;36",
     "proven": "1;32",

@@ -46,6 +46,8 @@ _ACCEPT_ADVICE = "If this finding is tolerable, add this to the operation, for a
 _LABEL_ADVICE = {
     "incomplete": _RUN_AGAIN,
     "unmatched": "Remove the entry, or correct its requirement, target or kind.",
+    "unreachable": "Correct the conditions before the step, add the write for which it waits, or "
+    "remove it. If code outside the model writes that table, declare `initial: any`.",
 }
 
 

@@ -7,7 +7,7 @@ const changeKeys = new Set(wording.change_keys);
 const changes = [...items.filter((item) => changeKeys.has(item.key)), ...facts.filter((f) => f.factChange)];
 const views = new Map([
   ...(wording.base_model_hash ? [["Changes", changes]] : []),
-  ["Obligations", items.filter((item) => item.obligation || item.label === "unmatched")],
+  ["Obligations", items.filter((item) => item.obligation || ["unmatched", "unreachable"].includes(item.label))],
   ...(dependencyItems.length ? [["Dependencies", dependencyItems]] : []),
   ["Facts", facts],
   ...(assumptions.length ? [["Assumptions", assumptions]] : []),

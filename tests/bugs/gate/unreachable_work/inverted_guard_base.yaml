@@ -1,0 +1,18 @@
+topics:
+  orders: {fields: {order_id: string}, identity: order_id}
+externals: {psp: {idempotency: by_key}}
+services:
+  billing:
+    tables:
+      payments: {key: order_id, initial: absent}
+    operations:
+      charge:
+        subscribe: orders
+        steps:
+          - {read: payments, key: input.order_id, as: payment}
+          - {if: exists(payment), then: {return: ok}}
+          - {call: psp, key: input.order_id}
+          - {insert: payments, key: input.order_id, on_conflict: ignore}
+runtime:
+  operations:
+    billing.charge: {delivery: at_least_once}
