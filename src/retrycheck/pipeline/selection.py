@@ -35,7 +35,7 @@ def select_senders(model: Model, options: RunOptions) -> RunOptions:
     for receiver in receivers:
         found = senders.pop(_get_source(receiver), [])
         receivers += found
-        goal_ids.update(f"{sender.name}/idempotency" for sender in found)
+        goal_ids.update(f"{sender.name}/{name}" for sender in found for name in sender.requirements)
     unselected = sorted(name for name in goal_ids if not is_selected(name, options.select))
     return replace(options, select=(*options.select, *map(glob.escape, unselected)))
 
