@@ -169,5 +169,21 @@ def test_page_with_an_invalid_base_shows_the_report_and_a_notice(service_page, c
         for path in (DIRECTORY / "one_duplicate.yaml", tmp_path / "invalid.yaml")
     )
     service_page.goto(f"{cluster.urls[0]}/v1/runs/{run_id}/page?base={base_id}")
-    expect(service_page.locator(".notice")).to_contain_text(f"The base {base_id} is invalid")
+    expect(service_page.locator(".notice")).to_contain_text(
+        [f"The base {base_id} is invalid", "without a valid base"]
+    )
     expect(service_page.locator("h2")).to_contain_text("disproven")
+
+
+def test_page_of_a_project_run_shows_the_notice_of_the_file(service_page, cluster, tmp_path):
+    (tmp_path / "invalid.yaml").write_text("service: {}")
+    model_path, project = DIRECTORY / "one_duplicate.yaml", "--project=pending_page"
+    for component, path in (("shop", model_path), ("broken", tmp_path / "invalid.yaml")):
+        cluster.run_command("publish", path, project, f"--component={component}")
+    arguments = ("submit", model_path, project, "--component=shop")
+    notice = cluster.run_command(*arguments).stderr.decode()
+    run_id = cluster.run_command(*arguments, "--no-wait").stdout.decode().strip()
+    service_page.goto(f"{cluster.urls[0]}/v1/runs/{run_id}/page")
+    expected_text = "lacks the latest publication of broken"
+    assert expected_text in notice
+    expect(service_page.locator(".notice")).to_contain_text(expected_text)

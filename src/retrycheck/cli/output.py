@@ -19,7 +19,11 @@ from retrycheck.client.errors import RefusalError
 from retrycheck.client.names import get_component_prefix
 from retrycheck.client.protocol import RunStatus
 from retrycheck.report.header import InvalidReportError, ReportHeader, decode_header, format_summary
-from retrycheck.report.settings import ViewSettings
+from retrycheck.report.settings import (
+    INVALID_BASE_NOTICE,
+    ViewSettings,
+    describe_pending_components,
+)
 
 if TYPE_CHECKING:
     from retrycheck.client.service import ServiceClient
@@ -57,10 +61,7 @@ class ReportWriter:
             self._settings = self._settings._replace(
                 pending_components={name: pending[name] for name in names}
             )
-            self.add_notice(
-                f"the head of {run.project} lacks the latest publication of {', '.join(names)}, "
-                "which would make it invalid"
-            )
+            self.add_notice(describe_pending_components(run.project, names))
 
     def note_invalid_base(self, base: str, errors: object) -> None:
         """An edit that repairs the base must be able to pass, so that is no error of this run."""
@@ -68,11 +69,7 @@ class ReportWriter:
         self.add_notice(
             f"the base {base} is invalid, so the model is judged without a base:\n{errors}"
         )
-        self.add_notice(
-            "without a valid base, any requirement may have been removed and any declaration "
-            "strengthened; compare with the last valid model, or review the edit and pass "
-            "--allow-weakened"
-        )
+        self.add_notice(INVALID_BASE_NOTICE)
 
     def write_report(self, report_json: bytes, base_json: bytes | None = None) -> ExitCode:
         with _convert_report_errors():

@@ -1,11 +1,23 @@
 """The settings with which a report is shown. This imports nothing heavy."""
 
 import posixpath
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from retrycheck.schema.locations import Location
 from retrycheck.schema.pending import PendingNames
+
+INVALID_BASE_NOTICE = (
+    "without a valid base, any requirement may have been removed and any declaration strengthened; "
+    "compare with the last valid model, or review the edit and pass --allow-weakened"
+)
+
+
+def describe_pending_components(project: str | None, names: Iterable[str]) -> str:
+    return (
+        f"the head of {project} lacks the latest publication of {', '.join(names)}, "
+        "which would make it invalid"
+    )
 
 
 class ViewSettings(NamedTuple):

@@ -10,6 +10,7 @@ from aiohttp import hdrs, web
 
 from retrycheck.client.protocol import ProjectStatus, RunStatus
 from retrycheck.report.reading import InvalidReportError
+from retrycheck.report.settings import describe_pending_components
 from retrycheck.report.web.documents import PAGE_HEADERS
 from retrycheck.report.web.pages import render_run_page
 from retrycheck.report.web.statuses import (
@@ -40,6 +41,11 @@ class PageRenderer:
         """`runs` holds a finished run, and optionally its finished base."""
         is_compressed = accepts_encoding(request, "gzip")
         pending = await self._pending_names.read_names(runs[0])
+        # The run has the submitted files of its own component.
+        status = runs[0].status
+        pending = {name: names for name, names in pending.items() if name != status.component}
+        if pending:
+            notices = (describe_pending_components(status.project, pending), *notices)
         async with self._render_slots:
             reports = [await self._reports.read_pages(run.report_page_digests) for run in runs]
             body = await asyncio.to_thread(_render_pages, reports, notices, pending, is_compressed)
