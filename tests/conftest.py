@@ -5,6 +5,14 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 import pytest
 
+from tests.tiers import get_tier
+
+
+@pytest.hookimpl(tryfirst=True)
+def pytest_collection_modifyitems(items):
+    for item in items:
+        item.add_marker(get_tier(item.nodeid, item.fixturenames))
+
 
 @pytest.fixture(autouse=True)
 def isolate_user_environment(tmp_path_factory, monkeypatch):

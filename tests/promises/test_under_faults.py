@@ -24,7 +24,7 @@ elif "retrycheck.service.planner.process" in sys.orig_argv:
     from retrycheck.model.loader import ModelLoader
 
     load = ModelLoader.load
-    ModelLoader.load = lambda self, files: time.sleep(0.1) or load(self, files)
+    ModelLoader.load = lambda self, files, *rest: time.sleep(0.1) or load(self, files, *rest)
 """
 
 

@@ -33,7 +33,9 @@ from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.run import Pipeline
 
 load, run = ModelLoader.load, Pipeline.run
-ModelLoader.load = lambda self, files: os._exit(1) if "poison.yaml" in files else load(self, files)
+ModelLoader.load = lambda self, files, *rest: (
+    os._exit(1) if "poison.yaml" in files else load(self, files, *rest)
+)
 Pipeline.run = lambda self, loaded, *rest: (
     os._exit(1) if "poison" in loaded.model.services else run(self, loaded, *rest)
 )

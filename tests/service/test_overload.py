@@ -28,7 +28,9 @@ import time
 from retrycheck.model.loader import ModelLoader
 
 load = ModelLoader.load
-ModelLoader.load = lambda self, files: time.sleep({SECONDS_PER_RUN}) or load(self, files)
+ModelLoader.load = lambda self, files, *rest: (
+    time.sleep({SECONDS_PER_RUN}) or load(self, files, *rest)
+)
 """
 # Each refusal then comes from the store, as in a burst, after the body was read.
 FORGET_REFUSALS = """

@@ -24,14 +24,14 @@ from retrycheck.model.loader import ModelLoader
 
 load, load_counts = ModelLoader.load, [0]
 
-def log_load(self, files):
+def log_load(self, files, *rest):
     if len(files) > 1:
         with open({log_path!r}, "a") as log:
             log.write(f"{{os.getpid()}} {{load_counts[0]}}\\n")
         load_counts[0] += 1
         while os.path.exists({gate_path!r}):
             time.sleep(0.02)
-    return load(self, files)
+    return load(self, files, *rest)
 
 ModelLoader.load = log_load
 """
@@ -41,8 +41,9 @@ from retrycheck.model.loader import ModelLoader
 from retrycheck.service.planner import pool
 
 pool.MIN_MEMORY_LIMIT_BYTES, load, leaked = {MEMORY_LIMIT_BYTES}, ModelLoader.load, []
-ModelLoader.load = lambda self, files: (
-    leaked.append(b"x" * ({MEMORY_LIMIT_BYTES} * ("leak.yaml" in files))) or load(self, files)
+ModelLoader.load = lambda self, files, *rest: (
+    leaked.append(b"x" * ({MEMORY_LIMIT_BYTES} * ("leak.yaml" in files)))
+    or load(self, files, *rest)
 )
 """
 LOG_MAINTENANCE = """
