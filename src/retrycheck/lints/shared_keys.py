@@ -2,8 +2,10 @@
 
 from collections.abc import Iterator
 
+from retrycheck.relations.collisions import UNKNOWN_PARTNER
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.work_limit import create_limit_hazard
 from retrycheck.slices.values import Hazard
 
 _REMEDY = "Give each key a prefix, or declare one external for each account."
@@ -17,6 +19,9 @@ def iter_shared_keys(relations: Relations, profile: ServiceProfile) -> Iterator[
     for external in profile.externals:
         for name, other, is_derived in relations.shared_keys.get(external, ()):
             if name not in profile.footprints:
+                continue
+            if other == UNKNOWN_PARTNER:
+                yield create_limit_hazard(name)
                 continue
             if is_derived:
                 yield _create_collision_hazard(name, other, external, "input")

@@ -25,11 +25,12 @@ from retrycheck.premises.sent_values import (
     get_plain_values,
     list_influencing_operations,
 )
-from retrycheck.relations.collisions import IdentityCollision
+from retrycheck.relations.collisions import UNKNOWN_PARTNER, IdentityCollision
 from retrycheck.relations.forwarding import is_field_implied
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.sequence_scopes import find_uncovered_column, iter_sequence_scopes
 from retrycheck.relations.skipped_work import SkippedWork, can_do_work
+from retrycheck.relations.work_limit import WORK_LIMIT_REASON
 from retrycheck.schema.facts import Fact, FactPath, FactValue
 from retrycheck.schema.goals import FindingKey, Goal
 from retrycheck.schema.verdicts import Assumption, UnknownCause
@@ -96,6 +97,7 @@ class StaticPremises:
             key, missing_facts = FindingKey(key.kind, hazard.target), hazard.missing_facts
         else:
             reason = self._find_reason(premise, operation)
+            cause = "limit" if reason == WORK_LIMIT_REASON else cause
         if not reason:
             return None
         if premise.kind == "retries_within" and self._get_window(operation) is None:
@@ -249,7 +251,10 @@ class StaticPremises:
         channel, field, subject = premise.channel, premise.field, premise.subject
         if premise.kind in ("keeps_identity", "keeps_unique"):
             collision = IdentityCollision(operation, field, subject)
-            if other := self._context.identity_collisions.get((channel, collision)):
+            other = self._context.identity_collisions.get((channel, collision))
+            if other == UNKNOWN_PARTNER:
+                return WORK_LIMIT_REASON
+            if other:
                 return (
                     f"It and {other} can send {channel.name} the same {subject or 'identity'} with "
                     f"different values of {field}. Add a field that tells the senders apart to the "

@@ -5,10 +5,18 @@ from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from retrycheck.analysis.footprints import Channel, is_input_function
-from retrycheck.analysis.key_patterns import KeyPattern, Origins, iter_overlapping_pairs
+from retrycheck.analysis.key_patterns import (
+    KeyPattern,
+    Origins,
+    iter_overlapping_pairs,
+    relate_keys,
+)
 from retrycheck.model.declarations import External, Message
 from retrycheck.model.expressions import Constant, Expression, Fresh, InputField
 from retrycheck.schema.requirements import get_service_name
+
+# In place of the other operation of a collision, if the limit on work has ended the comparison.
+UNKNOWN_PARTNER = "(unknown)"
 
 
 class SentMessage(NamedTuple):
@@ -60,25 +68,58 @@ def iter_determined_fields(message: Message) -> Iterator[tuple[str, tuple[str, .
         yield unique_field, identity, [name for name in names if name not in identity]
 
 
+def list_partners(patterns: Sequence[KeyPattern], indexes: Iterable[int]) -> list[list[int]]:
+    """Return, for each of `patterns`, the sorted ones of `indexes` whose patterns overlap it.
+
+    Equal patterns are compared once, and share their list.
+    """
+    members: dict[KeyPattern, list[int]] = {pattern: [] for pattern in patterns}
+    for index in indexes:
+        members[patterns[index]].append(index)
+    distinct = list(members)
+    partners = {p: [*members[p]] if relate_keys(p, p) == "overlapping" else [] for p in distinct}
+    for first, second in iter_overlapping_pairs(distinct):
+        partners[distinct[first]] += members[distinct[second]]
+        partners[distinct[second]] += members[distinct[first]]
+    for each in partners.values():
+        each.sort()
+    return [partners[pattern] for pattern in patterns]
+
+
+def _select_representatives(classes: Iterable[Hashable], owners: Iterable[str]) -> Iterator[int]:
+    """Yield the first indexes of two owners in each class. One of them is not any given owner."""
+    selected = defaultdict[Hashable, set[str]](set)
+    for index, (name, owner) in enumerate(zip(classes, owners, strict=True)):
+        if len(selected[name]) < 2 and owner not in selected[name]:
+            selected[name].add(owner)
+            yield index
+
+
+def list_comparable_sends(
+    sends: Iterable[SentMessage], identity: tuple[str, ...]
+) -> list[SentMessage]:
+    """Omit those with a `fresh()` in `identity`, as no other step has that value."""
+    return [s for s in sends if not any(type(s.values[name]) is Fresh for name in identity)]
+
+
 def find_identity_collisions(
     message: Message, sends: Sequence[SentMessage]
 ) -> dict[IdentityCollision, str]:
     """Map each collision between two operations of `sends` to the first other operation."""
     collisions: dict[IdentityCollision, str] = {}
     for unique_field, identity, fields in iter_determined_fields(message):
-        # No other step has the value of this `fresh()`.
-        comparable = [s for s in sends if not any(type(s.values[n]) is Fresh for n in identity)]
+        comparable = list_comparable_sends(sends, identity)
         patterns = [tuple(send.origins[name] for name in identity) for send in comparable]
-        for indexes in iter_overlapping_pairs(patterns if fields else ()):
-            first, second = (comparable[index] for index in indexes)
-            names = first.operation, second.operation
-            for field in fields if first.operation != second.operation else ():
-                keys = [IdentityCollision(name, field, unique_field) for name in names]
-                if not all(map(collisions.__contains__, keys)) and set(
-                    _iter_derivations(first, identity, field)
-                ).isdisjoint(_iter_derivations(second, identity, field)):
-                    collisions.setdefault(keys[0], names[1])
-                    collisions.setdefault(keys[1], names[0])
+        names = [send.operation for send in comparable]
+        for field in fields if len(set(names)) > 1 else ():
+            derivations = [frozenset(_iter_derivations(s, identity, field)) for s in comparable]
+            selected = _select_representatives(zip(patterns, derivations, strict=True), names)
+            for index, partners in enumerate(list_partners(patterns, selected)):
+                for other in partners:
+                    if names[other] != names[index] and not derivations[index] & derivations[other]:
+                        collision = IdentityCollision(names[index], field, unique_field)
+                        collisions.setdefault(collision, names[other])
+                        break
     return collisions
 
 
@@ -111,9 +152,14 @@ def find_key_collisions(
             by_external[key.external].append(key)
     collisions: dict[tuple[str, str], str] = {}
     for external, calls in by_external.items():
-        for indexes in iter_overlapping_pairs([call.pattern for call in calls]):
-            first, second = (calls[index].operation for index in indexes)
-            if get_service_name(first) != get_service_name(second):
-                collisions.setdefault((first, external), second)
-                collisions.setdefault((second, external), first)
+        patterns = [call.pattern for call in calls]
+        services = [get_service_name(call.operation) for call in calls]
+        selected = _select_representatives(patterns, services)
+        for index, partners in enumerate(list_partners(patterns, selected)):
+            for other in partners:
+                if services[other] != services[index]:
+                    collisions.setdefault(
+                        (calls[index].operation, external), calls[other].operation
+                    )
+                    break
     return collisions

@@ -7,6 +7,11 @@ from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.republished_fields import Republication
 from retrycheck.model.declarations import External, Message, Model, Service
 from retrycheck.model.linking.indexes import update_entries
+from retrycheck.relations.collision_index import (
+    Comparison,
+    RouteDependencies,
+    find_route_collisions,
+)
 from retrycheck.relations.collisions import (
     IdentityCollision,
     find_identity_collisions,
@@ -16,18 +21,10 @@ from retrycheck.relations.collisions import (
 from retrycheck.relations.contributions import NO_CONTRIBUTIONS, Contributions, update_contributions
 from retrycheck.relations.feeders import Feeder
 from retrycheck.relations.profiles import ServiceProfile as ServiceProfile
-from retrycheck.relations.route_collisions import (
-    SharedKey,
-    find_forwarded_collisions,
-    find_shared_keys,
-)
+from retrycheck.relations.route_collisions import IdentityComparison, KeyComparison, SharedKey
 from retrycheck.relations.routes import RouteFinder
-from retrycheck.relations.views import (
-    DerivedRelations,
-    Subject,
-    create_view,
-    find_projection_changes,
-)
+from retrycheck.relations.value_flow import Target
+from retrycheck.relations.views import DerivedRelations, find_projection_changes
 from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.requirements import Bounds, get_service_name
 from retrycheck.slices.slices import UNNAMED_OUTBOXES, TopicSources
@@ -116,9 +113,8 @@ class ModelIndex:
         if model.facts is not old.facts:
             source_topics.update(self._iter_reordered_topics(old.facts))
         has_other_externals = bool(list_replaced_keys(old.externals, model.externals))
-        # What the routes to a channel, or to the calls of an external, have read.
-        self._route_reads: dict[Channel | str, set[Subject]] = (
-            dict(previous._route_reads) if previous else {}
+        self._dependencies: RouteDependencies = (
+            previous._dependencies if previous else RouteDependencies()
         )
         changes = find_projection_changes(old.profiles, normal_profiles) if previous else set()
         changes.update(("sending_services", channel) for channel in changed["senders"])
@@ -127,9 +123,16 @@ class ModelIndex:
             previous._derived if previous else None,
             changes,
         )
-        rerouted = [
-            key for key, reads in self._route_reads.items() if not changes.isdisjoint(reads)
-        ]
+        targets = self._dependencies.collect_affected_targets(changes).union(
+            changed["sends"],
+            changed["requests"],
+            (Channel(topic, True) for topic in topics),
+            changed["external_keys"],
+            parts.external_keys if has_other_externals else (),
+        )
+        forwarded = find_route_collisions(
+            self._derived, self._dependencies, targets, self._create_comparison
+        )
         self.topic_sources = _update_values(
             old.topic_sources,
             source_topics,
@@ -144,13 +147,8 @@ class ModelIndex:
             topic_sources=self.topic_sources,
             identity_collisions=_update_values(
                 old.identity_collisions,
-                {
-                    *changed["sends"],
-                    *changed["requests"],
-                    *(Channel(topic, True) for topic in topics),
-                    *(key for key in rerouted if isinstance(key, Channel)),
-                },
-                self._find_identity_collisions,
+                (target for target in targets if isinstance(target, Channel)),
+                lambda channel: self._add_local_collisions(channel, forwarded.get(channel)),
             ),
             key_collisions=_update_values(
                 old.key_collisions,
@@ -159,11 +157,8 @@ class ModelIndex:
             ),
             shared_keys=_update_values(
                 old.shared_keys,
-                changed["external_keys"].union(
-                    parts.external_keys if has_other_externals else (),
-                    (key for key in rerouted if isinstance(key, str)),
-                ),
-                self._find_shared_keys,
+                (target for target in targets if isinstance(target, str)),
+                lambda name: forwarded.get(name) or None,
             ),
             compensating_services=parts.compensators,
             calling_services=parts.external_keys,
@@ -202,30 +197,28 @@ class ModelIndex:
         """A publisher in the model does not show that the topic has no other."""
         return dict(_join_values(self._parts.null_tests, topic)) or None
 
-    def _find_identity_collisions(self, channel: Channel) -> dict[IdentityCollision, str] | None:
-        sends = _join_values(self._parts.sends, channel)
-        self._route_reads.pop(channel, None)
-        if not sends:
-            return None
+    def _get_message(self, channel: Channel) -> Message:
         if channel.is_topic:
-            message = self.model.topics[channel.name]
-        else:
-            (message,) = self._parts.requests[channel].values()
-        finder = self._create_route_finder(channel)
-        forwarded = find_forwarded_collisions(finder, channel, message, sends)
-        return forwarded | find_identity_collisions(message, sends) or None
+            return self.model.topics[channel.name]
+        (message,) = self._parts.requests[channel].values()
+        return message
 
-    def _find_shared_keys(self, name: str) -> list[SharedKey] | None:
-        keys = _join_values(self._parts.external_keys, name)
-        self._route_reads.pop(name, None)
-        if len(keys) < 2 or not is_key_stored(external := self.model.externals[name]):
+    def _create_comparison(self, finder: RouteFinder, target: Target) -> Comparison | None:
+        if isinstance(target, Channel):
+            if sends := _join_values(self._parts.sends, target):
+                return IdentityComparison(finder, target, self._get_message(target), sends)
+        elif len(keys := _join_values(self._parts.external_keys, target)) > 1:
+            external = self.model.externals[target]
+            return KeyComparison(finder, external, keys) if is_key_stored(external) else None
+        return None
+
+    def _add_local_collisions(
+        self, channel: Channel, forwarded: dict[IdentityCollision, str] | None
+    ) -> dict[IdentityCollision, str] | None:
+        if forwarded is None:
             return None
-        return find_shared_keys(self._create_route_finder(name), external, keys) or None
-
-    def _create_route_finder(self, target: Channel | str) -> RouteFinder:
-        reads = self._route_reads[target] = set()
-        view = create_view(self._derived, reads)
-        return RouteFinder(view.profiles, view.sending_services)
+        sends = _join_values(self._parts.sends, channel)
+        return forwarded | find_identity_collisions(self._get_message(channel), sends) or None
 
     def _find_key_collisions(self, topic: str) -> dict[tuple[str, str], str] | None:
         keys = _join_values(self._parts.provider_keys, topic)

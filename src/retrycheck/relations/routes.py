@@ -9,7 +9,11 @@ from retrycheck.model.expressions import BindingMember, Constant, Expression, Fr
 from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Update
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import derive_relation
+from retrycheck.relations.work_limit import spend_work
 from retrycheck.schema.requirements import get_service_name
+
+# A flow forgets the guards of further fields, which only adds routes.
+_MAX_GUARDED_FIELD_COUNT = 2
 
 
 class Send(NamedTuple):
@@ -38,6 +42,15 @@ class Route(NamedTuple):
     @property
     def first_hop(self) -> tuple[str, int, str]:
         return self.operation, self.step_index, self.reader
+
+
+class Flow(NamedTuple):
+    """An input on `channel` that meets `guards` leads to a step that uses `key` and `values`."""
+
+    channel: Channel
+    key: tuple[Term, ...]
+    values: tuple[Term, ...]
+    guards: frozenset[Guard]
 
 
 class CalledStep(NamedTuple):
@@ -88,8 +101,7 @@ class RouteFinder:
     ) -> None:
         self._profiles = profiles
         self._senders = _Senders(profiles, sending_services)
-        self._sends: dict[Channel, list[Send]] = {}
-        self._keyed_sends: dict[tuple[Channel, tuple[str, ...]], list[Send]] = {}
+        self._sends: dict[tuple[Channel, tuple[str, ...]], list[Send]] = {}
 
     def get_profile(self, operation: str) -> ServiceProfile:
         return self._profiles[get_service_name(operation)]
@@ -103,10 +115,7 @@ class RouteFinder:
 
     def list_sends_to(self, operation: str) -> list[Send]:
         """Return the steps of the model that give `operation` an input."""
-        channel = self.get_input_channel(operation)
-        if channel not in self._sends:
-            self._sends[channel] = list(self._iter_sends(operation, channel))
-        return self._sends[channel]
+        return self._list_sends(self.get_input_channel(operation), ())
 
     def has_sender(self, operation: str) -> bool:
         channel = self.get_input_channel(operation)
@@ -114,21 +123,18 @@ class RouteFinder:
             return bool(self.list_sends_to(operation))
         return bool(_find_senders(self._senders, channel, ())["exists"])
 
-    def _list_keyed_sends(self, operation: str, names: tuple[str, ...]) -> list[Send]:
+    def _list_sends(self, channel: Channel, names: tuple[str, ...]) -> list[Send]:
         """Omit the sends with a `fresh()` in one of `names`, as no other step has that value."""
-        key = (channel := self.get_input_channel(operation), names)
-        if key not in self._keyed_sends:
-            self._keyed_sends[key] = list(self._iter_sends(operation, channel, names))
-        return self._keyed_sends[key]
+        if (channel, names) not in self._sends:
+            self._sends[channel, names] = list(self._iter_sends(channel, names))
+        return self._sends[channel, names]
 
-    def _iter_sends(
-        self, receiver: str, channel: Channel, names: tuple[str, ...] = ()
-    ) -> Iterator[Send]:
+    def _iter_sends(self, channel: Channel, names: tuple[str, ...]) -> Iterator[Send]:
         def is_keyed(step: Publish | Call | Insert) -> bool:
             return not any(type(step.values.get(name)) is Fresh for name in names)
 
-        profile = self.get_profile(receiver)
-        if poll := profile.service.operations[receiver].poll:
+        profile = None if channel.is_topic else self.get_profile(channel.name)
+        if profile and (poll := profile.service.operations[channel.name].poll):
             for name, footprint in profile.footprints.items():
                 for step in footprint.steps if poll.table in footprint.written_tables else ():
                     if isinstance(step, Insert) and step.table == poll.table and is_keyed(step):
@@ -145,26 +151,42 @@ class RouteFinder:
         return Send(operation, step, dict(zip(values, terms, strict=True)))
 
     def list_routes(self, start: Route) -> list[Route]:
-        """Return `start`, and each route to it from a sender of a part of its key.
+        """Return `start`, and a shortest route to it from each sender of a part of its key.
 
-        Routes that differ only in their guards are joined, so that their number is polynomial.
+        Each flow is visited once. Routes that differ only in their guards are joined.
         """
-        guards = self.get_profile(start.operation).get_guards(start.operation, start.step_index)
-        pending = [start._replace(guards=start.guards | guards)]
+        pending, visited = self.list_local_routes(start), set[Flow]()
         routes: dict[Route, Route] = {}
         for route in pending:
-            name = route._replace(guards=frozenset(), length=0)
-            if known := routes.get(name):
-                if known.guards <= route.guards:
-                    continue
-                route = known._replace(guards=known.guards & route.guards)
-            routes[name] = route
-            pending += self._iter_stored_routes(route)
-            if any(isinstance(part, InputField) for part in route.key):
-                names = tuple(part.name for part in route.key if isinstance(part, InputField))
-                sends = self._list_keyed_sends(route.operation, names)
-                pending += filter(None, (self.extend_route(route, send) for send in sends))
+            known = routes.get(name := route._replace(guards=frozenset(), length=0), route)
+            routes[name] = known._replace(guards=known.guards & route.guards)
+            if (flow := create_flow(self, route)) and flow not in visited:
+                visited.add(flow)
+                pending += self.list_sources(flow, route.length + 1)
         return list(routes.values())
+
+    def list_sources(self, flow: Flow, length: int = 1) -> list[Route]:
+        """Return the routes into `flow` that have one send, and those that lead to them by rows."""
+        names = tuple(part.name for part in flow.key if isinstance(part, InputField))
+        sent = (
+            self._extend_flow(flow, each, length) for each in self._list_sends(flow.channel, names)
+        )
+        return [each for route in sent if route for each in self._follow_rows(route)]
+
+    def list_local_routes(self, start: Route) -> list[Route]:
+        """Return `start` with the guards of its step, and the routes that lead to it by rows."""
+        guards = self.get_profile(start.operation).get_guards(start.operation, start.step_index)
+        return self._follow_rows(start._replace(guards=start.guards | guards))
+
+    def _follow_rows(self, first: Route) -> list[Route]:
+        routes, visited = [first], set[Route]()
+        for route in routes if LocalValue in map(type, first.key) else ():
+            for stored in self._iter_stored_routes(route):
+                spend_work()
+                if (name := stored._replace(length=0)) not in visited:
+                    visited.add(name)
+                    routes.append(stored)
+        return routes
 
     def _iter_stored_routes(self, route: Route) -> Iterator[Route]:
         """Yield `route` from each write of a column from which it reads a part of its key."""
@@ -220,16 +242,19 @@ class RouteFinder:
 
     def extend_route(self, route: Route, send: Send) -> Route | None:
         """Return `route` from `send` on, unless its guards exclude what that sends."""
-        guards = {g._replace(term=substitute_term(g.term, send.fields)) for g in route.guards}
-        guards |= self.get_profile(send.operation).get_guards(send.operation, send.step.index)
-        if not can_all_hold(guards):
-            return None
-        key, values = (
-            tuple(substitute_term(term, send.fields) for term in terms)
-            for terms in (route.key, route.values)
-        )
-        open_guards = frozenset(guard for guard in guards if not isinstance(guard.term, Constant))
-        return Route(send.operation, send.step.index, key, values, open_guards, route.length + 1)
+        return self._extend_flow(route, send, route.length + 1)
+
+    def _extend_flow(self, flow: Flow | Route, send: Send, length: int) -> Route | None:
+        spend_work()
+        guards = self.get_profile(send.operation).get_guards(send.operation, send.step.index)
+        guards |= {g._replace(term=substitute_term(g.term, send.fields)) for g in flow.guards}
+        if guards:
+            if not can_all_hold(guards):
+                return None
+            guards = frozenset(guard for guard in guards if not isinstance(guard.term, Constant))
+        key = tuple(substitute_term(term, send.fields) for term in flow.key)
+        values = tuple(substitute_term(term, send.fields) for term in flow.values)
+        return Route(send.operation, send.step.index, key, values, guards, length)
 
     def iter_called_steps(
         self,
@@ -274,3 +299,23 @@ class RouteFinder:
         """Return `expressions` of `called` in terms of the caller's input."""
         terms = self.create_terms(called.operation, expressions)
         return tuple(substitute_term(term, called.fields) for term in terms)
+
+
+def create_flow(finder: RouteFinder, route: Route) -> Flow | None:
+    """Return what `route` needs of its input, if a part of its key comes from there.
+
+    It keeps one guard of a field, the strictest, so that paths do not multiply the flows.
+    """
+    if InputField not in map(type, route.key):
+        return None
+    guards: dict[Term, Guard] = {}
+    for guard in sorted(route.guards, key=_rank_guard):
+        if type(guard.term) is InputField and len(guards) < _MAX_GUARDED_FIELD_COUNT:
+            guards.setdefault(guard.term, guard)
+    channel = finder.get_input_channel(route.operation)
+    return Flow(channel, route.key, route.values, frozenset(guards.values()))
+
+
+def _rank_guard(guard: Guard) -> tuple[bool, int, str, list[str]]:
+    size = -len(guard.literals) if guard.is_negated else len(guard.literals)
+    return guard.is_negated, size, repr(guard.term), sorted(map(repr, guard.literals))

@@ -1,0 +1,292 @@
+"""Which routes can use one key with different values, as operations on bit sets.
+
+Two routes are compared where they part, in terms of the input of one channel, or at their roots if
+those are inputs from outside the model.
+"""
+
+import functools
+import operator
+from collections import defaultdict
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from dataclasses import dataclass, replace
+from typing import NamedTuple, cast
+
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.key_patterns import is_scoped_field
+from retrycheck.analysis.terms import Guard, LocalValue, Term, can_all_hold
+from retrycheck.model.expressions import Constant, InputField
+from retrycheck.relations.routes import Route, RouteFinder
+
+# A literal, or in a value also a local one, that a step further downstream supplies.
+FIXED = Constant("\0fixed")
+VALUE_POSITION = -1
+
+
+class ConflictKind(NamedTuple):
+    """At `positions`, the conflict depends on what `FIXED` stands for.
+
+    With `is_root`, two inputs cause it. With `is_direct`, neither route has a send.
+    """
+
+    positions: frozenset[int]
+    is_root: bool
+    is_direct: bool
+
+
+Conflicts = dict[ConflictKind, int]
+
+
+@dataclass(eq=False, slots=True)
+class Arrival:
+    """`route` has at most one value, and is in terms of an input on `channel`.
+
+    Without a value, any equal key is a conflict. It `is_root` if it can meet another outside input.
+    `received_key` is the key in terms of the receiver of its first step.
+    """
+
+    route: Route
+    received_key: tuple[Term, ...]
+    channel: Channel
+    data_flow: DataFlow
+    has_whole_identity: bool
+    is_root: bool
+
+
+def create_arrival(finder: RouteFinder, route: Route, received_key: tuple[Term, ...]) -> Arrival:
+    name, profile = route.operation, finder.get_profile(route.operation)
+    identity = profile.service.operations[name].input.identity
+    fields = [part.name for part in route.key if type(part) is InputField]
+    is_root = (
+        LocalValue not in map(type, route.key)
+        and not finder.has_sender(name)
+        and not any(is_scoped_field(field, identity) for field in fields)
+    )
+    channel, has_whole_identity = finder.get_input_channel(name), {*identity} <= {*fields}
+    data_flow = profile.get_data_flow(name)
+    return Arrival(route, received_key, channel, data_flow, has_whole_identity, is_root)
+
+
+def iter_positions(route: Route) -> Iterator[tuple[int, Term]]:
+    yield from enumerate(route.key)
+    yield from ((VALUE_POSITION, value) for value in route.values)
+
+
+def _join_bits(bit_sets: Iterable[int]) -> int:
+    return functools.reduce(operator.or_, bit_sets, 0)
+
+
+def _list_aliases(route: Route) -> list[Hashable]:
+    """Return the terms, and the indexes of the key's parts, that equal the value of `route`."""
+    if not route.values or (value := route.values[0]) is FIXED:
+        return []
+    literals = {
+        guard.term: Constant(*guard.literals)
+        for guard in route.guards
+        if len(guard.literals) == 1 and not guard.is_negated
+    }
+    literal = literals.get(value, value)
+    terms = [value, literal, *(term for term in literals if literals[term] == literal)]
+    return [*terms, *(index for index, part in enumerate(route.key) if part == value)]
+
+
+class _Group:
+    """Indexes `arrivals`, whose bits begin at `offset`. The bit sets in here begin at 0."""
+
+    def __init__(self, arrivals: list[Arrival], offset: int) -> None:
+        self.arrivals, self.offset = arrivals, offset
+        self._masks = defaultdict[Hashable, int](int)
+        self._steps = defaultdict[str, set[int]](set)
+        self._guards = defaultdict[Term, set[Guard]](set)
+        self._literals = defaultdict[int, set[Constant]](set)
+        self._excluded: dict[Guard, int] = {}
+        self._conflicts: dict[Hashable, Conflicts] = {}
+        classes = defaultdict[Hashable, int](int)
+        examples: dict[Hashable, Arrival] = {}
+        for index, arrival in enumerate(arrivals):
+            route, bit = arrival.route, 1 << index
+            self._steps[route.operation].add(route.step_index)
+            self._masks["step", route.operation, route.step_index] |= bit
+            self._masks["hop", route.first_hop] |= bit
+            classes[name := _get_class(arrival)] |= bit
+            examples[name] = arrival
+        for name, bits in classes.items():
+            for label in self._iter_labels(examples[name]):
+                self._masks[label] |= bits
+
+    def _iter_labels(self, arrival: Arrival) -> Iterator[Hashable]:
+        route = arrival.route
+        yield from (("length", len(route.key)), ("channel", arrival.channel))
+        yield from (("is_start", not route.length), ("identity", arrival.has_whole_identity))
+        yield "root", arrival.is_root
+        for position, term in enumerate(arrival.received_key):
+            yield "received", position, FIXED if type(term) is Constant else term
+        yield from (("alias", alias) for alias in _list_aliases(route))
+        for position, term in iter_positions(route):
+            yield position, term
+            yield position, cast(Hashable, type(term))
+            if type(term) is Constant and term is not FIXED:
+                self._literals[position].add(term)
+        for guard in route.guards:
+            self._guards[guard.term].add(guard)
+            yield guard
+
+    def get_mask(self, *label: Hashable) -> int:
+        return self._masks.get(label, 0)
+
+    def find_derived_conflicts(self, arrival: Arrival) -> Conflicts:
+        """Return the routes that part from that of `arrival` at one input, and conflict with it."""
+        route = arrival.route
+        if (conflicts := self._conflicts.get(name := _get_class(arrival))) is None:
+            parts = (each for each in enumerate(route.key) if type(each[1]) is not Constant)
+            bits = self.match_route(route) & _join_bits(self.get_mask(*part) for part in parts)
+            exclusions = _join_bits(map(self._find_excluded, route.guards))
+            bits &= ~(exclusions & self._find_exclusive_scope(arrival))
+            conflicts = self._conflicts[name] = self._split_conflicts(route, bits, False)
+        flow = arrival.data_flow
+        alternatives = _join_bits(
+            self.get_mask("step", route.operation, index)
+            for index in self._steps[route.operation]
+            if not flow.can_both_run(flow.steps[route.step_index], flow.steps[index])
+        )
+        # Two routes that begin with one step are compared where they part, unless that step gives
+        # two different fields one value.
+        excluded = self.get_mask("hop", route.first_hop)
+        for position, term in enumerate(arrival.received_key):
+            if type(term) is not Constant:
+                excluded &= _join_bits(
+                    self.get_mask("received", position, t) for t in (term, FIXED)
+                )
+        excluded |= alternatives & self._find_exclusive_scope(arrival)
+        return {kind: bits & ~excluded for kind, bits in conflicts.items()}
+
+    def _find_exclusive_scope(self, arrival: Arrival) -> int:
+        """Return the routes with which only one input can share the key of `arrival`."""
+        if LocalValue in map(type, arrival.route.key):
+            return -1
+        return self.get_mask("identity", True) if arrival.has_whole_identity else 0
+
+    def _find_excluded(self, guard: Guard) -> int:
+        if guard not in self._excluded:
+            others = (each for each in self._guards[guard.term] if not can_all_hold((guard, each)))
+            self._excluded[guard] = _join_bits(map(self._masks.__getitem__, others))
+        return self._excluded[guard]
+
+    def match_route(self, route: Route) -> int:
+        """Return the routes of the same input that can have the key of `route`, and another value.
+
+        Different fields, and different local values, are assumed to differ. Only the guards of
+        `route` keep a field from holding a literal, so test each pair in both directions.
+        """
+        bits = self.get_mask("length", len(route.key))
+        for position, term in enumerate(route.key):
+            equal = self.get_mask(position, term)
+            if type(term) is InputField:
+                guards = [guard for guard in route.guards if guard.term == term]
+                equal |= self.get_mask(position, Constant) & ~_join_bits(
+                    self.get_mask(position, literal)
+                    for guard in guards
+                    for literal in self._literals[position]
+                    if not guard.admits_value(literal.value)
+                )
+            elif term is FIXED:
+                equal |= self.get_mask(position, InputField) | self.get_mask(position, Constant)
+            elif type(term) is Constant:
+                guards = [guard for guard in route.guards if not guard.admits_value(term.value)]
+                excluded = _join_bits(self.get_mask(position, guard.term) for guard in guards)
+                equal |= self.get_mask(position, InputField) & ~excluded
+                equal |= self.get_mask(position, FIXED)
+            bits &= equal
+        return bits & ~_join_bits(self.get_mask("alias", each) for each in _list_aliases(route))
+
+    def find_root_conflicts(self, arrival: Arrival) -> Conflicts:
+        """Return the roots on other channels that have the key of `arrival`, and another value."""
+        route = arrival.route
+        if (conflicts := self._conflicts.get(name := _get_class(arrival))) is None:
+            bits = self.get_mask("length", len(route.key)) & self.get_mask("root", True)
+            bits &= ~self.get_mask("channel", arrival.channel)
+            for position, term in enumerate(route.key):
+                bits &= self._match_root_part(position, term)
+            aliases = (each for each in _list_aliases(route) if isinstance(each, int | Constant))
+            bits &= ~_join_bits(self.get_mask("alias", alias) for alias in aliases)
+            conflicts = self._conflicts[name] = self._split_conflicts(route, bits, True)
+        return conflicts
+
+    def _match_root_part(self, position: int, term: Term) -> int:
+        """Fields of different inputs can hold one value if they have one name."""
+        if type(term) is InputField:
+            return self.get_mask(position, term)
+        if term is FIXED:
+            return self.get_mask(position, Constant)
+        return self.get_mask(position, term) | self.get_mask(position, FIXED)
+
+    def _split_conflicts(self, route: Route, bits: int, is_root: bool) -> Conflicts:
+        direct = 0 if route.length else self.get_mask("is_start", True)
+        parts = [
+            (ConflictKind(frozenset(), is_root, True), bits & direct),
+            (ConflictKind(frozenset(), is_root, False), bits & ~direct),
+        ]
+        for position, term in iter_positions(route):
+            undecided = 0 if type(term) is InputField else self.get_mask(position, FIXED)
+            if term is FIXED:
+                undecided = self.get_mask(position, Constant) | self.get_mask(position, LocalValue)
+            parts = [(kind, each & ~undecided) for kind, each in parts] + [
+                (kind._replace(positions=kind.positions | {position}), each & undecided)
+                for kind, each in parts
+                if each & undecided
+            ]
+        return {kind: each for kind, each in parts if each}
+
+
+def _get_class(arrival: Arrival) -> Hashable:
+    route = arrival.route
+    terms = route.key, route.values, arrival.received_key
+    return arrival.channel, terms, route.guards, not route.length
+
+
+class ArrivalIndex:
+    """Gives each of `arrivals` a bit. Those of one channel are adjacent, and so are all roots."""
+
+    def __init__(self, arrivals: Iterable[Arrival]) -> None:
+        by_channel = defaultdict[Channel, list[Arrival]](list)
+        for arrival in sorted(arrivals, key=lambda each: each.route.operation):
+            by_channel[arrival.channel].append(arrival)
+        with_roots = {c: v for c, v in by_channel.items() if any(each.is_root for each in v)}
+        self._groups: dict[Channel, _Group] = {}
+        self._indexes: dict[Arrival, int] = {}
+        for channel, members in (with_roots | by_channel).items():
+            self._groups[channel] = _Group(members, offset := len(self._indexes))
+            self._indexes.update((each, offset + index) for index, each in enumerate(members))
+        self._outside = _Group([each for members in with_roots.values() for each in members], 0)
+
+    def collect_bits(self, arrivals: Iterable[Arrival]) -> int:
+        return _join_bits(1 << self._indexes[arrival] for arrival in arrivals)
+
+    def collect_conflicts(self, arrivals: Iterable[Arrival]) -> Conflicts:
+        by_group = defaultdict[tuple[_Group, ConflictKind], int](int)
+        for arrival in arrivals:
+            group = self._groups[arrival.channel]
+            for kind, bits in group.find_derived_conflicts(arrival).items():
+                by_group[group, kind] |= bits
+            if arrival.is_root:
+                for kind, bits in self._outside.find_root_conflicts(arrival).items():
+                    by_group[self._outside, kind] |= bits
+        conflicts = defaultdict[ConflictKind, int](int)
+        for (group, kind), bits in by_group.items():
+            conflicts[kind] |= bits << group.offset
+        return conflicts
+
+    def find_replacing_operation(
+        self, bits: int, channel: Channel, received: Route, resolve_route: Callable[[Route], Route]
+    ) -> str | None:
+        """Return the first operation of `bits` whose route conflicts with its input, `received`."""
+        if (group := self._groups.get(channel)) is None:
+            return None
+        bits = group.match_route(received) & (bits >> group.offset)
+        own_input = _Group([replace(group.arrivals[0], route=received)], 0)
+        while bits:
+            route = group.arrivals[(bits & -bits).bit_length() - 1].route
+            if own_input.match_route(resolve_route(route)):
+                return route.operation
+            bits &= bits - 1
+        return None
