@@ -10,7 +10,7 @@ import pytest
 
 from retrycheck.client.manifest import build_manifest
 from retrycheck.service.planner.backend import PlannerBackend
-from retrycheck.service.planner.pool import SMALL_PAGE_COUNT, PlannerPool
+from retrycheck.service.planner.pool import SMALL_PAGE_COUNT, PlannerCall, PlannerPool
 from tests.support.cluster import get_metric, is_running, kill_process_tree, wait_until
 from tests.support.nodes import create_unique_files, get_causes, submit_and_wait_for_checks
 from tests.support.stores import Store
@@ -34,6 +34,20 @@ def log_load(self, files, *rest):
     return load(self, files, *rest)
 
 ModelLoader.load = log_load
+"""
+# Planning a model with the service `endless` takes steps forever.
+SLOW_PLANNING = """
+from retrycheck.planner.planner import Planner
+
+iter_planning_steps = Planner.iter_planning_steps
+
+def iter_slow_steps(self, model, options):
+    while "endless" in model.services:
+        sum(range(100_000))
+        yield None
+    yield from iter_planning_steps(self, model, options)
+
+Planner.iter_planning_steps = iter_slow_steps
 """
 MEMORY_LIMIT_BYTES = 400 * 2**20
 LEAK_MEMORY = f"""
@@ -96,6 +110,10 @@ def create_large_files():
     return files | create_unique_files()
 
 
+def create_slow_files(index):
+    return create_unique_files("endless") | {f"empty{index}.yaml": b"{}"}
+
+
 def assert_proven(client, run_id):
     assert get_causes(client.wait_for_report(run_id)) == ["proven"] * 2
 
@@ -154,14 +172,45 @@ def test_small_run_passes_the_cold_load_of_the_only_planner(
     wait_for_run_end(client, client.submit_run(create_unique_files(), deadline_seconds=0.01).id, 10)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="the deadline starts on a planner")
 def test_queued_run_ends_soon_after_its_deadline(sqlite_deployment):
     prelude = "from retrycheck.service import coordinator\ncoordinator._ACTIVE_RUNS_PER_PLANNER = 1"
     client = sqlite_deployment.create_client(sqlite_deployment.start_server(prelude=prelude))
     # Without workers, this run holds the only execution slot until its deadline.
     blocking_id = client.submit_run(create_unique_files(), deadline_seconds=600).id
     wait_until(lambda: client.get_status(blocking_id).state == "running")
-    wait_for_run_end(client, client.submit_run(create_unique_files(), deadline_seconds=0.01).id, 10)
+    queued_id = client.submit_run(create_unique_files(), deadline_seconds=0.01).id
+    assert get_causes(client.wait_for_report(queued_id)) == ["deadline"] * 2
+    assert client.get_status(blocking_id).state == "running"
+
+
+@pytest.fixture
+def slow_server(sqlite_deployment):
+    server = sqlite_deployment.start_server("--planners=1", prelude=SLOW_PLANNING)
+    sqlite_deployment.start_workers(server)
+    return server
+
+
+def test_submitter_cannot_hold_every_planner(sqlite_deployment, slow_server):
+    holder = sqlite_deployment.create_client(
+        slow_server, token=sqlite_deployment.create_token("holder")
+    )
+    run_ids = [holder.submit_run(create_slow_files(i), deadline_seconds=3600).id for i in range(5)]
+    wait_until(lambda: holder.get_status(run_ids[0]).state == "running")
+    client = sqlite_deployment.create_client(slow_server)
+    assert_proven(client, client.submit_run(create_unique_files()).id)
+    assert find_ended_run(holder, run_ids) is None
+
+
+@pytest.mark.parametrize("cause", ["cancelled", "deadline"])
+def test_planning_stops_when_the_run_ends(sqlite_deployment, slow_server, cause):
+    client = sqlite_deployment.create_client(slow_server)
+    deadline_seconds = 1 if cause == "deadline" else 3600
+    run_id = client.submit_run(create_slow_files(0), deadline_seconds=deadline_seconds).id
+    wait_until(lambda: client.get_status(run_id).state != "queued")
+    if cause == "cancelled":
+        client.cancel_run(run_id)
+    assert get_causes(client.wait_for_report(run_id)) == [cause] * 2
+    assert_proven(client, client.submit_run(create_unique_files()).id)
 
 
 def test_no_run_is_given_to_a_planner_that_another_run_blocks(deployment, server):
@@ -246,7 +295,7 @@ def test_long_runs_leave_an_isolated_planner_to_other_runs():
     pool = PlannerPool(PlannerBackend(database=None, workers=None), planner_count=1)
 
     async def hold_planner(started):
-        async with pool.use_planner(b"", is_isolated=True, is_long=True):
+        async with pool.use_planner(PlannerCall(b""), is_isolated=True, is_long=True):
             started.set()
             await asyncio.Future()
 
@@ -255,7 +304,10 @@ def test_long_runs_leave_an_isolated_planner_to_other_runs():
         holders = [asyncio.create_task(hold_planner(started)) for _ in range(2)]
         try:
             await started.wait()
-            async with asyncio.timeout(60), pool.use_planner(b"", is_isolated=True) as assignment:
+            async with (
+                asyncio.timeout(60),
+                pool.use_planner(PlannerCall(b""), is_isolated=True) as assignment,
+            ):
                 assert assignment.planner.is_alive
         finally:
             for holder in holders:

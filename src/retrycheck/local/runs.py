@@ -5,16 +5,18 @@ import contextlib
 import gc
 import os
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.protocol import RunProgress
 from retrycheck.cluster.local import LocalExecutor, open_local_executor
 from retrycheck.local.cache import create_cache_directory, read_cached_file, write_cached_file
 from retrycheck.local.models import is_worth_caching, load_models
 from retrycheck.local.reports import get_report_path, read_report, write_report
 from retrycheck.local.signals import run_until_signal
+from retrycheck.local.slow_checks import skip_slow_checks
 from retrycheck.local.snapshots import decode_pipeline, encode_pipeline, is_worth_encoding
 from retrycheck.model.linking.memo import pause_garbage_collection
 from retrycheck.model.loader import LoadedModel
@@ -24,6 +26,7 @@ from retrycheck.pipeline.interfaces import ResultCache
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.report.build import RenderedReport
+from retrycheck.report.reading import LazyReport
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.values import compute_digest
 from retrycheck.service.storage.results import open_local_cache
@@ -35,7 +38,7 @@ _RESULTS_NAME = "results.db"
 
 @dataclass(frozen=True)
 class ExecutionSettings:
-    """`job_count` defaults to the number of cores. Each model has `deadline_seconds` to itself."""
+    """`job_count` defaults to the number of cores. The models share `deadline_seconds`."""
 
     job_count: int | None = None
     deadline_seconds: float | None = None
@@ -45,21 +48,25 @@ class ExecutionSettings:
 def check_models(
     sources: Sequence[ModelSource], options: RunOptions, settings: ExecutionSettings
 ) -> list[bytes]:
-    """Return the JSON report of each of `sources`.
+    """Return the JSON report of each of `sources`: a model, and optionally its base.
 
     Raises `InvalidModelError` for a model, and `OSError` or `StoreError` if the cache is unusable.
     """
+    start_time = time.monotonic()
     try:
-        return _check_with_cache(sources, options, settings)
+        return _check_with_cache(sources, options, settings, start_time)
     except StoreError:
         # Damage can also show as an invalid statement or a read-only database.
         for suffix in ("-wal", "-shm", ""):
             (create_cache_directory() / f"{_RESULTS_NAME}{suffix}").unlink(missing_ok=True)
-    return _check_with_cache(sources, options, settings)
+    return _check_with_cache(sources, options, settings, start_time)
 
 
 def _check_with_cache(
-    sources: Sequence[ModelSource], options: RunOptions, settings: ExecutionSettings
+    sources: Sequence[ModelSource],
+    options: RunOptions,
+    settings: ExecutionSettings,
+    start_time: float,
 ) -> list[bytes]:
     cache_directory = create_cache_directory() if options.use_cache else None
     report_paths, snapshot_path = [], None
@@ -78,10 +85,9 @@ def _check_with_cache(
             # This moves all objects to the oldest generation, which saves 0.3 s of traversing them.
             gc.freeze()
             gc.unfreeze()
-    # The base runs first, so that the snapshot is of the model that the next edit starts from.
-    runs = _run_models(pipeline, models[::-1], options, cache_directory, settings)
+    runs = _run_models(pipeline, models, options, cache_directory, settings, start_time)
     try:
-        reports = run_until_signal(runs)[::-1]
+        reports = run_until_signal(runs)
     except LookupError:
         # The snapshot names a premise or a check that the results no longer lead to.
         if snapshot_path is not None:
@@ -102,6 +108,7 @@ async def _run_models(
     options: RunOptions,
     cache_directory: Path | None,
     settings: ExecutionSettings,
+    start_time: float,
 ) -> list[RenderedReport]:
     async with contextlib.AsyncExitStack() as resources:
         cache: ResultCache = MemoryCache()
@@ -109,28 +116,88 @@ async def _run_models(
             local_cache = open_local_cache(cache_directory / _RESULTS_NAME)
             cache = await resources.enter_async_context(local_cache)
         executor = await resources.enter_async_context(open_local_executor(settings.job_count))
-        reports = []
-        for model in models:
-            pipeline.invalidate_sections(model)
-            control = RunControl(settings.deadline_seconds)
-            watcher = asyncio.create_task(_watch_progress(control, executor, settings))
-            try:
-                reports.append(await pipeline.run(model, options, cache, executor, control))
-            finally:
-                watcher.cancel()
+        runner = _Runner(pipeline, options, cache, executor, settings, start_time)
+        if len(models) == 1:
+            return await runner.run_models(models, runner.create_controls(1))
+        reports = await runner.run_with_base(*models)
+        if cache_directory is not None and reports[0].is_complete and is_worth_encoding(pipeline):
+            # The snapshot must be of the model that the next edit starts from.
+            await runner.run_models(models[:1], [RunControl()])
         return reports
 
 
+@dataclass(frozen=True)
+class _Runner:
+    pipeline: Pipeline
+    options: RunOptions
+    cache: ResultCache
+    executor: LocalExecutor
+    settings: ExecutionSettings
+    start_time: float
+
+    def create_controls(self, count: int) -> list[RunControl]:
+        return [RunControl(self.settings.deadline_seconds, self.start_time) for _ in range(count)]
+
+    async def run_with_base(self, model: LoadedModel, base: LoadedModel) -> list[RenderedReport]:
+        """Skip the slow checks of `base`, unless the comparison turns out to need them."""
+        if (self.settings.deadline_seconds or 0) <= DEFAULT_DEADLINE_SECONDS:
+            controls = control, base_control = self.create_controls(2)
+            skipping = skip_slow_checks(control, base_control, self.executor, self.cache)
+            reports = await self.run_models([model, base], controls, skipping)
+            if not base_control.skipped_task_keys or _is_comparison_decided(*reports):
+                return reports
+        return await self.run_models([model, base], self.create_controls(2))
+
+    async def run_models(
+        self,
+        models: Sequence[LoadedModel],
+        controls: Sequence[RunControl],
+        *watchers: Coroutine[None, None, None],
+    ) -> list[RenderedReport]:
+        """Each model is planned from the plan of the one before, while the checks of that run."""
+        progress = _watch_progress(controls, self.executor, self.settings)
+        tasks = [asyncio.create_task(each) for each in (progress, *watchers)]
+        runs = list[asyncio.Task[RenderedReport]]()
+        try:
+            for model, control in zip(models, controls, strict=True):
+                self.pipeline.invalidate_sections(model)
+                run = self.pipeline.run(model, self.options, self.cache, self.executor, control)
+                runs.append(asyncio.create_task(run))
+                await _wait_until_planned(runs[-1], control)
+            return await asyncio.gather(*runs)
+        finally:
+            for task in (*tasks, *runs):
+                task.cancel()
+            await asyncio.gather(*tasks, *runs, return_exceptions=True)
+
+
+async def _wait_until_planned(run: asyncio.Task[RenderedReport], control: RunControl) -> None:
+    planned = asyncio.Event()
+    control.report_planned = planned.set
+    run.add_done_callback(lambda _: planned.set())
+    await planned.wait()
+
+
+def _is_comparison_decided(report: RenderedReport, base: RenderedReport) -> bool:
+    # Few commands skip a check, so few import the comparison here.
+    from retrycheck.report.comparison.compare import compare_reports
+
+    comparison = compare_reports(LazyReport(base.join_chunks()), LazyReport(report.join_chunks()))
+    return comparison.is_complete or any(change.is_disproof for change in comparison.changes)
+
+
 async def _watch_progress(
-    control: RunControl, executor: LocalExecutor, settings: ExecutionSettings
+    controls: Sequence[RunControl], executor: LocalExecutor, settings: ExecutionSettings
 ) -> None:
     while settings.report_progress is not None:
         await asyncio.sleep(_PROGRESS_INTERVAL_SECONDS)
-        searches = list(filter(None, map(executor.get_progress, control.running_task_keys)))
+        task_keys = set[bytes]().union(*(control.running_task_keys for control in controls))
+        searches = list(filter(None, map(executor.get_progress, task_keys)))
+        completed_count = sum(c.check_count - len(c.running_task_keys) for c in controls)
         progress = RunProgress(
-            elapsed_seconds=time.monotonic() - control.start_time,
-            check_count=control.check_count,
-            completed_check_count=control.check_count - len(control.running_task_keys),
+            elapsed_seconds=time.monotonic() - controls[0].start_time,
+            check_count=completed_count + len(task_keys),
+            completed_check_count=completed_count,
             state_count=sum(search.state_count for search in searches),
             states_per_second=sum(search.states_per_second for search in searches),
             frontier_count=sum(search.frontier_count for search in searches),

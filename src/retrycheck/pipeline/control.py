@@ -15,8 +15,8 @@ class RunControl:
     The pipeline keeps `check_count`, the number of checks that the cache lacked so far,
     `running_task_keys`, those of them that have no result yet, `overdue_task_keys`, those that
     were skipped or passed the deadline, and `unstarted_task_keys`, those met after a cancellation.
-    It calls `report_planned` after the first evaluation, the last step that may take seconds before
-    the run waits.
+    It sets `is_planned` and calls `report_planned` after the first evaluation, the last step that
+    may take seconds before the run waits.
     """
 
     def __init__(
@@ -33,7 +33,7 @@ class RunControl:
         self.overdue_task_keys: set[bytes] = set()
         self.unstarted_task_keys: set[bytes] = set()
         self.outage_seconds = self.earlier_outage_seconds = 0.0
-        self.is_cancelled = False
+        self.is_cancelled = self.is_planned = False
         self.check_count = 0
         self.running_task_keys: set[bytes] = set()
         self.wakeup = asyncio.Event()

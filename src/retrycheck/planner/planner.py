@@ -5,7 +5,7 @@ produces new keys, and the cost of planning a run is proportional to what its ed
 """
 
 import operator
-from collections.abc import Collection, Hashable, Sequence
+from collections.abc import Collection, Generator, Hashable, Sequence
 from dataclasses import dataclass
 from weakref import WeakValueDictionary
 
@@ -203,6 +203,7 @@ class Planner:
         self._key_salt = key_salt
         self._recent_plans: list[RunPlan] = []
         self._base_plan: RunPlan | None = None
+        self._unfinished_plan: RunPlan | None = None
         self._profiles: Memo[tuple[str, bytes], ServiceProfile] = Memo()
         self._members = WeakValueDictionary[Hashable, Member]()
         self._service_plans: Memo[Hashable, ServicePlan] = Memo()
@@ -212,16 +213,34 @@ class Planner:
         return self._recent_plans[0] if self._recent_plans else None
 
     def plan_run(self, model: Model, options: RunOptions) -> RunPlan:
+        *_, plan = self.iter_planning_steps(model, options)
+        assert isinstance(plan, RunPlan)
+        return plan
+
+    def iter_planning_steps(
+        self, model: Model, options: RunOptions
+    ) -> Generator[RunPlan | ServicePlan | None, None, None]:
+        """Yield after the work for each service that differs from the parent, and last the plan.
+
+        Other runs may be planned between two steps. If the generator is closed early, a later run
+        continues from the services that it has planned.
+        """
         capacity = max(len(model.services), _MIN_SERVICE_CAPACITY) * _VERSIONS_PER_SERVICE
         self._profiles.trim(capacity)
         self._service_plans.trim(capacity)
         parent = self._select_parent(model, options)
+        old_services = parent.index.model.services if parent else {}
+        for name, service in model.services.items():
+            if old_services.get(name) is not service:
+                self._get_profile(service).get_normal_profile()
+                yield None
         index = ModelIndex(model, self._get_profile, parent.index if parent else None)
         changes = find_changes(parent.index.relations, index.relations) if parent else set()
         derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
         parent = parent or RunPlan(index, options, {}, {}, {}, derived)
         old_subjects = parent.subjects if parent.options == options else {}
-        services, subjects, queries = {}, {}, {}
+        plan = RunPlan(index, options, {}, {}, {}, derived)
+        services, subjects, queries = plan.services, plan.subjects, plan.queries
         for name in sorted(model.services, key=lambda name: f"{name}."):
             if (reads := old_subjects.get(name)) and changes.isdisjoint(reads):
                 services[name], subjects[name] = parent.services[name], reads
@@ -234,27 +253,33 @@ class Planner:
             services[name] = self._get_service_plan(
                 record_reads(index.relations, reads), index.profiles[name], options, queries[name]
             )
-        plan = RunPlan(index, options, services, subjects, queries, derived)
+            try:
+                yield services[name]
+            except GeneratorExit:
+                self._unfinished_plan = plan
+                raise
         self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
         self._base_plan = self._base_plan or plan
-        return plan
+        if parent is self._unfinished_plan:
+            self._unfinished_plan = None
+        yield plan
 
-    def pin_base(self, model: Model, options: RunOptions) -> None:
-        """Keep the plan of `model` as a parent, so that a run need not undo another run's edit."""
-        self._base_plan = self.plan_run(model, options)
+    def pin_base(self, plan: RunPlan) -> None:
+        """Keep `plan` as a parent, so that a run need not undo another run's edit."""
+        self._base_plan = plan
 
     def _select_parent(self, model: Model, options: RunOptions) -> RunPlan | None:
         """Return the plan whose model is closest to `model`. Any choice gives the same result."""
-        plans = filter(None, (self._base_plan, *self._recent_plans))
+        plans = filter(None, (self._base_plan, *self._recent_plans, self._unfinished_plan))
         return min(
             plans,
-            key=lambda plan: (plan.options != options, _count_changes(plan.index.model, model)),
+            key=lambda plan: (plan.options != options, _count_changes(plan, model)),
             default=None,
         )
 
     def forget_earlier_runs(self) -> None:
         del self._recent_plans[1:]
-        self._base_plan = self.latest_plan
+        self._base_plan, self._unfinished_plan = self.latest_plan, None
         if self.latest_plan is not None:
             self._profiles.retain(self.latest_plan.index.profiles.values())
             self._service_plans.retain(self.latest_plan.services.values())
@@ -282,10 +307,12 @@ class Planner:
         )
 
 
-def _count_changes(old: Model, new: Model) -> tuple[int, bool]:
-    """Return the number of declarations that differ, and whether the facts do."""
+def _count_changes(plan: RunPlan, new: Model) -> tuple[int, bool]:
+    """Return the number of declarations that differ or lack a plan, and whether facts differ."""
+    old = plan.index.model
     sections = ((old.services, new.services), (old.topics, new.topics))
-    count = sum(
+    count = len(old.services) - len(plan.services)
+    count += sum(
         abs(len(before) - len(after))
         + sum(map(operator.is_not, map(before.get, after), after.values()))
         for before, after in sections

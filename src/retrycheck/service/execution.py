@@ -22,7 +22,7 @@ from retrycheck.service.planner.messages import (
     PreloadModel,
     SkipInheritedChecks,
 )
-from retrycheck.service.planner.pool import PlannerPool, is_large_model
+from retrycheck.service.planner.pool import PlannerCall, PlannerPool, is_large_model
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.leases import Lease, Outcome
 from retrycheck.service.storage.runs import StoredModel, get_manifests, get_models
@@ -38,7 +38,8 @@ _MIN_REMAINING_SECONDS = 10.0
 
 
 class RunExecution:
-    """`frames` are blobs of the run that its planner need not fetch.
+    """`frames` are blobs of the run that its planner need not fetch. It has waited in the queue
+    for `queued_seconds`, which count toward its deadline.
 
     The run `is_planning` until it stops needing a shared planner for itself. `report_planned` is
     called then.
@@ -51,6 +52,7 @@ class RunExecution:
         report_planned: Callable[[], None],
         has_peer_servers: bool,
         outages: OutageTimer,
+        queued_seconds: float = 0.0,
     ) -> None:
         self.lease = lease
         self.is_planning = not self._is_isolated()
@@ -60,12 +62,16 @@ class RunExecution:
         self._frames = frames
         self._head_manifest = b""
         self._has_peer_servers = has_peer_servers
-        self._outages, self._earlier_outage_seconds = outages, 0.0
+        self._outages, self._earlier_outage_seconds = outages, outages.measure_seconds()
+        # An interruption discards the unfinished searches, so their time is granted again, once.
+        spent_seconds = max(lease.progress.elapsed_seconds - lease.deadline_seconds, 0.0)
+        maximum_spent_seconds = max(lease.deadline_seconds - _MIN_REMAINING_SECONDS, 0.0)
+        self._start_time = time.monotonic() - queued_seconds
+        self._deadline_start_time = self._start_time - min(spent_seconds, maximum_spent_seconds)
         self._examined_task_keys: set[bytes] = set()
         self._report_planned = report_planned
         self._run_key = secrets.token_hex(16)
         self._is_cancelled = lease.is_cancelled
-        self._start_time: float | None = None
         self._planner: Planner | None = None
         self._state_count = lease.progress.state_count
         # The last observed count of the current search of each check.
@@ -150,10 +156,8 @@ class RunExecution:
             if search := workers.get_progress(task_key):
                 searches.append(search)
                 self._count_states(task_key, search.state_count)
-        seconds = 0.0
-        if self._start_time is not None:
-            outage_seconds = self._outages.measure_seconds() - self._earlier_outage_seconds
-            seconds = max(time.monotonic() - self._start_time - outage_seconds, 0.0)
+        outage_seconds = self._outages.measure_seconds() - self._earlier_outage_seconds
+        seconds = max(time.monotonic() - self._start_time - outage_seconds, 0.0)
         return RunProgress(
             elapsed_seconds=self.lease.progress.elapsed_seconds + seconds,
             check_count=checks.check_count,
@@ -171,19 +175,18 @@ class RunExecution:
         self, planners: PlannerPool, options: RunOptions, damaged_digests: frozenset[bytes]
     ) -> Outcome:
         is_long = self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS
-        async with planners.use_planner(
-            self.lease.manifest, self._is_isolated(), is_long
-        ) as assignment:
+        end_time = self._deadline_start_time + self.lease.deadline_seconds
+        call = PlannerCall(self.lease.manifest, self.lease.submitter, end_time)
+        async with planners.use_planner(call, self._is_isolated(), is_long) as assignment:
 
             def finish_planning() -> None:
                 assignment.finish_planning()
                 self._finish_planning()
 
-            self._planner, self._start_time = assignment.planner, time.monotonic()
-            self._earlier_outage_seconds = self._outages.measure_seconds()
-            request = self._build_request(options, self._start_time, damaged_digests)
+            self._planner = assignment.planner
+            request = self._build_request(options, damaged_digests)
             outcome = await assignment.planner.execute_run(request, finish_planning)
-            if outcome.state == "finished":
+            if outcome.state == "finished" and not assignment.is_planning:
                 assignment.record_results()
             return outcome
 
@@ -213,20 +216,15 @@ class RunExecution:
             return f"A fault prevented a verdict: the run lost {lease.interruption_count} nodes."
         return None
 
-    def _build_request(
-        self, options: RunOptions, start_time: float, damaged_digests: frozenset[bytes]
-    ) -> ExecuteRun:
+    def _build_request(self, options: RunOptions, damaged_digests: frozenset[bytes]) -> ExecuteRun:
         lease = self.lease
-        # An interruption discards the unfinished searches, so their time is granted again, once.
-        spent_seconds = max(lease.progress.elapsed_seconds - lease.deadline_seconds, 0.0)
-        maximum_spent_seconds = max(lease.deadline_seconds - _MIN_REMAINING_SECONDS, 0.0)
         return ExecuteRun(
             self._run_key,
             lease.submitter,
             lease.manifest,
             options,
             lease.deadline_seconds,
-            start_time - min(spent_seconds, maximum_spent_seconds),
+            self._deadline_start_time,
             self._is_cancelled,
             self._get_fault_reason(),
             dict(self._frames),
@@ -236,4 +234,5 @@ class RunExecution:
             self._earlier_outage_seconds,
             lease.details.ownership,
             self._head_manifest,
+            self._outages.measure_seconds(),
         )

@@ -26,7 +26,7 @@ from retrycheck.service.errors import (
 )
 from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.messages import ValidateModel
-from retrycheck.service.planner.pool import PlannerPool
+from retrycheck.service.planner.pool import PlannerCall, PlannerPool
 from retrycheck.service.storage import projects
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
@@ -195,9 +195,10 @@ class PublicationService:
         frames = {blob.digest: blob.frame for blob in files.new_blobs}
         prefixes = sorted(map(get_component_prefix, restricted_components))
         request = ValidateModel(files.manifest, frames, prefixes, head_manifest)
+        call = PlannerCall(files.manifest)
         for is_isolated in (False, True):
             try:
-                async with self._planners.use_planner(files.manifest, is_isolated) as assignment:
+                async with self._planners.use_planner(call, is_isolated) as assignment:
                     diagnostics = await assignment.planner.validate_model(request)
             except CallError:
                 continue

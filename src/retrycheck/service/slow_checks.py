@@ -6,11 +6,11 @@ goes on, and later runs use the result if it finishes.
 """
 
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from cachetools import LRUCache
 
-from retrycheck.cluster.pool import WorkerPool
+from retrycheck.cluster.statistics import SearchProgress
 
 # A wide handler takes about half of this, and a report without it would be of less use.
 SLOW_CHECK_SECONDS = 10.0
@@ -26,15 +26,15 @@ class SlowCheckTracker:
     neither a backlog nor an outage makes a check slow.
     """
 
-    def __init__(self, workers: WorkerPool) -> None:
-        self._workers = workers
+    def __init__(self, get_progress: Callable[[bytes], SearchProgress | None]) -> None:
+        self._get_progress = get_progress
         self._seconds = LRUCache[bytes, float](_REMEMBERED_CHECK_COUNT)
         self._sample_time = time.monotonic()
 
     def sample_checks(self, task_keys: Collection[bytes]) -> None:
         previous_time, self._sample_time = self._sample_time, time.monotonic()
         seconds = min(self._sample_time - previous_time, 2 * SAMPLE_INTERVAL_SECONDS)
-        searches = {key: search for key in task_keys if (search := self._workers.get_progress(key))}
+        searches = {key: search for key in task_keys if (search := self._get_progress(key))}
         running_keys = [key for key, search in searches.items() if search.worker_count]
         for task_key in searches if self.select_slow_checks(running_keys) else running_keys:
             self._seconds[task_key] = self._seconds.get(task_key, 0.0) + seconds

@@ -37,6 +37,7 @@ class ExecuteRun(Request, frozen=True):
     earlier_outage_seconds: float = 0.0
     ownership: Ownership | None = None
     head_manifest: bytes = b""
+    total_outage_seconds: float = 0.0
 
 
 class PreloadModel(Request, frozen=True):

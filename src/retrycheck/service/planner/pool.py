@@ -1,16 +1,21 @@
 """The planners of one server: it gives each call a planner, and replaces planners.
 
 A planner loads and plans one model at a time, so no call queues behind a wide edit while another
-planner is free. Only one planner loads a large model from a cold start, and its forks then replace
-the others. A planner that has grown too much is replaced by one that has loaded the model afresh.
+planner is free. If none is, a call may share a planner with the long planning of other submitters,
+so nobody can hold them all. Only one planner loads a large model from a cold start, and its forks
+then replace the others. A planner that has grown too much is replaced by one that has loaded the
+model afresh.
 """
 
 import asyncio
 import contextlib
 import itertools
 import logging
+import math
+import time
 from collections.abc import AsyncIterator
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import psutil
 from msgspec.structs import replace
@@ -33,9 +38,23 @@ MIN_MEMORY_LIMIT_BYTES = 2**30
 _MEMORY_GROWTH_FACTOR = 3
 # A planner that has not answered for this long is evaluating or rendering a wide edit.
 _STALL_SECONDS = 0.25
+# A call that has planned for this long takes turns with the calls of other submitters.
+EXCLUSIVE_SECONDS = 2.0
 _POLL_SECONDS = 0.05
 _LARGE_RUN_CHECK_COUNT = 200
 _LOGGER = logging.getLogger(__name__)
+
+
+class PlannerCall(NamedTuple):
+    """`submitter` is `None` for the service's own calls. `end_time` is that of a run's deadline."""
+
+    manifest: bytes
+    submitter: str | None = None
+    end_time: float = math.inf
+
+    @property
+    def size(self) -> int:
+        return _get_size(self.manifest)
 
 
 @dataclass(eq=False)
@@ -43,6 +62,7 @@ class _Slot:
     """`assigned_size` is that of the largest model that the planner was given, in manifest pages.
 
     `warm_size` is that of the largest whose results it holds. Both are 0 for small models.
+    `planning` holds the assignments that have not finished planning.
     """
 
     planner: Planner
@@ -50,8 +70,7 @@ class _Slot:
     warm_size: int = 0
     warm_memory_bytes: int = 0
     call_count: int = 0
-    is_planning: bool = False
-    planning_size: int = 0
+    planning: set["Assignment"] = field(default_factory=set)
     last_turn: int = 0
 
     @property
@@ -61,7 +80,18 @@ class _Slot:
 
     @property
     def is_loading_cold(self) -> bool:
-        return self.is_planning and _is_cold(self.warm_size, self.planning_size)
+        return any(_is_cold(self.warm_size, each.call.size) for each in self.planning)
+
+    def can_start_call(self, call: PlannerCall) -> bool:
+        """A run whose deadline has passed plans only briefly, so it may join any submitter."""
+        now = time.monotonic()
+        if self.is_loading_cold or self.planner.get_stalled_seconds() >= _STALL_SECONDS:
+            return False
+        return all(
+            now - each.start_time >= EXCLUSIVE_SECONDS
+            and (each.call.submitter != call.submitter or each.call.end_time > now >= call.end_time)
+            for each in self.planning
+        )
 
     @property
     def is_bloated(self) -> bool:
@@ -71,25 +101,29 @@ class _Slot:
 
 
 class Assignment:
-    """One call's use of a planner, which starts no other call until `finish_planning`."""
+    """One call's use of a planner, which keeps other calls away until `finish_planning`."""
 
-    def __init__(self, pool: "PlannerPool", slot: _Slot, size: int) -> None:
-        self.planner = slot.planner
-        self._pool, self._slot, self._size = pool, slot, size
-        self._is_planning = slot.is_planning = True
-        slot.planning_size = size
+    def __init__(self, pool: "PlannerPool", slot: _Slot, call: PlannerCall) -> None:
+        self.planner, self.call = slot.planner, call
+        self.start_time = time.monotonic()
+        self._pool, self._slot = pool, slot
+        slot.planning.add(self)
         slot.call_count += 1
-        slot.assigned_size = max(slot.assigned_size, size)
+        slot.assigned_size = max(slot.assigned_size, call.size)
+
+    @property
+    def is_planning(self) -> bool:
+        return self in self._slot.planning
 
     def finish_planning(self) -> None:
-        if self._is_planning:
-            self._is_planning = self._slot.is_planning = False
+        if self.is_planning:
+            self._slot.planning.remove(self)
             self._pool._assign_planners()
 
     def record_results(self) -> None:
         """Record that the planner holds the results of the model."""
-        if _is_cold(self._slot.warm_size, self._size):
-            self._slot.warm_size = self._size
+        if _is_cold(self._slot.warm_size, self.call.size):
+            self._slot.warm_size = self.call.size
             self._slot.warm_memory_bytes = self.planner.get_memory_bytes()
 
     def close(self) -> None:
@@ -103,8 +137,8 @@ class PlannerPool:
         self.outages = backend.outages
         self._backend = backend
         self._slots: list[_Slot] = []
-        # The model size of each call that waits for a planner, in the order of arrival.
-        self._waiters: dict[asyncio.Future[Assignment | None], int] = {}
+        # The calls that wait for a planner, in the order of arrival.
+        self._waiters: dict[asyncio.Future[Assignment | None], PlannerCall] = {}
         self._turns = itertools.count(1)
         self._isolation_slots = asyncio.Semaphore(planner_count + 1)
         # Long runs leave one of the isolation slots to the others.
@@ -140,22 +174,21 @@ class PlannerPool:
 
     @contextlib.asynccontextmanager
     async def use_planner(
-        self, manifest: bytes, is_isolated: bool, is_long: bool = False
+        self, call: PlannerCall, is_isolated: bool, is_long: bool = False
     ) -> AsyncIterator[Assignment]:
-        """Yield the next free planner that suits `manifest`, or a new one if `is_isolated`.
+        """Yield the next free planner that suits `call`, or a new one if `is_isolated`.
 
         A small model also gets a new planner while all others load a large one from a cold start.
         """
-        size = _get_size(manifest)
         async with contextlib.AsyncExitStack() as resources:
-            assignment = None if is_isolated else await self._wait_for_assignment(size)
+            assignment = None if is_isolated else await self._wait_for_assignment(call)
             if assignment is None:
                 if is_long:
                     await resources.enter_async_context(self._long_isolation_slots)
                 await resources.enter_async_context(self._isolation_slots)
                 planner = await start_planner(self._backend)
                 resources.push_async_callback(planner.stop)
-                assignment = Assignment(self, _Slot(planner), size)
+                assignment = Assignment(self, _Slot(planner), call)
             resources.callback(assignment.close)
             yield assignment
 
@@ -172,7 +205,7 @@ class PlannerPool:
                 and not _is_cold(slot.warm_size, size)
             ):
                 with (
-                    contextlib.closing(Assignment(self, slot, size)),
+                    contextlib.closing(Assignment(self, slot, PlannerCall(base.manifest))),
                     contextlib.suppress(CallError),
                 ):
                     return await planner.preload_model(PreloadModel(*base))
@@ -197,10 +230,10 @@ class PlannerPool:
                 _LOGGER.info("replacing a planner of %d bytes", slot.planner.get_memory_bytes())
                 await self._replace_with_new_planner(slot, model)
 
-    async def _wait_for_assignment(self, size: int) -> Assignment | None:
+    async def _wait_for_assignment(self, call: PlannerCall) -> Assignment | None:
         """Return `None` if the call should start a planner of its own."""
         future: asyncio.Future[Assignment | None] = asyncio.get_running_loop().create_future()
-        self._waiters[future] = size
+        self._waiters[future] = call
         self._assign_planners()
         try:
             return await future
@@ -213,30 +246,29 @@ class PlannerPool:
 
     def _assign_planners(self) -> None:
         slots = [slot for slot in self._slots if slot.planner.is_alive]
-        for future, size in list(self._waiters.items()):
-            suitable = [slot for slot in slots if not _is_cold(slot.assigned_size, size)] or slots
-            free = [
-                slot
-                for slot in suitable
-                if not slot.is_planning and slot.planner.get_stalled_seconds() < _STALL_SECONDS
-            ]
+        for future, call in list(self._waiters.items()):
+            suitable = [s for s in slots if not _is_cold(s.assigned_size, call.size)] or slots
+            free = [slot for slot in suitable if slot.can_start_call(call)]
             if free and not future.done():
                 # Planners take turns, so that none falls far behind the main branch.
-                slot = min(free, key=lambda s: (s.has_large_run, s.call_count, s.last_turn))
+                slot = min(
+                    free,
+                    key=lambda s: (len(s.planning), s.has_large_run, s.call_count, s.last_turn),
+                )
                 slot.last_turn = next(self._turns)
-                future.set_result(Assignment(self, slot, size))
+                future.set_result(Assignment(self, slot, call))
 
     async def _resume_stalled_planners(self) -> None:
         self._assign_planners()
         # One call at a time, so that none waits for a semaphore after the load has ended.
         has_slot = not (self._isolation_slots.locked() or self._long_isolation_slots.locked())
-        futures = (future for future, size in self._waiters.items() if not (size or future.done()))
+        futures = (future for future, c in self._waiters.items() if not (c.size or future.done()))
         if has_slot and self._are_all_loading() and (future := next(futures, None)):
             future.set_result(None)
 
     async def _preload_model(self, slot: _Slot, model: StoredModel) -> None:
         options = replace(model.options, select=(), use_cache=True)
-        with contextlib.closing(Assignment(self, slot, _get_size(model.manifest))) as assignment:
+        with contextlib.closing(Assignment(self, slot, PlannerCall(model.manifest))) as assignment:
             try:
                 await slot.planner.preload_model(PreloadModel(model.manifest, options))
             except CallError:

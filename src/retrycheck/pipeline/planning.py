@@ -1,0 +1,87 @@
+"""Plans a run in steps, between which the event loop serves other runs, results and signals."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import Generator
+
+from retrycheck.pipeline.control import RunControl
+from retrycheck.pipeline.resolver import Resolver
+from retrycheck.planner.planner import RunPlan, ServicePlan
+from retrycheck.premises.checks import Check
+from retrycheck.slices.results import LocalResult, create_unknown
+
+# After its end, a run may plan for this long: an ordinary edit then still gets its cached verdicts.
+GRACE_CPU_SECONDS = 1.0
+_MAX_OVERDUE_SECONDS = 10.0
+_STEP_SECONDS = 0.05
+# A message passes through several iterations of the event loop, and `sleep(0)` allows only one.
+_PAUSE_SECONDS = 0.001
+# The checks of a large run start in batches of this size, while its other services are planned.
+_EARLY_BATCH_SIZE = 256
+
+PlanningSteps = Generator[RunPlan | ServicePlan | None, None, None]
+
+
+class PlanningStoppedError(Exception):
+    """`unknown` is the result of each obligation. `services` holds the new plans so far."""
+
+    def __init__(self, unknown: LocalResult, services: list[ServicePlan]) -> None:
+        super().__init__(unknown.reason)
+        self.unknown, self.services = unknown, services
+
+
+class Pacer:
+    """Divides a long computation, so that the event loop runs between its parts."""
+
+    def __init__(self) -> None:
+        self._pause_time = time.monotonic()
+
+    async def pause_if_due(self) -> None:
+        if time.monotonic() - self._pause_time >= _STEP_SECONDS:
+            await asyncio.sleep(_PAUSE_SECONDS)
+            self._pause_time = time.monotonic()
+
+
+async def plan_to_end(steps: PlanningSteps) -> RunPlan:
+    pacer = Pacer()
+    with contextlib.closing(steps):
+        while not isinstance(step := next(steps), RunPlan):
+            await pacer.pause_if_due()
+    return step
+
+
+async def plan_run(steps: PlanningSteps, control: RunControl, resolver: Resolver) -> RunPlan:
+    """Raise `PlanningStoppedError` soon after the deadline or the cancellation."""
+    pacer, services, checks = Pacer(), list[ServicePlan](), list[Check]()
+    grace_end_time = None
+    with contextlib.closing(steps):
+        while not isinstance(step := next(steps), RunPlan):
+            if step is not None:
+                services.append(step)
+                checks += list_open_checks(step)
+            await pacer.pause_if_due()
+            overdue_seconds = -resolver.get_remaining_seconds()
+            if control.is_cancelled or overdue_seconds >= 0:
+                grace_end_time = grace_end_time or time.process_time() + GRACE_CPU_SECONDS
+                if time.process_time() >= grace_end_time or overdue_seconds > _MAX_OVERDUE_SECONDS:
+                    raise PlanningStoppedError(_describe_stop(control), services)
+            elif len(checks) >= _EARLY_BATCH_SIZE:
+                await resolver.request_checks(checks)
+                checks = []
+    return step
+
+
+def list_open_checks(service: ServicePlan) -> list[Check]:
+    """Return the checks of the obligations that have no outcome."""
+    return [member.check for member in service.obligations.members if member.check.outcome is None]
+
+
+def _describe_stop(control: RunControl) -> LocalResult:
+    if control.is_cancelled:
+        return create_unknown("cancelled", "The run was cancelled before it was planned.")
+    return create_unknown(
+        "deadline",
+        f"The deadline of {control.deadline_seconds:g} s passed before the run was planned. Run it "
+        "again, or with a longer --deadline.",
+    )

@@ -1,0 +1,35 @@
+"""Measures for how long runs have waited in the queue, which counts toward their deadlines."""
+
+import time
+from collections.abc import Mapping
+
+from retrycheck.pipeline.outages import OutageTimer
+
+OBSERVATION_INTERVAL_SECONDS = 1.0
+
+
+class QueueTimer:
+    """A wait starts when this server first sees the run, so no two clocks are compared.
+
+    It excludes the outages of the store.
+    """
+
+    def __init__(self, outages: OutageTimer) -> None:
+        self._outages = outages
+        self._start_times: dict[str, float] = {}
+        self._queued_ids: set[str] = set()
+
+    def observe_queue(self, deadlines: Mapping[str, float]) -> list[str]:
+        """`deadlines` has every queued run. Return those whose deadline has passed."""
+        now = self._get_time()
+        # A run that has just left the queue may be about to start on this server.
+        run_ids, self._queued_ids = self._queued_ids.union(deadlines), set(deadlines)
+        self._start_times = {run_id: self._start_times.get(run_id, now) for run_id in run_ids}
+        return [key for key, seconds in deadlines.items() if self.get_wait_seconds(key) >= seconds]
+
+    def get_wait_seconds(self, run_id: str) -> float:
+        now = self._get_time()
+        return max(now - self._start_times.get(run_id, now), 0.0)
+
+    def _get_time(self) -> float:
+        return time.monotonic() - self._outages.measure_seconds()
