@@ -1,5 +1,4 @@
 # A redelivery debits the credit twice: the relay moves the outbox row out of the key that guards the debit.
-# expect payment.on_request/idempotency: disproven
 topics:
   payment_request:
     fields: {saga_id: string, order_id: string, customer_id: string, price: {int: {min: 1}}}
