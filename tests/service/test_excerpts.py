@@ -21,6 +21,7 @@ from retrycheck.report.build import render_fault_report
 from retrycheck.report.chunks import index_chunk
 from retrycheck.schema.options import RunOptions
 from tests.support.reports import create_charge_document, edit_document, read_corpus_document
+from tests.support.runs import render_model
 
 FORMATS = ("text", "json", "sarif", "junit", "github", "markdown", "html")
 # The differences, cited services of each report, the unproven services, and the whole report.
@@ -207,3 +208,78 @@ def test_chunk_of_a_fault_report_is_in_every_excerpt():
     assert not any(index.is_optional for index in indexes)
     services = {name for index in indexes for name in index.unproven_services}
     assert services == MODEL["services"].keys()
+
+
+def create_exposed_document(receiver_count, total=0):
+    """One sender has a known duplicate, which reaches every receiver."""
+    insert = {"insert": "rows", "key": "input.event_id", "on_conflict": "ignore"}
+    services = {
+        f"receiver{index:03}": {
+            "tables": {"rows": {"key": "event_id", "columns": {"total": "int"}}},
+            "operations": {
+                "receive": {"subscribe": "payments", "steps": [insert | {"values": {"total": 0}}]}
+            },
+        }
+        for index in range(receiver_count)
+    }
+    publish = {"publish": "payments", "values": {"event_id": "fresh()"}}
+    services["sender"] = {"operations": {"send": {"subscribe": "orders", "steps": [publish]}}}
+    services["unrelated"] = {
+        "tables": {"rows": {"key": "event_id", "columns": {"total": "int"}}},
+        "operations": {
+            "put": {
+                "request": {"fields": {"event_id": "string"}, "identity": "event_id"},
+                "steps": [insert | {"values": {"total": total}}],
+            }
+        },
+    }
+    topic = {"fields": {"event_id": "string"}, "identity": "event_id"}
+    return {
+        "topics": {"orders": topic, "payments": topic},
+        "services": services,
+        "runtime": {"operations": {"sender.send": {"delivery": "at_least_once"}}},
+    }
+
+
+def test_excerpt_omits_the_exposed_steps_that_an_edit_leaves_unchanged(runs):
+    base_id, run_id = (runs.submit_document(create_exposed_document(60, n)) for n in (0, 1))
+    assert (
+        len(json.loads(runs.client.wait_for_report(run_id))["exposed_steps"]["topic payments"])
+        == 60
+    )
+    excerpt = runs.client.wait_for_excerpt(run_id, ExcerptRequest(base=base_id))
+    for report in (excerpt.report, excerpt.base):
+        assert len(json.loads(bytes(report))["exposed_steps"]["topic payments"]) < 20
+    runs.check_outputs(run_id, base_id)
+
+
+def test_excerpt_has_the_exposed_steps_that_an_edit_adds(runs):
+    document = create_exposed_document(60)
+    base_id = runs.submit_document(document)
+    steps = document["services"]["receiver040"]["operations"]["receive"]["steps"]
+    steps.append({"update": "rows", "key": "input.event_id", "set": {"total": 1}})
+    run_id = runs.submit_document(document)
+    excerpt = runs.client.wait_for_excerpt(run_id, ExcerptRequest(base=base_id))
+    exposed = json.loads(bytes(excerpt.report))["exposed_steps"]["topic payments"]
+    assert len(exposed["receiver040.receive"]) == 2
+    runs.check_outputs(run_id, base_id)
+    assert runs.exit_codes - {0}
+
+
+def test_equal_steps_in_another_member_count_as_changed(runs):
+    document = create_exposed_document(30)
+    run_id = runs.submit_document(document)
+    document["services"]["sender"]["operations"]["send"]["steps"][0]["bookkeeping"] = True
+    request = ExcerptRequest(base=runs.submit_document(document))
+    excerpt = runs.client.wait_for_excerpt(run_id, request)
+    assert len(json.loads(bytes(excerpt.report))["exposed_steps"]["topic payments"]) == 30
+    assert len(json.loads(bytes(excerpt.base))["exempt_steps"]["topic payments"]) > 30
+
+
+def test_edit_adds_as_many_bytes_beside_many_receivers_as_beside_few():
+    def count_new_bytes(receiver_count):
+        documents = (create_exposed_document(receiver_count, total) for total in (0, 1))
+        base, report = (render_model(ModelLoader().load(split_document(d))) for d in documents)
+        return sum(len(chunk.content) for chunk in set(report.chunks) - set(base.chunks))
+
+    assert count_new_bytes(60) < count_new_bytes(4) + 100

@@ -1,36 +1,90 @@
-"""Tells which services a chunk of a report describes, from its content alone."""
+"""The chunks of a report, and what an excerpt can tell about one from its content alone."""
 
 import contextlib
-from typing import NamedTuple
+import hashlib
+import zlib
+from collections.abc import Iterable, Iterator
+from typing import Literal, NamedTuple
 
 import msgspec
 
-from retrycheck.report.reading import ObligationVerdict
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import Value
 
 # Precedes every item of the lists of obligations and summaries, except the first.
 ITEM_SEPARATOR = b",\n"
+# Precedes every chunk of entries, except the first of its object.
+ENTRY_SEPARATOR = b","
+
+
+class ReportChunk(Value, frozen=True):
+    """`digest` is the SHA-256 of `content`."""
+
+    digest: bytes
+    content: bytes
+
+
+def create_chunk(content: bytes) -> ReportChunk:
+    return ReportChunk(hashlib.sha256(content).digest(), content)
+
+
+def create_member_chunk(name: str) -> ReportChunk:
+    """Open a member of the report whose value is an object with entries."""
+    return create_chunk(b',\n"%b":{' % name.encode())
+
+
+def iter_entry_contents(
+    entries: Iterable[tuple[str, bytes]], mean_group_count: int = 4
+) -> Iterator[bytes]:
+    """Join names and their encoded values into the contents of chunks.
+
+    A group holds the names of one service, or else one name. Whether it starts a chunk depends
+    on its name alone, so an edit changes few chunks.
+    """
+    parts, previous_group = list[bytes](), None
+    for name, value in entries:
+        group = get_service_name(name)
+        is_boundary = group != previous_group and zlib.crc32(group.encode()) % mean_group_count == 0
+        if parts and is_boundary:
+            yield b"".join(parts)
+            parts = []
+        separator = b"" if previous_group is None else ENTRY_SEPARATOR
+        parts += (separator, msgspec.json.encode(name), b":", value)
+        previous_group = group
+    if parts:
+        yield b"".join(parts)
 
 
 class ChunkIndex(NamedTuple):
-    """`services` have obligations or a summary in the chunk.
+    """`services` have obligations or a summary in the chunk, and those cite `blocker_sets`.
 
     A report without the chunk is still valid JSON if `is_optional`. That is false for the chunks
     around the lists of obligations and summaries, and for the first chunk of each list.
+    A chunk of the role `entries` has the steps of the services `entry_names`, or the blocker sets
+    with those names. It belongs to the object that the last chunk of another role has opened.
     """
 
-    services: frozenset[str]
-    unproven_services: frozenset[str]
-    is_optional: bool
+    services: frozenset[str] = frozenset()
+    unproven_services: frozenset[str] = frozenset()
+    is_optional: bool = False
+    blocker_sets: frozenset[str] = frozenset()
+    role: Literal["member", "entries", "other"] = "other"
+    entry_names: frozenset[str] = frozenset()
+
+
+class _Obligation(msgspec.Struct):
+    id: str
+    verdict: str
+    blocker_set: str | None = None
 
 
 class _Summary(msgspec.Struct):
     operations: msgspec.Raw
 
 
-_OBLIGATIONS_DECODER = msgspec.json.Decoder(list[ObligationVerdict])
+_OBLIGATIONS_DECODER = msgspec.json.Decoder(list[_Obligation])
 _SUMMARIES_DECODER = msgspec.json.Decoder(dict[str, _Summary])
-_NO_SERVICES = frozenset[str]()
+_ENTRIES_DECODER = msgspec.json.Decoder(dict[str, list[msgspec.Raw]])
 
 
 def index_chunk(content: bytes) -> ChunkIndex:
@@ -40,9 +94,16 @@ def index_chunk(content: bytes) -> ChunkIndex:
         return ChunkIndex(
             frozenset(get_service_name(o.id) for o in obligations),
             frozenset(get_service_name(o.id) for o in obligations if o.verdict != "proven"),
-            is_optional=has_separator,
+            has_separator,
+            frozenset(o.blocker_set for o in obligations if o.blocker_set),
         )
     with contextlib.suppress(msgspec.DecodeError):
         summaries = _SUMMARIES_DECODER.decode(b"{%b}" % items)
-        return ChunkIndex(frozenset(summaries), _NO_SERVICES, is_optional=has_separator)
-    return ChunkIndex(_NO_SERVICES, _NO_SERVICES, is_optional=False)
+        return ChunkIndex(frozenset(summaries), is_optional=has_separator)
+    if has_separator:
+        return ChunkIndex(role="member" if content.endswith(b"{") else "other")
+    with contextlib.suppress(msgspec.DecodeError):
+        entries = _ENTRIES_DECODER.decode(b"{%b}" % content.removeprefix(ENTRY_SEPARATOR))
+        names = frozenset(map(get_service_name, entries))
+        return ChunkIndex(is_optional=True, role="entries", entry_names=names)
+    return ChunkIndex()

@@ -2,15 +2,20 @@
 
 A chunk that only one of two reports has adds its services to the excerpt, and a chunk that both
 have is in both excerpts or in neither. Two excerpts therefore differ exactly as their reports do.
+The entries of the header are selected in the same way, by their position and their content.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 import zstandard
 
 from retrycheck.client.protocol import ExcerptRequest
+from retrycheck.report.chunks import ENTRY_SEPARATOR
 from retrycheck.service.report_cache import Chunk, Page, collect_services
+
+# The digests of the chunks that open the member and the object of a chunk of entries, and its own.
+_EntryKey = tuple[bytes, bytes, bytes]
 
 _BASE_MEMBER_FRAME = zstandard.compress(b',"base":')
 _END_FRAME = zstandard.compress(b"}\n")
@@ -25,9 +30,10 @@ def list_excerpt_frames(
     if base_pages:
         members["base_id"] = request.base
     opening = b'%b,"report":' % msgspec.json.encode(members)[:-1]
-    frames = [zstandard.compress(opening), *_iter_frames(pages, services)]
+    changed = _collect_entry_keys(pages) ^ _collect_entry_keys(base_pages) if base_pages else set()
+    frames = [zstandard.compress(opening), *_iter_frames(pages, services, changed)]
     if base_pages:
-        frames += [_BASE_MEMBER_FRAME, *_iter_frames(base_pages, services)]
+        frames += [_BASE_MEMBER_FRAME, *_iter_frames(base_pages, services, changed)]
     return [*frames, _END_FRAME]
 
 
@@ -52,11 +58,40 @@ def _iter_own_chunks(pages: Sequence[Page], other_pages: Sequence[Page]) -> Iter
             yield from (chunk for chunk in page.chunks if chunk.digest not in others)
 
 
-def _iter_frames(pages: Sequence[Page], services: set[str]) -> Iterator[bytes]:
-    for page in pages:
-        if page.mandatory_chunks or not services.isdisjoint(page.services):
-            yield from (
-                chunk.frame
-                for chunk in page.chunks
-                if not chunk.index.is_optional or not services.isdisjoint(chunk.index.services)
-            )
+def _iter_keyed_chunks(pages: Iterable[Page]) -> Iterator[tuple[_EntryKey, Chunk]]:
+    member_digest = object_digest = b""
+    for chunk in (chunk for page in pages for chunk in page.chunks):
+        if chunk.index.role != "entries":
+            object_digest = chunk.digest
+        if chunk.index.role == "member":
+            member_digest = chunk.digest
+        yield (member_digest, object_digest, chunk.digest), chunk
+
+
+def _collect_entry_keys(pages: Sequence[Page]) -> set[_EntryKey]:
+    chunks = _iter_keyed_chunks(page for page in pages if page.has_header_chunks)
+    return {key for key, chunk in chunks if chunk.index.role == "entries"}
+
+
+def _iter_frames(
+    pages: Sequence[Page], services: set[str], changed_entries: set[_EntryKey]
+) -> Iterator[bytes]:
+    pages = [p for p in pages if p.has_header_chunks or not services.isdisjoint(p.services)]
+    indexes = (chunk.index for page in pages for chunk in page.chunks)
+    names = services.union(
+        *(i.blocker_sets for i in indexes if not services.isdisjoint(i.services))
+    )
+    follows_entries = False
+    for key, chunk in _iter_keyed_chunks(pages):
+        index = chunk.index
+        if index.role == "entries":
+            if key in changed_entries or not names.isdisjoint(index.entry_names):
+                yield chunk.frame if follows_entries else _remove_separator(chunk.frame)
+                follows_entries = True
+        elif not index.is_optional or not services.isdisjoint(index.services):
+            yield chunk.frame
+            follows_entries = False
+
+
+def _remove_separator(frame: bytes) -> bytes:
+    return zstandard.compress(zstandard.decompress(frame).removeprefix(ENTRY_SEPARATOR))

@@ -44,6 +44,9 @@ class Page:
         self.services = collect_services(chunks)
         self.unproven_services = set[str]().union(*(c.index.unproven_services for c in chunks))
         self.mandatory_chunks = [chunk for chunk in chunks if not chunk.index.is_optional]
+        self.has_header_chunks = bool(self.mandatory_chunks) or any(
+            c.index.entry_names for c in chunks
+        )
         self._download_count = 0
         self._merged_frame: bytes | None = None
 
