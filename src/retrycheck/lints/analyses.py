@@ -6,11 +6,37 @@ from weakref import WeakKeyDictionary
 from retrycheck.analysis.cell_accesses import AccessAnalysis, Accesses
 from retrycheck.analysis.footprints import Footprint
 from retrycheck.analysis.preconditions import Preconditions
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.requirements import get_service_name
 
 # An analysis reads the fields and the identity of the input, and the tables.
 _ENTRIES = WeakKeyDictionary[Footprint, list[tuple[object, Preconditions]]]()
 _MAX_VERSION_COUNT = 3
+
+
+class OperationAnalyses:
+    """The analyses that one query reads, each with the accesses of its callees."""
+
+    def __init__(self, relations: Relations) -> None:
+        self._relations = relations
+        self._accesses: dict[str, Accesses] = {}
+
+    def get_preconditions(self, operation: str) -> Preconditions:
+        for name in list_transitive_callees(self._relations, operation)[:-1]:
+            self.get_accesses(name)
+        profile = self._relations.profiles[get_service_name(operation)]
+        return get_preconditions(profile, operation, self._accesses)
+
+    def get_accesses(self, operation: str) -> Accesses:
+        if operation not in self._accesses:
+            for name in list_transitive_callees(self._relations, operation):
+                if name not in self._accesses:
+                    profile = self._relations.profiles[get_service_name(name)]
+                    analysis = get_preconditions(profile, name, self._accesses).analysis
+                    self._accesses[name] = analysis.accesses
+        return self._accesses[operation]
 
 
 def get_preconditions(

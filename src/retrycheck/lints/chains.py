@@ -11,7 +11,7 @@ from retrycheck.analysis.cell_accesses import (
     get_assignments,
 )
 from retrycheck.analysis.data_flows import EXISTENCE
-from retrycheck.analysis.footprints import is_send, iter_assignments
+from retrycheck.analysis.footprints import Channel, get_output_channel, is_send, iter_assignments
 from retrycheck.analysis.preconditions import (
     Condition,
     Preconditions,
@@ -19,7 +19,7 @@ from retrycheck.analysis.preconditions import (
     get_written_value,
 )
 from retrycheck.analysis.republished_fields import list_relay_targets
-from retrycheck.lints.return_paths import ReturnPaths
+from retrycheck.lints.return_paths import ANY_FIELD, SUMMARIZED, ReturnPaths, map_field_sources
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -56,7 +56,8 @@ class Stage(NamedTuple):
 
     `rows` has what earlier stages wrote, by qualified table and key. Since the first stage, those
     have tested `tested`, and of that they have also written `claimed`. A stage `is_deferred` if it
-    can run after the first has returned, and `is_optional` if only a row links it to that.
+    can run after the first has returned, and `is_optional` if only a row links it to that. If it
+    `is_summarized`, the stages on the way to it are not listed, and can do any work.
     """
 
     analysis: AccessAnalysis
@@ -67,6 +68,7 @@ class Stage(NamedTuple):
     claimed: frozenset[Cell] = frozenset()
     is_deferred: bool = False
     is_optional: bool = False
+    is_summarized: bool = False
 
     @property
     def name(self) -> str:
@@ -231,7 +233,7 @@ class Chains:
         """
         names = None if has_leaves else followed
         stages: dict[object, Stage] = {}
-        queue = [(first, list(steps))]
+        queue = [(first, steps := list(steps))]
         for source, source_steps in queue:
             for step in source_steps:
                 rows: _Rows | None = None
@@ -250,10 +252,49 @@ class Chains:
                     if is_followed and stage.name != first.name and not stage.is_optional:
                         sends = self._list_handoffs(stage.name, names)
                         queue.append((stage, list(filter(stage.can_run, sends))))
-        return list(stages.values())
+        summarized = (s for step in steps for s in self._iter_summarized(first, step, followed))
+        return [*stages.values(), *summarized]
 
     def feeds_any(self, first: Stage, step: Step, names: frozenset[str]) -> bool:
-        return any(self._iter_receivers(first, step, True, names))
+        return any(self._iter_receivers(first, step, True, names)) or any(
+            self._iter_summarized(first, step, names)
+        )
+
+    def _iter_summarized(self, first: Stage, step: Step, names: frozenset[str]) -> Iterator[Stage]:
+        """Yield those of `names` to which `step` leads through others, if these are not listed."""
+        for channel, sent in self._iter_inputs(first, step) if SUMMARIZED in names else ():
+            for name in sorted(names - {SUMMARIZED}):
+                footprint = self.relations.profiles[get_service_name(name)].footprints[name]
+                map_sources = functools.partial(
+                    map_field_sources, self.relations, footprint.input_channel
+                )
+                if channel not in map_sources(ANY_FIELD):
+                    continue
+                sources = {
+                    field: {
+                        sent.get(each, _UNKNOWN) for each in map_sources(field).get(channel, ())
+                    }
+                    for field in footprint.read_fields
+                }
+                # Each value that can become a key gets a stage in which it does.
+                keys = set[Term]().union(
+                    *(sources[f] for f in footprint.key_fields & sources.keys())
+                )
+                for key in sorted(keys, key=_rank_term) or [_UNKNOWN]:
+                    fields = {field: _select_term(terms, key) for field, terms in sources.items()}
+                    stage = self.get_first_stage(name)
+                    yield stage._replace(fields=fields, is_deferred=True, is_summarized=True)
+
+    def _iter_inputs(self, first: Stage, step: Step) -> Iterator[tuple[Channel, dict[str, Term]]]:
+        """Yield each channel that `step` feeds, with its fields."""
+        if is_send(step):
+            yield (
+                get_output_channel(step),
+                {n: first.resolve_term(v) for n, v in step.values.items()},
+            )
+        else:
+            for poller, fields, _ in self._iter_receivers(first, step, False, None):
+                yield Channel(poller, is_topic=False), fields
 
     def _find_handoffs(self, name: str, names: frozenset[str] | None) -> list[Step]:
         """Return the steps of the operation `name` that feed one of `names`, or any operation."""
@@ -341,10 +382,22 @@ class Chains:
 
     def _group_by_topic(self, names: frozenset[str]) -> dict[str | None, list[str]]:
         groups: dict[str | None, list[str]] = {}
-        for name in sorted(names):
+        for name in sorted(names - {SUMMARIZED}):
             operation = self.relations.profiles[get_service_name(name)].service.operations[name]
             groups.setdefault(operation.topic, []).append(name)
         return groups
+
+
+def _rank_term(term: Term) -> tuple[str, list[str]]:
+    return repr(term.value), sorted(term.origins)
+
+
+def _select_term(terms: set[Term], preferred: Term) -> Term:
+    """A summary does not tell whether a literal arrives, so it must not decide a condition."""
+    terms = {preferred} if preferred in terms else terms
+    value = next(iter(terms)).value if len(terms) == 1 else None
+    origins = frozenset[str]().union(*(term.origins for term in terms))
+    return Term(value if isinstance(value, InputField) else None, origins)
 
 
 def _is_forwarder(stage: Stage) -> bool:

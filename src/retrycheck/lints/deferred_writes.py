@@ -245,7 +245,8 @@ class _Race:
             end = next(filter(rival._ends_test, rival._later_writes), None)
             if end and not self._is_excluded(rival._first, rival._handoff):
                 own, other = self._collect_work(later), rival._collect_work(end)
-                if other and (differing := own - other):
+                is_summarized = later.stage.is_summarized or end.stage.is_summarized
+                if other and (differing := own if is_summarized else own - other):
                     return (
                         f"which {later.stage.name} changes only later, so an input of "
                         f"{rival._first.name} can pass its test too, and the work on "
@@ -494,6 +495,9 @@ class _Race:
         If `later` tests the cell, only increments and the calls of externals count, unless its
         miss leads to a step that undoes them.
         """
+        if later.stage.is_summarized:
+            yield self._handoff, [Term(None, frozenset([GENERATED]))]
+            return
         ignores_conflict = (
             isinstance(later.step, Insert)
             and later.step.on_conflict != "fail"

@@ -190,6 +190,8 @@ class LateTransitions:
     def _find_replied_work(self, first: Stage, send: Step, path: frozenset[str]) -> _Effect | None:
         """Return irreversible work after which an operation of `path` sends to the next."""
         for stage in self._chains.list_stages(first, [send], path, False):
+            if stage.is_summarized:
+                return _Effect(first, send)
             steps = stage.analysis.flow.steps
             replies = [s for s in steps if is_send(s) and self._chains.feeds_any(stage, s, path)]
             for step in filter(is_marked_as_work, steps if replies else ()):

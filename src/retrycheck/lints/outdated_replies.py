@@ -14,6 +14,7 @@ from retrycheck.lints.delivery_order import check_delivery_order
 from retrycheck.lints.effects import admits_claims
 from retrycheck.lints.handoffs import list_writers
 from retrycheck.lints.projections import iter_sent_cells
+from retrycheck.lints.return_paths import SUMMARIZED
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Call, Delete, Insert, Publish, Step, Update, get_step_target
 from retrycheck.relations.profiles import ServiceProfile
@@ -134,7 +135,9 @@ def _iter_outdated_results(
                 for stage in _list_path(chains, sent, name):
                     operation = stage.analysis.operation
                     fields = (n for n, term in stage.fields.items() if term.value in cell.key)
-                    if operation.kind != "request":
+                    if stage.is_summarized:
+                        yield hazard
+                    elif operation.kind != "request":
                         key = tuple(map(InputField, fields))
                         yield check_delivery_order(chains.relations, operation, key, hazard)
 
@@ -231,6 +234,7 @@ def _is_reply(chains: Chains, sent: _SentCell, mark: StageWrite) -> bool:
         for name in path
         if mark.cell.column in (cell.column, EXISTENCE)
         or mark.value is None
+        or SUMMARIZED in path
         or field in chains.relations.profiles[get_service_name(name)].footprints[name].read_fields
     )
     return chains.feeds_any(first, send, frozenset(users)) and any(

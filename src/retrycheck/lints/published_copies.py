@@ -3,13 +3,14 @@
 See "Copies that diverge" in docs/dependencies.md.
 """
 
-from collections.abc import Iterator
-from itertools import permutations, product
-from typing import NamedTuple
+from collections.abc import Iterator, Mapping
+from itertools import chain, permutations, product
+from typing import Any, NamedTuple
 
 from retrycheck.analysis.cell_accesses import Cell, Key, can_overlap, can_share_row
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.reachability import collect_reached_steps, decide_condition
+from retrycheck.lints.analyses import OperationAnalyses
 from retrycheck.lints.chains import Chains, Stage, StageWrite
 from retrycheck.lints.delivery_order import check_delivery_order
 from retrycheck.lints.effects import admits_claims
@@ -29,22 +30,35 @@ from retrycheck.model.expressions import (
     RowColumn,
 )
 from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Write, get_step_target
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 
 class _Source(NamedTuple):
-    """`publish` sends the value that `write`, of the same `stage`, stores in `cell`.
-
-    `relays` has each subscriber that forwards it without testing a column, with the row's key.
-    """
+    """`publish` sends the value that `write`, of the same `stage`, stores in `cell`."""
 
     stage: Stage
     publish: Publish
     write: Write
     cell: Cell
-    relays: tuple[tuple[Operation, Key], ...] = ()
+
+
+class _Origin(NamedTuple):
+    """`operation` publishes a value that it has stored in `table`."""
+
+    operation: str
+    table: str
+
+
+class _TopicField(NamedTuple):
+    """The field `name` of `topic`, as a value of the row that `key` names in that message."""
+
+    topic: str
+    key: Key
+    name: str
 
 
 def iter_reordered_copies(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
@@ -56,17 +70,13 @@ def iter_reordered_copies(chains: Chains, profile: ServiceProfile, name: str) ->
         return
     for target, copy in _iter_copies(chains, name):
         value = copy.write.value and copy.stage.resolve_term(copy.write.value).value
-        sources: Iterator[_Source] = iter(())
         if isinstance(value, InputField):
-            sources = _iter_sources(chains, operation.topic, copy.cell.key, value.name, set())
+            field = _TopicField(operation.topic, copy.cell.key, value.name)
+            if origin := _find_origin(chains.relations, field)[None]:
+                hazard = Hazard(name, "repeats_test", target, _describe_copy(copy, origin))
+                yield from _check_copy_order(chains.relations, operation, copy, field, hazard)
         elif value and copy.stage.name == name:
             yield from _iter_reordered_literals(chains, profile, copy)
-        for source in sources:
-            hazard = Hazard(name, "repeats_test", target, _describe_copy(copy, source))
-            if copy.stage.is_deferred:  # No fact orders the rows of a poller.
-                yield hazard
-            for subscriber, key in ((operation, copy.cell.key), *source.relays):
-                yield check_delivery_order(chains.relations, subscriber, key, hazard)
     yield from _iter_counted_deltas(chains, profile, name, operation.topic)
     yield from _iter_relay_versions(chains, chains.get_first_stage(name), operation.topic)
 
@@ -128,11 +138,12 @@ def _iter_relay_versions(chains: Chains, relay: Stage, topic: str) -> Iterator[H
                 and counter.cell in analysis.collect_cells([sent])
                 and _orders_copy(chains, forward, field, version)
             ):
-                for source in _iter_sources(chains, topic, key, value.name, set()):
+                field_of_topic = _TopicField(topic, key, value.name)
+                if origin := _find_origin(chains.relations, field_of_topic)[None]:
                     reason = (
-                        f"It numbers the messages of {source.stage.name} in the order of arrival, "
+                        f"It numbers the messages of {origin.operation} in the order of arrival, "
                         f"so an older {field} can get a greater {version}. Forward a version of "
-                        f"the row of {source.cell.table}."
+                        f"the row of {origin.table}."
                     )
                     hazard = Hazard(relay.name, "repeats_test", publish.topic, reason)
                     yield check_delivery_order(chains.relations, analysis.operation, key, hazard)
@@ -142,10 +153,10 @@ def _has_column_guard(stage: Stage, step: Step) -> bool:
     return any(cell.column for cell in stage.analysis.collect_guards(step)[0])
 
 
-def _describe_copy(copy: StageWrite, source: _Source) -> str:
+def _describe_copy(copy: StageWrite, origin: _Origin) -> str:
     return (
         f"It overwrites {copy.cell.table}.{copy.cell.column} with what "
-        f"{source.stage.name} has stored in {source.cell.table}, so an older value "
+        f"{origin.operation} has stored in {origin.table}, so an older value "
         "stays if its message arrives last. Send a version of that row, and let the "
         "write ignore an older one."
     )
@@ -217,32 +228,68 @@ def _list_publishes(chains: Chains, topic: str, key: Key) -> list[tuple[Stage, P
     ]
 
 
-def _iter_sources(
-    chains: Chains, topic: str, key: Key, field: str, visited_topics: set[str]
-) -> Iterator[_Source]:
-    """Yield the cells that `field` of `topic` holds, also through subscribers that forward it."""
-    visited_topics = visited_topics | {topic}
-    publishes = _list_publishes(chains, topic, key)
-    for stage, publish, source_key in publishes:
-        sources = list(_iter_stored_cells(chains, stage, publish, field))
-        for source in sources:
-            if {*source.cell.key} == {*source_key} and (
-                len(publishes) > 1 or _can_repeat(chains, source)
-            ):
-                yield source
-        upstream = stage.analysis.operation.topic
-        value = stage.analysis.flow.resolve_value(publish.values[field])
-        if (
-            upstream
-            and upstream not in visited_topics
-            and not sources
-            and isinstance(value, InputField)
-            and None not in source_key
-        ):
-            relay = (stage.analysis.operation, source_key)
-            relays = () if _has_column_guard(stage, publish) else (relay,)
-            for source in _iter_sources(chains, upstream, source_key, value.name, visited_topics):
-                yield source._replace(relays=(*source.relays, *relays))
+@derive_relation()
+def _summarize_publishes(relations: Relations, field: _TopicField) -> Mapping[str, Any]:
+    """Return the first `origin` among the publishers, and the fields that the others forward.
+
+    `relays` maps each such field to its subscribers that test no column.
+    """
+    chains = Chains(relations, OperationAnalyses(relations).get_preconditions)
+    publishes = _list_publishes(chains, field.topic, field.key)
+    origins, relays = list[_Origin](), dict[_TopicField, list[str]]()
+    for stage, publish, key in publishes:
+        sources = list(_iter_stored_cells(chains, stage, publish, field.name))
+        origins += (
+            _Origin(stage.name, source.cell.table)
+            for source in sources
+            if {*source.cell.key} == {*key} and (len(publishes) > 1 or _can_repeat(chains, source))
+        )
+        topic = stage.analysis.operation.topic
+        value = stage.analysis.flow.resolve_value(publish.values[field.name])
+        if topic and not sources and isinstance(value, InputField) and None not in key:
+            names = relays.setdefault(_TopicField(topic, key, value.name), [])
+            names += [] if _has_column_guard(stage, publish) else [stage.name]
+    return {"origin": origins[:1], "upstream": list(relays), "relays": list(relays.items())}
+
+
+def _iter_upstream_fields(relations: Relations, first: _TopicField) -> Iterator[_TopicField]:
+    """Yield `first`, and once each field from which subscribers forward its value."""
+    fields, visited = [first], {first}
+    for field in fields:
+        yield field
+        upstream = _summarize_publishes(relations, field)["upstream"]
+        fields += [each for each in upstream if each not in visited]
+        visited.update(upstream)
+
+
+@derive_relation(level=1)
+def _find_origin(relations: Relations, first: _TopicField) -> Mapping[None, _Origin | tuple[()]]:
+    """Return the nearest operation whose stored cell `first` holds, or an empty tuple."""
+    fields = _iter_upstream_fields(relations, first)
+    origins = (
+        each for field in fields for each in _summarize_publishes(relations, field)["origin"]
+    )
+    return {None: next(origins, ())}
+
+
+def _check_copy_order(
+    relations: Relations, operation: Operation, copy: StageWrite, first: _TopicField, hazard: Hazard
+) -> Iterator[Hazard]:
+    """Yield `hazard` for `operation` and each relay from an origin, up to one without an order."""
+    if copy.stage.is_deferred:  # No fact orders the rows of a poller.
+        yield hazard
+        return
+    relays = (
+        (relations.profiles[get_service_name(name)].service.operations[name], upstream.key)
+        for field in _iter_upstream_fields(relations, first)
+        for upstream, names in _summarize_publishes(relations, field)["relays"]
+        if _find_origin(relations, upstream)[None]
+        for name in names
+    )
+    for subscriber, key in chain([(operation, first.key)], relays):
+        yield (checked := check_delivery_order(relations, subscriber, key, hazard))
+        if checked.reason:
+            return
 
 
 def _iter_reordered_literals(
@@ -265,7 +312,7 @@ def _iter_reordered_literals(
                     source.stage.get_condition(source.write).admits_value(source.cell, value)
                     for (source, _), (_, value) in ((first, second), (second, first))
                 ]
-                reason = _describe_copy(copy, first[0])
+                reason = _describe_copy(copy, _Origin(first[0].stage.name, first[0].cell.table))
                 hazard = Hazard(name, "repeats_test", copy.step.table, reason)
                 if all(orders):
                     yield hazard
@@ -297,7 +344,7 @@ def _iter_literal_sources(chains: Chains, copy: StageWrite) -> Iterator[tuple[_S
 
 def _can_repeat(chains: Chains, source: _Source) -> bool:
     """Tell whether a second input of the operation can write the cell of `source` again."""
-    stage, publish, _, cell, _ = source
+    stage, publish, _, cell = source
     writes = (each for each in chains.list_writes(stage.name) if each.cell == cell)
     operation = stage.analysis.operation
     return bool(operation.poll) or (
@@ -357,7 +404,7 @@ def _orders_copy(chains: Chains, source: _Source, field: str, version: str) -> b
 def _create_version_hazard(
     chains: Chains, source: _Source, counter: Cell, raises: list[StageWrite]
 ) -> Hazard:
-    stage, publish, write, cell, _ = source
+    stage, publish, write, cell = source
     reason = (
         f"It changes {cell.table}.{cell.column} without raising {counter.table}.{counter.column} "
         "in that transaction, so a subscriber that compares that version can keep another value. "

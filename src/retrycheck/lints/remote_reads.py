@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.cell_accesses import (
     AccessAnalysis,
-    Accesses,
     Cell,
     CellWrite,
     can_share_row,
@@ -24,9 +23,8 @@ from retrycheck.analysis.cell_accesses import (
 from retrycheck.analysis.data_flows import EXISTENCE, DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import Channel, Footprint
 from retrycheck.analysis.locks import describe_lock
-from retrycheck.analysis.preconditions import Preconditions
 from retrycheck.lints.aliased_rows import iter_aliased_rows
-from retrycheck.lints.analyses import get_preconditions
+from retrycheck.lints.analyses import OperationAnalyses
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.chains import Chains
 from retrycheck.lints.consumed_values import iter_drawn_numbers, iter_late_resets
@@ -148,7 +146,11 @@ class _DependentWrite(NamedTuple):
 class RemoteReads:
     def __init__(self, relations: Relations) -> None:
         self._relations = relations
-        self._accesses: dict[str, Accesses] = {}
+        analyses = OperationAnalyses(relations)
+        self._get_preconditions, self._get_accesses = (
+            analyses.get_preconditions,
+            analyses.get_accesses,
+        )
         self._chains = Chains(relations, self._get_preconditions)
         self._late_transitions = LateTransitions(self._chains)
 
@@ -217,21 +219,6 @@ class RemoteReads:
     def _can_fail(self, operation: str) -> bool:
         steps = self._relations.profiles[get_service_name(operation)].footprints[operation].steps
         return any(isinstance(step, Fail) for step in steps)
-
-    def _get_preconditions(self, operation: str) -> Preconditions:
-        for name in list_transitive_callees(self._relations, operation)[:-1]:
-            self._get_accesses(name)
-        profile = self._relations.profiles[get_service_name(operation)]
-        return get_preconditions(profile, operation, self._accesses)
-
-    def _get_accesses(self, operation: str) -> Accesses:
-        if operation not in self._accesses:
-            for name in list_transitive_callees(self._relations, operation):
-                if name not in self._accesses:
-                    profile = self._relations.profiles[get_service_name(name)]
-                    analysis = get_preconditions(profile, name, self._accesses).analysis
-                    self._accesses[name] = analysis.accesses
-        return self._accesses[operation]
 
     def _list_rivals(self, cell: Cell) -> list[str]:
         """Return the operations without callers that can lead to a write of the table of `cell`."""

@@ -1,6 +1,7 @@
 """The operations through which a key of one operation's input can reach a write of another.
 
-It reads only `Relations.feeders`, so that `chains.py` visits few operations of a large model.
+It follows the fields of channels, on summaries of their senders that all queries share. So
+`chains.py` visits few operations of a large model, and an edit seldom changes what it has read.
 """
 
 from collections import defaultdict
@@ -9,61 +10,144 @@ from collections.abc import Iterator, Mapping
 from retrycheck.analysis.footprints import Channel, Footprint
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Write
+from retrycheck.relations.feeders import Feeder, iter_feeders
 from retrycheck.relations.index import Relations
 from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
 
-# Stands for the operation at which the paths end.
-_WRITER = ""
-_Successors = Mapping[str, tuple[frozenset[str], ...]]
+# Among the operations of a path, it stands for more than `MAX_LISTED_COUNT` that are not listed.
+# They are taken to test nothing and to do any work, so a summary can only add hazards.
+SUMMARIZED = "(summarized)"
+MAX_LISTED_COUNT = 40
+# In place of a field, it follows every send, whatever its values.
+ANY_FIELD = ""
+
+_Fields = frozenset[str]
 
 
 class ReturnPaths:
     def __init__(self, relations: Relations) -> None:
         self._relations = relations
-        self._graphs: dict[str, list[_Successors]] = {}
+        self._ends: dict[str, tuple[Channel, _Fields]] = {}
+        self._outputs: dict[str, list[Channel]] = {}
 
     def collect_operations(self, source: str, writer: str) -> set[str]:
         """Return the operations after `source` on its paths to `writer`, which is among them."""
-        if writer not in self._graphs:
+        if writer not in self._ends:
             footprint = self._relations.profiles[get_service_name(writer)].footprints[writer]
-            self._graphs[writer] = [
-                _map_successors(self._relations, footprint.input_channel, field)
-                for field in set(_iter_write_key_fields(footprint))
-            ]
-        found, level = set[str](), {source}
-        while level:
-            graphs = self._graphs[writer]
-            groups = {group for each in graphs for name in level for group in each.get(name, ())}
-            level = {name or writer for name in set[str]().union(*groups)} - found
-            found |= level
+            self._ends[writer] = footprint.input_channel, _collect_write_key_fields(footprint)
+        found = self._collect_members(source, writer)
+        return found and found | self._collect_members(writer, writer)
+
+    def _collect_members(self, source: str, writer: str) -> set[str]:
+        if source not in self._outputs:
+            self._outputs[source] = _list_outputs(self._relations, source)[None]
+        end, fields = self._ends[writer]
+        found = set[str]()
+        for channel in self._outputs[source]:
+            if _collect_key_sources(self._relations, channel, end, fields):
+                found |= _collect_path(self._relations, channel, end, fields)[None] | {writer}
         return found
 
 
-@derive_relation()
-def _map_successors(relations: Relations, channel: Channel, field: str | None) -> _Successors:
-    """Map each operation that can lead to `field` of an input on `channel` to the next ones."""
-    queue = [(channel, field)]
-    queued, receivers = set(queue), defaultdict[Channel, set[str]](set, {channel: {_WRITER}})
-    for current, name in queue:
-        for feeder in relations.feeders.get(current, ()):
-            for origin in feeder.origins.get(name, ()) if name else [None]:
-                receivers[feeder.input_channel].add(feeder.operation)
-                if (feeder.input_channel, origin) not in queued:
-                    queued.add((feeder.input_channel, origin))
-                    queue.append((feeder.input_channel, origin))
-    successors: dict[str, tuple[frozenset[str], ...]] = {}
-    for current in sorted(receivers):
-        group = (frozenset(receivers[current]),)
-        for feeder in relations.feeders.get(current, ()):
-            successors[feeder.operation] = successors.get(feeder.operation, ()) + group
-    return successors
-
-
-def _iter_write_key_fields(footprint: Footprint) -> Iterator[str | None]:
-    """Yield the fields that can decide the key of a write, and `None` for a key of literals."""
+def _collect_write_key_fields(footprint: Footprint) -> _Fields:
+    """Return the fields that can decide the key of a write, and `ANY_FIELD` for one of literals."""
+    found = set[str]()
     for step in footprint.steps:
         if isinstance(step, Write) and not step.bookkeeping:
             fields = [part.name for part in step.key if isinstance(part, InputField)]
             is_literal = all(isinstance(part, Constant) for part in step.key)
-            yield from [None] if is_literal else fields or footprint.read_fields
+            found.update([ANY_FIELD] if is_literal else fields or footprint.read_fields)
+    return frozenset(found)
+
+
+def _get_origins(feeder: Feeder, field: str) -> tuple[str, ...]:
+    return feeder.origins.get(field, ()) if field else (ANY_FIELD,)
+
+
+@derive_relation()
+def _map_feeders(relations: Relations, name: str) -> Mapping[None, list[tuple[Channel, Feeder]]]:
+    return {None: list(iter_feeders(relations.profiles[get_service_name(name)], name))}
+
+
+@derive_relation(level=1)
+def _list_outputs(relations: Relations, name: str) -> Mapping[None, list[Channel]]:
+    return {None: sorted({channel for channel, _ in _map_feeders(relations, name)[None]})}
+
+
+@derive_relation(level=1)
+def _group_receivers(
+    relations: Relations, channel: Channel
+) -> Mapping[None, dict[Channel, list[Feeder]]]:
+    """Return the receivers on `channel` that feed another, by that other channel."""
+    groups = defaultdict[Channel, list[Feeder]](list)
+    for name in _iter_receivers(relations, channel):
+        for output, feeder in _map_feeders(relations, name)[None]:
+            groups[output].append(feeder)
+    return {None: dict(groups)}
+
+
+def _iter_receivers(relations: Relations, channel: Channel) -> Iterator[str]:
+    if not channel.is_topic:
+        yield channel.name
+        return
+    for service in sorted(relations.subscribing_services.get(channel.name, ())):
+        yield from relations.profiles[service].subscribers[channel.name]
+
+
+@derive_relation()
+def _summarize_senders(
+    relations: Relations, channel: Channel
+) -> Mapping[str, frozenset[tuple[Channel, str]]]:
+    """Map each field of `channel` to those that can decide it, of channels that have a sender."""
+    sources = defaultdict[str, set[tuple[Channel, str]]](set)
+    for feeder in relations.feeders.get(channel, ()):
+        if feeder.input_channel in relations.feeders:
+            for field in (ANY_FIELD, *feeder.origins):
+                sources[field].update(
+                    (feeder.input_channel, f) for f in _get_origins(feeder, field)
+                )
+    return {field: frozenset(members) for field, members in sources.items()}
+
+
+@derive_relation(level=1)
+def map_field_sources(
+    relations: Relations, channel: Channel, field: str
+) -> Mapping[Channel, _Fields]:
+    """Map each channel to its fields that can decide `field` of `channel`, by one send or more."""
+    pending, visited = [(channel, field)], set[tuple[Channel, str]]()
+    for current, name in pending:
+        pending += (
+            added := _summarize_senders(relations, current).get(name, frozenset()) - visited
+        )
+        visited |= added
+    sources = defaultdict[Channel, set[str]](set)
+    for current, name in visited:
+        sources[current].add(name)
+    return {current: frozenset(names) for current, names in sources.items()}
+
+
+def _collect_key_sources(
+    relations: Relations, channel: Channel, end: Channel, fields: _Fields
+) -> set[str]:
+    """Return the fields of `channel` that are, or can decide, `fields` of `end`."""
+    sources = (map_field_sources(relations, end, field).get(channel, ()) for field in fields)
+    return set(fields if channel == end else ()).union(*sources)
+
+
+@derive_relation(level=2)
+def _collect_path(
+    relations: Relations, start: Channel, end: Channel, fields: _Fields
+) -> Mapping[None, frozenset[str]]:
+    """Return the operations between `start` and `end` that can decide `fields` of the latter."""
+    channels, members = [start], set[str]()
+    for channel in channels:
+        for output, feeders in _group_receivers(relations, channel)[None].items():
+            names = _collect_key_sources(relations, output, end, fields)
+            senders = [f.operation for f in feeders if any(_get_origins(f, n) for n in names)]
+            members.update(senders)
+            if len(members) > MAX_LISTED_COUNT:
+                return {None: frozenset([SUMMARIZED])}
+            if senders and output not in channels:
+                channels.append(output)
+    return {None: frozenset(members)}

@@ -32,7 +32,7 @@ def _check_reply(chains: Chains, name: str, rival: str, reply: str, table: str) 
     for send in filter(is_send, first.analysis.flow.steps if path else ()):
         stages = chains.list_stages(first, [send], path, False)
         has_work = any(
-            is_irreversible(chains.relations, stage, step)
+            stage.is_summarized or is_irreversible(chains.relations, stage, step)
             for stage in stages
             for step in stage.analysis.flow.steps
         )
