@@ -1,6 +1,7 @@
 """Each directory of gate_cases has a base, and an edit of it that states its exit code.
 
-So have the reported bugs of the gate, in tests/bugs.
+So have the reported bugs of the gate, in tests/bugs. An edit that is also unsafe to deploy states
+the exit code of its other changes, as `# without rollout`.
 """
 
 import json
@@ -20,6 +21,15 @@ def read_exit_code(path):
     return int(re.search(EXPECTED_EXIT, path.read_text(), re.MULTILINE)[1])
 
 
+def compute_exit_code_without_rollout(report):
+    changes = [c for c in report["comparison"]["changes"] if not c["id"].endswith("/rollout")]
+    return (
+        1
+        if any(c["is_disproof"] for c in changes)
+        else 3 * any(c["is_regression"] for c in changes)
+    )
+
+
 @pytest.mark.parametrize(
     "path",
     [
@@ -35,6 +45,11 @@ def test_check_and_submit_agree_on_the_exit_code_and_the_text(cluster, path):
     environment = cluster.get_environment()
     submitted = run_command("submit", *arguments, cwd=directory, environment=environment)
     assert (submitted.returncode, submitted.stdout) == (checked.returncode, checked.stdout)
+    if match := re.search(r"^# without rollout: (\d)", path.read_text(), re.MULTILINE):
+        result = run_command(
+            "submit", *arguments, "--format=json", cwd=directory, environment=environment
+        )
+        assert compute_exit_code_without_rollout(json.loads(result.stdout)) == int(match[1])
 
 
 @pytest.mark.parametrize(

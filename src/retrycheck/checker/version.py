@@ -22,6 +22,7 @@ _DECIDING_PACKAGES = (
     "solver",
     "checker",
     "report",
+    "rollout",
     "cluster",
     "pipeline",
 )

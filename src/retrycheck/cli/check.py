@@ -46,6 +46,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         raise CommandError(str(error), ExitCode.INVALID) from error
     if base_error is not None:
         writer.note_invalid_base(" ".join(arguments.base), base_error)
+    writer.note_missing_base_model()
     return writer.write_report(report_json, base.report_json)
 
 

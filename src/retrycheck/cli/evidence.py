@@ -30,10 +30,7 @@ def load_evidence(arguments: argparse.Namespace) -> tuple[Report, LoadedModel]:
         hint = "the first argument is a file from `--format json`, and the second is the model"
         message = f"{arguments.report}: {cause}\n  hint: {hint}"
         raise CommandError(message, ExitCode.INVALID) from error
-    try:
-        loaded = _load_model(read_source(arguments.models))
-    except InvalidModelError as error:
-        raise CommandError(str(error), ExitCode.INVALID) from error
+    loaded = load_model(arguments.models)
     model = loaded.model
     is_other_release = report.checker_version != get_checker_version()
     if report.model_hash not in (model.content_hash, is_other_release and model.earlier_hash):
@@ -45,7 +42,14 @@ def load_evidence(arguments: argparse.Namespace) -> tuple[Report, LoadedModel]:
     return report, loaded
 
 
-def _load_model(source: ModelSource) -> LoadedModel:
+def load_model(paths: list[Path]) -> LoadedModel:
+    try:
+        return _load_source(read_source(paths))
+    except InvalidModelError as error:
+        raise CommandError(str(error), ExitCode.INVALID) from error
+
+
+def _load_source(source: ModelSource) -> LoadedModel:
     # These commands have no `--no-cache`, so they work without a usable cache directory.
     with contextlib.suppress(OSError):
         if is_worth_caching(source.files):

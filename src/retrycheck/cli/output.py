@@ -63,6 +63,10 @@ class ReportWriter:
             )
             self.add_notice(describe_pending_components(run.project, names))
 
+    def note_missing_base_model(self) -> None:
+        """The edit was checked without the files of the base that it is compared with."""
+        self._settings = self._settings._replace(lacks_base_model=True)
+
     def note_invalid_base(self, base: str, errors: object) -> None:
         """An edit that repairs the base must be able to pass, so that is no error of this run."""
         self._settings = self._settings._replace(has_invalid_base=True)

@@ -30,4 +30,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         # Without the directory of the component, its name tells its files from the others.
         writer = ReportWriter(arguments, None if arguments.model_root is None else run.component)
         writer.note_pending_components(client, run)
+        if base_id != run.base:
+            writer.note_missing_base_model()
         return writer.write_run_report(client, run.id, base_id)

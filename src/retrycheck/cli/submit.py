@@ -71,6 +71,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         base_id = base_id if arguments.base else run.base
         if base.error is not None:
             writer.note_invalid_base(" ".join(arguments.base), base.error)
+        if base_id is None or base_id != run.base:
+            writer.note_missing_base_model()
         with announce_run(client, "submitted", run.id, base_id):
             writer.note_pending_components(client, run)
             return writer.write_run_report(client, run.id, base_id, base.report_json)

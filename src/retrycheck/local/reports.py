@@ -1,6 +1,6 @@
 """Keeps the reports of `check`, so that unchanged files are neither loaded nor planned."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 import zstandard
@@ -11,7 +11,9 @@ from retrycheck.schema.options import RunOptions
 from retrycheck.schema.values import compute_digest
 
 
-def get_report_path(cache_directory: Path, files: Mapping[str, bytes], options: RunOptions) -> Path:
+def get_report_path(
+    cache_directory: Path, files: Sequence[Mapping[str, bytes]], options: RunOptions
+) -> Path:
     """The name is the digest of every input of a run, so no edit can lead to an old report."""
     digest = compute_digest((get_checker_version(), options, files))
     return cache_directory / "reports" / digest.hex()

@@ -6,7 +6,7 @@ import gc
 import os
 import time
 from collections.abc import Callable, Coroutine, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
@@ -24,6 +24,7 @@ from retrycheck.paths import ModelSource
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.interfaces import ResultCache
 from retrycheck.pipeline.memory_cache import MemoryCache
+from retrycheck.pipeline.rollouts import add_rollout, check_rollout
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.reading import LazyReport
@@ -71,7 +72,11 @@ def _check_with_cache(
     cache_directory = create_cache_directory() if options.use_cache else None
     report_paths, snapshot_path = [], None
     if cache_directory is not None and is_worth_caching(sources[0].files):
-        report_paths = [get_report_path(cache_directory, s.files, options) for s in sources]
+        # The report of an edit has its `rollout`, and so depends on the files of its base too.
+        report_paths = [
+            get_report_path(cache_directory, [source.files for source in sources[index:]], options)
+            for index in range(len(sources))
+        ]
         cached_reports = list(filter(None, map(read_report, report_paths)))
         if len(cached_reports) == len(sources):
             return cached_reports
@@ -119,7 +124,9 @@ async def _run_models(
         runner = _Runner(pipeline, options, cache, executor, settings, start_time)
         if len(models) == 1:
             return await runner.run_models(models, runner.create_controls(1))
-        reports = await runner.run_with_base(*models)
+        report, base_report = await runner.run_with_base(*models)
+        rollout = await check_rollout(runner.run_further_model, *models[::-1], options, report, base_report)
+        reports = [add_rollout(report, rollout), base_report]
         if cache_directory is not None and reports[0].is_complete and is_worth_encoding(pipeline):
             # The snapshot must be of the model that the next edit starts from.
             await runner.run_models(models[:1], [RunControl()])
@@ -134,6 +141,7 @@ class _Runner:
     executor: LocalExecutor
     settings: ExecutionSettings
     start_time: float
+    skipped_task_keys: set[bytes] = field(default_factory=set)
 
     def create_controls(self, count: int) -> list[RunControl]:
         return [RunControl(self.settings.deadline_seconds, self.start_time) for _ in range(count)]
@@ -145,8 +153,15 @@ class _Runner:
             skipping = skip_slow_checks(control, base_control, self.executor, self.cache)
             reports = await self.run_models([model, base], controls, skipping)
             if not base_control.skipped_task_keys or _is_comparison_decided(*reports):
+                self.skipped_task_keys.update(control.skipped_task_keys)
                 return reports
         return await self.run_models([model, base], self.create_controls(2))
+
+    async def run_further_model(self, model: LoadedModel) -> RenderedReport:
+        """Skip the slow checks that the run of the edit has skipped."""
+        (control,) = self.create_controls(1)
+        control.skip_checks(self.skipped_task_keys)
+        return (await self.run_models([model], [control]))[0]
 
     async def run_models(
         self,

@@ -8,7 +8,7 @@ from retrycheck.schema.report import ReportedOptions
 END_OF_REPORT = b"\n}}\n"
 VERDICTS_BY_SEVERITY = ("disproven", "unknown", "proven")
 
-_END_OF_HEADER = b',\n"obligations":'
+END_OF_HEADER = b',\n"obligations":'
 
 
 class InvalidReportError(Exception):
@@ -50,7 +50,7 @@ class ReportHeader(msgspec.Struct, frozen=True):
 
 def decode_header(content: bytes) -> ReportHeader:
     """Decode the first line of a report as `report.build` writes it, or all of any other layout."""
-    end = content.find(_END_OF_HEADER)
+    end = content.find(END_OF_HEADER)
     try:
         return msgspec.json.decode(content if end < 0 else content[:end] + b"}", type=ReportHeader)
     except (ValueError, RecursionError) as error:

@@ -12,7 +12,13 @@ import msgspec
 from retrycheck.report.header import InvalidReportError as InvalidReportError
 from retrycheck.report.header import ReportHeader
 from retrycheck.schema.findings import AcceptEntry, ExposedSteps, FindingReport
-from retrycheck.schema.report import REPORT_FORMAT, AssumptionSummary, ObligationReport, Report
+from retrycheck.schema.report import (
+    REPORT_FORMAT,
+    AssumptionSummary,
+    ObligationReport,
+    Report,
+    Rollout,
+)
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import (
     Declaration,
@@ -41,6 +47,7 @@ class _Outline(ReportHeader, frozen=True, kw_only=True):
     exposed_steps: ExposedSteps = {}
     exempt_steps: ExposedSteps = {}
     unchecked_steps: ExposedSteps = {}
+    rollout: Rollout | None = None
 
 
 class ObligationVerdict(msgspec.Struct):
@@ -69,7 +76,10 @@ class LazyReport:
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
         self._services: dict[str, ServiceSummary] = {}
-        self._decoded_obligations: dict[str, ObligationReport] = {}
+        self.rollout = outline.rollout
+        self._decoded_obligations = (
+            {o.id: o for o in self.rollout.obligations} if self.rollout else {}
+        )
 
     @property
     def is_fault_report(self) -> bool:

@@ -33,6 +33,8 @@ class ViewSettings(NamedTuple):
     page_url: str | None = None
     notices: tuple[str, ...] = ()
     allow_weakened: bool = False
+    # The edit was checked without the files of this base, so its deployment was not.
+    lacks_base_model: bool = False
     pending_components: Mapping[str, PendingNames | None] = {}
     has_invalid_base: bool = False
 

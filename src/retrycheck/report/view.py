@@ -7,6 +7,7 @@ from functools import cached_property
 import msgspec
 
 from retrycheck.report.comparison.compare import compare_reports
+from retrycheck.report.comparison.rollouts import get_rollout
 from retrycheck.report.comparison.weakening import is_mark_applicable
 from retrycheck.report.header import format_count, format_summary
 from retrycheck.report.items import (
@@ -26,7 +27,7 @@ from retrycheck.report.reading import (
 )
 from retrycheck.report.settings import ViewSettings
 from retrycheck.schema.changes import CHANGE_KINDS, Change, Comparison
-from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.report import ObligationReport, Rollout
 from retrycheck.schema.summaries import Mark, OperationSummary
 
 _VERDICT_CHANGE_KINDS = ("worse", "new", "better", "incomplete")
@@ -69,6 +70,12 @@ class ReportView(msgspec.Struct, dict=True):
         names = {get_operation_name(item.id) or item.id for item in items}
         entries = (e for e in self.report.unmatched_acceptances if e.operation in names)
         return [*items, *map(create_unmatched_item, entries)]
+
+    @property
+    def rollout(self) -> Rollout | None:
+        """The checks of the deployment, if they are against the base of `comparison`."""
+        comparison = self.comparison
+        return get_rollout(self.report, comparison.base_model_hash) if comparison else None
 
     def is_failure(self, item: Item) -> bool:
         """Return whether `item` makes the exit code differ from 0."""
@@ -157,6 +164,7 @@ def create_lazy_view(
                 report,
                 allow_weakened=settings.allow_weakened,
                 pending_components=settings.pending_components,
+                lacks_base_model=settings.lacks_base_model,
             )
     changed_ids = [change.id for change in comparison.changes] if comparison else []
     check_selection(report.header.options.select, lambda: (*report.obligation_ids, *changed_ids))

@@ -23,6 +23,7 @@ from retrycheck.schema.values import Record
 from retrycheck.schema.verdicts import Assumption, Coverage, Verdict
 
 REPORT_FORMAT = 1
+ROLLOUT_SUFFIX = "/rollout"
 
 
 class ReportedOptions(RunOptions, frozen=True, forbid_unknown_fields=False):
@@ -103,6 +104,21 @@ class AssumptionSummary(Record, frozen=True):
     proof_count: int
 
 
+class Rollout(Record, frozen=True):
+    """The checks of an edit while its base still runs.
+
+    `obligations` has each operation that needed more than a comparison of its steps.
+    `advice` has, by identifier, the safe orders of deployments for one that is not proven. `notes`
+    describes the findings that the base has in another form. `base_model_hash` is empty if the
+    files of the base were damaged.
+    """
+
+    base_model_hash: str
+    obligations: tuple[ObligationReport, ...]
+    advice: dict[str, tuple[str, ...]] = {}
+    notes: tuple[str, ...] = ()
+
+
 class Report(Record, frozen=True):
     """`digests` has the keys `topic <name>`, `publishers of <name>` and `external <name>`.
 
@@ -128,3 +144,4 @@ class Report(Record, frozen=True):
     exposed_steps: ExposedSteps = {}
     exempt_steps: ExposedSteps = {}
     unchecked_steps: ExposedSteps = {}
+    rollout: Rollout | None = None

@@ -137,7 +137,7 @@ class RunExecution:
 
     async def _read_head_manifest(self, database: Database) -> None:
         details = self.lease.details
-        if details.ownership is not None and details.base is not None:
+        if details.base is not None:
             manifests = await database.run_until_available(Mode.READ, get_manifests, [details.base])
             self._head_manifest = manifests.get(details.base, b"")
 

@@ -10,6 +10,7 @@ from retrycheck.report.formats.wording import (
     iter_assumption_notes,
     list_acceptance_lines,
     list_fact_notes,
+    list_rollout_notes,
 )
 from retrycheck.report.items import Item
 from retrycheck.report.settings import ViewSettings
@@ -29,7 +30,9 @@ def render_report(view: ReportView) -> bytes:
     for name, items in sorted(groups.items()):
         suite_name = _get_suite_name(items[0])
         suites[suite_name].append(_create_case(view, name, suite_name, items))
-    notes = [f"{note.label}: {note.text}" for note in list_fact_notes(view)]
+    notes = [
+        f"{note.label}: {note.text}" for note in (*list_fact_notes(view), *list_rollout_notes(view))
+    ]
     lines = [*view.settings.notices, *filter(None, [view.settings.page_url]), *notes]
     return _encode_suites(suites, lines)
 

@@ -15,6 +15,7 @@ from retrycheck.report.formats.wording import (
     iter_scenario_notes,
     list_executions,
     list_fact_notes,
+    list_rollout_notes,
 )
 from retrycheck.report.header import format_count
 from retrycheck.report.items import Item
@@ -50,7 +51,9 @@ def render_report(view: ReportView) -> bytes:
     if settings.page_url is not None:
         blocks.append(f"[Open the web report](<{quote(settings.page_url, safe=_URL_PUNCTUATION)}>)")
     blocks += _iter_table_blocks(_TABLE_HEADING, map(_format_row, items), len(items), "finding")
-    blocks += _limit_blocks(_iter_note_blocks(list_fact_notes(view)), _NOTES_BYTES)
+    blocks += _limit_blocks(
+        _iter_note_blocks([*list_fact_notes(view), *list_rollout_notes(view)]), _NOTES_BYTES
+    )
     explained = [item for item in failures if item.obligation][:_MAX_DETAILS_COUNT]
     details = (_format_details(view, item, is_open=item is explained[0]) for item in explained)
     blocks += _limit_blocks(details, _DETAILS_BYTES)

@@ -14,6 +14,7 @@ from retrycheck.report.formats.wording import (
     iter_report_notes,
     list_executions,
     list_fact_notes,
+    list_rollout_notes,
 )
 from retrycheck.report.header import format_count
 from retrycheck.report.items import Item
@@ -85,6 +86,7 @@ def _iter_full_blocks(view: ReportView, terminal: Terminal) -> Iterator[list[str
         yield list(_iter_item_lines(view, item, own_notes, terminal))
     yield _format_note_block("Every proof above", shared, terminal)
     yield _format_note_block("Runtime facts", list_fact_notes(view), terminal)
+    yield _format_note_block("While both releases run", list_rollout_notes(view), terminal)
 
 
 def _group_by_execution(items: list[Item]) -> list[list[Item]]:

@@ -43,6 +43,10 @@ _READ_ONLY_CALLEE_ADVICE = (
     "the call instead."
 )
 _ACCEPT_ADVICE = "If this finding is tolerable, add this to the operation, for a reviewer to see."
+_OPT_OUT_ADVICE = (
+    "If the two releases never handle the same inputs, add this to the operation, for a reviewer "
+    "to see."
+)
 _LABEL_ADVICE = {
     "incomplete": _RUN_AGAIN,
     "unmatched": "Remove the entry, or correct its requirement, target or kind.",
@@ -69,7 +73,9 @@ def iter_notes(view: ReportView, item: Item) -> Iterator[Note]:
         return
     if item.change is not None:
         yield from (Note("cause", cause) for cause in item.change.causes)
-    if item.finding is not None:
+    if view.rollout is not None and item.id in view.rollout.advice:
+        yield from _iter_rollout_notes(item, view.rollout.advice[item.id])
+    elif item.finding is not None:
         yield from _iter_finding_notes(view, item, item.finding)
     elif obligation.verdict == "proven":
         yield from iter_proof_notes(view, obligation)
@@ -100,7 +106,7 @@ def iter_assumption_notes(obligation: ObligationReport) -> Iterator[Note]:
 
 def iter_report_notes(view: ReportView) -> Iterator[Note]:
     """Yield what a format says of all proofs if it does not show each."""
-    yield from list_fact_notes(view)
+    yield from (*list_fact_notes(view), *list_rollout_notes(view))
     for summary in view.report.assumptions:
         yield Note("assumed", f"{summary.text} ({format_count(summary.proof_count, 'proof')})")
 
@@ -108,6 +114,10 @@ def iter_report_notes(view: ReportView) -> Iterator[Note]:
 def list_fact_notes(view: ReportView) -> list[Note]:
     changes = view.comparison.facts if view.comparison else ()
     return [Note("fact", _describe_fact_change(change)) for change in changes]
+
+
+def list_rollout_notes(view: ReportView) -> list[Note]:
+    return [Note("note", text) for text in view.rollout.notes] if view.rollout else []
 
 
 def list_acceptance_lines(items: Iterable[Item]) -> list[str]:
@@ -213,6 +223,13 @@ def _iter_finding_notes(view: ReportView, item: Item, finding: FindingReport) ->
     if view.is_failure(item) and item.change is not None and finding.target:
         lines = list_accept_lines(item.id.rpartition("/")[2], finding.key)
         yield Note("accept", _ACCEPT_ADVICE, tuple(lines))
+
+
+def _iter_rollout_notes(item: Item, advice: tuple[str, ...]) -> Iterator[Note]:
+    yield from (Note("fix", text) for text in advice)
+    if item.finding is not None and item.finding.missing_facts:
+        yield Note("hint", "A fact counts only if the base declares it too, with the same value.")
+    yield Note("help", _OPT_OUT_ADVICE, ("requires: {rollout: false}",))
 
 
 def _iter_unknown_notes(item: Item, obligation: ObligationReport) -> Iterator[Note]:

@@ -19,7 +19,7 @@ class ExecuteRun(Request, frozen=True):
     `frames` holds the blobs that came with the submission, which saves asking for them. The outcome
     carries those chunks of `damaged_digests` that the report has, which repairs them.
     With `ownership`, a component that declares something for another makes the run invalid.
-    `head_manifest` is then the model that the run's would replace.
+    `head_manifest` is that of the run's base, which it would replace.
     """
 
     run_key: str

@@ -1,4 +1,5 @@
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders: {fields: {order_id: string, account_id: string, amount: int, kind: [normal, sample]}, identity: order_id}
   shipments: {fields: {order_id: string, kind: string}, identity: [order_id, kind]}

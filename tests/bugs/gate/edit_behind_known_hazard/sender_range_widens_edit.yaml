@@ -1,4 +1,5 @@
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders: {fields: {id: string, n: {int: {min: 1, max: 9}}}, identity: id}
   pay: {fields: {id: string, n: {int: {min: 1, max: 5}}}, identity: id}

@@ -1,4 +1,5 @@
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders: {fields: {id: string, express: bool}, identity: id}
   pay: {fields: {event_id: string, payment_id: string, id: string}, identity: event_id}

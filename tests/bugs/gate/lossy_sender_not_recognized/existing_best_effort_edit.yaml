@@ -1,4 +1,5 @@
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders: {fields: {id: string}, identity: id}
   accepted: {fields: {id: string}, identity: id}

@@ -1,4 +1,5 @@
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders: {fields: {order_id: string, customer_id: string, amount: int}, identity: order_id}
 externals:

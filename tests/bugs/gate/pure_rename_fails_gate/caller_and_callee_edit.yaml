@@ -2,7 +2,7 @@
 topics:
   orders: {fields: {order_id: string, price: int, fee: int}, identity: order_id}
 externals:
-  stripe: {idempotency: by_key, on_mismatch: replay}
+  stripe: {idempotency: by_key, on_mismatch: replay, renamed_from: psp}
 services:
   billing:
     operations:

@@ -1,4 +1,5 @@
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders_v2: {fields: {id: string}, identity: id}
   accepted_v2: {fields: {id: string}, identity: id}

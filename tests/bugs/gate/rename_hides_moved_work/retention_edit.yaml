@@ -1,4 +1,5 @@
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders: {fields: {event_id: string, order_id: string, amount: int, kind: [card, invoice, voucher]}, identity: event_id}
   shipments: {fields: {order_id: string}, identity: order_id}

@@ -1,4 +1,5 @@
-# expect exit: 0
+# expect exit: 3
+# without rollout: 0
 topics:
   orders: {fields: {id: string}, identity: id}
   accepted: {fields: {id: string}, identity: id}

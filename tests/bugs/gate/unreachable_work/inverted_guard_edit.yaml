@@ -1,5 +1,6 @@
 # The guard is inverted, so nothing inserts the row for which the charge waits.
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders: {fields: {order_id: string}, identity: order_id}
 externals: {psp: {idempotency: by_key}}

@@ -1,5 +1,5 @@
-# expect exit: 3
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 topics:
   orders: {fields: {event_id: string, order_id: string, amount: int, kind: [card, invoice]}, identity: event_id}
   shipments: {fields: {shipment_id: string}, identity: shipment_id}

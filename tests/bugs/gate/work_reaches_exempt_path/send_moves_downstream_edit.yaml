@@ -1,4 +1,5 @@
-# expect exit: 0
+# expect exit: 3
+# without rollout: 0
 topics:
   orders: {fields: {id: string, amount: int}, identity: id}
   payments: {fields: {id: string, amount: int}, identity: id}

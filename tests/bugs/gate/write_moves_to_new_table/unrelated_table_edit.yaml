@@ -1,4 +1,5 @@
-# expect exit: 0
+# expect exit: 1
+# without rollout: 0
 services:
   s:
     tables:

@@ -1,4 +1,5 @@
-# expect exit: 3
+# expect exit: 1
+# without rollout: 3
 # Without its test the token cannot be `null` in the model, although a null key deduplicates nothing.
 topics:
   orders: {fields: {order_id: string, token: string}, identity: order_id}

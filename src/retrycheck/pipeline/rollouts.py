@@ -1,0 +1,49 @@
+"""Checks an edit against its base, by further runs of the pipeline that checked the edit."""
+
+import hashlib
+from collections.abc import Awaitable, Callable
+
+from msgspec.structs import replace
+
+from retrycheck.model.loader import LoadedModel
+from retrycheck.report.build import RenderedReport, ReportChunk
+from retrycheck.report.comparison.rollouts import insert_rollout
+from retrycheck.report.header import END_OF_HEADER
+from retrycheck.report.reading import LazyReport
+from retrycheck.rollout.checks import RolloutCheck, is_final, is_proven
+from retrycheck.schema.options import RunOptions
+from retrycheck.schema.report import Rollout
+
+RunModel = Callable[[LoadedModel], Awaitable[RenderedReport]]
+
+
+async def check_rollout(
+    run_model: RunModel,
+    base: LoadedModel,
+    edit: LoadedModel,
+    options: RunOptions,
+    report: RenderedReport,
+    base_report: RenderedReport | None = None,
+) -> Rollout | None:
+    """`report` is that of `edit`. Without `base_report`, the base runs if an issue stays open."""
+    check = RolloutCheck(base, edit, options)
+    if check.mixed is None:
+        return check.build_rollout()
+    reports = open_reports(await run_model(check.mixed), report)
+    if is_proven(rollout := check.build_rollout(reports)):
+        return rollout
+    return check.build_rollout((*reports, *open_reports(base_report or await run_model(base))))
+
+
+def open_reports(*reports: RenderedReport) -> tuple[LazyReport, ...]:
+    return tuple(LazyReport(report.join_chunks()) for report in reports)
+
+
+def add_rollout(report: RenderedReport, rollout: Rollout | None) -> RenderedReport:
+    if rollout is None:
+        return report
+    chunks = list(report.chunks)
+    index = next(i for i, chunk in enumerate(chunks) if END_OF_HEADER in chunk.content)
+    content = insert_rollout(chunks[index].content, rollout)
+    chunks[index] = ReportChunk(hashlib.sha256(content).digest(), content)
+    return replace(report, chunks=tuple(chunks), is_complete=report.is_complete and is_final(rollout))

@@ -1,0 +1,68 @@
+"""Adds the `rollout` member to a report, and its obligations to a comparison."""
+
+from collections.abc import Callable, Iterator
+
+import msgspec
+
+from retrycheck.report.comparison.renames import Renames
+from retrycheck.report.header import END_OF_HEADER
+from retrycheck.report.reading import LazyReport
+from retrycheck.schema.changes import Change
+from retrycheck.schema.report import ROLLOUT_SUFFIX, Rollout
+from retrycheck.schema.summaries import OperationSummary
+from retrycheck.schema.verdicts import TRANSIENT_CAUSES
+
+_CAUSE = "the old release runs beside the edit until its deployment ends"
+_UNCHECKED_CAUSE = (
+    "it is not checked while both releases run, which needs the files of the base: give --base the "
+    "model, or the run that the edit was submitted with"
+)
+
+
+def insert_rollout(content: bytes, rollout: Rollout) -> bytes:
+    """`content` is a report, or one of its chunks. Only one of those has the end of the header."""
+    return content.replace(
+        END_OF_HEADER, b',"rollout":' + msgspec.json.encode(rollout) + END_OF_HEADER, 1
+    )
+
+
+def get_rollout(report: LazyReport, base_model_hash: str) -> Rollout | None:
+    """Return the `rollout` of `report`, unless that is against another base."""
+    rollout = report.rollout
+    return rollout if rollout and rollout.base_model_hash in (base_model_hash, "") else None
+
+
+def iter_rollout_changes(base: LazyReport, report: LazyReport) -> Iterator[Change]:
+    rollout = get_rollout(report, base.header.model_hash)
+    for item in rollout.obligations if rollout else ():
+        change = Change(item.id, "new", True, None, item.verdict, (_CAUSE,), item.location)
+        if item.cause in TRANSIENT_CAUSES:
+            causes = (f"the check ended early ({item.cause})",)
+            yield msgspec.structs.replace(
+                change, kind="incomplete", is_regression=False, causes=causes
+            )
+        elif item.verdict != "proven":
+            keys, is_disproof = tuple(f.key for f in item.findings), item.verdict == "disproven"
+            yield msgspec.structs.replace(change, findings=keys, is_disproof=is_disproof)
+
+
+def iter_unchecked_rollouts(
+    base: LazyReport, report: LazyReport, renames: Renames, is_selected: Callable[[str], bool]
+) -> Iterator[Change]:
+    """Yield a weakening for each edited operation. The reports do not tell if its edit is safe."""
+    for name, old_name in (
+        renames.operations.items() if not get_rollout(report, base.header.model_hash) else ()
+    ):
+        old, new = renames.old[old_name], renames.new[name]
+        if (
+            new.location is not None
+            and "rollout" not in new.opt_outs
+            and _describe_steps(old) != _describe_steps(new)
+            and is_selected(f"operation {name}")
+        ):
+            causes = (_UNCHECKED_CAUSE,)
+            yield Change(name + ROLLOUT_SUFFIX, "weakened", True, None, None, causes, new.location)
+
+
+def _describe_steps(operation: OperationSummary) -> object:
+    return operation.shape, operation.targets[1:], operation.field_uses

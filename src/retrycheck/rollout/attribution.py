@@ -1,0 +1,206 @@
+"""Tells the issues that only a deployment has from those that one release has alone."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+from retrycheck.analysis.footprints import Channel
+from retrycheck.model.properties import PROPERTIES
+from retrycheck.model.steps import iter_steps
+from retrycheck.rollout.issues import Issue, get_family
+from retrycheck.rollout.lowering import LoweredOperation
+from retrycheck.rollout.operations import BASE_SUFFIX, find_operation, map_work
+from retrycheck.rollout.releases import Releases
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.verdicts import TRANSIENT_CAUSES
+
+# A check that ended for one of these causes can hide a finding that only its own input has.
+_EARLY_END_CAUSES = frozenset(("limit", *TRANSIENT_CAUSES))
+# A repeat with other values, or another key, is also a duplicate.
+_IMPLIED_FAMILIES = {"duplicate": ("key-collision", "mixed-values")}
+_REQUIREMENT_SUFFIXES = tuple(f"/{name}" for name in (*PROPERTIES, "absorbs_duplicates"))
+
+
+class _Fault(NamedTuple):
+    """`scope` is the operation, or for a race its service, since it shows in either party."""
+
+    scope: str
+    family: str
+    target: str
+
+
+class KnownIssues:
+    """The issues of one release alone. It is the base if `is_old`."""
+
+    def __init__(
+        self,
+        issues: Iterable[Issue],
+        is_old: bool,
+        releases: Releases,
+        lowered: Mapping[str, LoweredOperation],
+    ) -> None:
+        self._is_old, self._lowered = is_old, lowered
+        self._operations = {old: new for new, old in releases.base_names.items()} if is_old else {}
+        self._targets = releases.target_names if is_old else {}
+        self._causes = defaultdict[tuple[str, str], set[str]](set)
+        self.findings = defaultdict[_Fault, list[Issue]](list)
+        for issue in issues:
+            operation = self._operations.get(issue.operation, issue.operation)
+            if issue.cause is not None:
+                goal = operation + issue.goal.removeprefix(issue.operation)
+                self._causes[goal, issue.cause].add(issue.check_digest)
+            for fault in _iter_faults(issue, self._operations, self._targets):
+                for family in (fault.family, *_IMPLIED_FAMILIES.get(fault.family, ())):
+                    self.findings[fault._replace(family=family)].append(issue)
+
+    def has_cause(self, issue: Issue) -> bool:
+        digests = self._causes.get((issue.goal, issue.cause or ""), ())
+        return issue.check_digest in digests if issue.cause in _EARLY_END_CAUSES else bool(digests)
+
+    def find_finding(self, issue: Issue) -> Issue | None:
+        """Return a finding of the same family, on the same target and step."""
+        candidates = (
+            item for fault in _iter_faults(issue) for item in self.findings.get(fault, ())
+        )
+        return next((item for item in candidates if self._is_as_severe(item, issue)), None)
+
+    def _is_as_severe(self, known: Issue, issue: Issue) -> bool:
+        if known.finding is None or issue.finding is None:
+            return known.finding is not None or not issue.is_certain
+        return (known.is_certain or not issue.is_certain) and self.has_same_step(known, issue)
+
+    def has_same_step(self, known: Issue, issue: Issue) -> bool:
+        if known.finding is None or issue.finding is None:
+            return True
+        # A duplicate after the retention of a key is much rarer than one after any retry.
+        if _needs_expiry(known) and not _needs_expiry(issue):
+            return False
+        known_step, step = (
+            item.segments[-1].violation.step for item in (known.finding, issue.finding)
+        )
+        lowered = self._lowered.get(step.operation) if step else None
+        if not (
+            known.key and known.key.part and known_step and step and lowered and lowered.merged
+        ):
+            return True
+        origin = lowered.merged.origins[step.index]
+        return (origin.old_index if self._is_old else origin.new_index) in (None, known_step.index)
+
+
+def _needs_expiry(issue: Issue) -> bool:
+    segments = issue.finding.segments if issue.finding else ()
+    return any(event.kind == "forget" for segment in segments for event in segment.events)
+
+
+def _iter_faults(
+    issue: Issue, operations: Mapping[str, str] = {}, targets: Mapping[str, str] = {}
+) -> Iterator[_Fault]:
+    """A duplicate across operations is a fault of its sender, and of the receiver at its end."""
+    places = [(issue.operation, issue.key)] if issue.key else []
+    for segment in issue.finding.segments[1:][-1:] if issue.finding else ():
+        places.append((segment.goal.operation, segment.violation.finding_key))
+    for name, key in places:
+        name, family = operations.get(name, name), get_family(key.kind)
+        target = operations.get(key.target) or targets.get(key.target, key.target)
+        scope = get_service_name(name) if family == "race" else name
+        yield _Fault(scope, family, target.removesuffix(BASE_SUFFIX))
+
+
+class Attributor:
+    def __init__(
+        self,
+        releases: Releases,
+        lowered: Mapping[str, LoweredOperation],
+        old: KnownIssues,
+        new: KnownIssues,
+    ) -> None:
+        self._releases, self._lowered, self._old, self._new = releases, lowered, old, new
+
+    def is_irrelevant(self, issue: Issue) -> bool:
+        """Tell whether the gate judges `issue` without a deployment, or it is no fault."""
+        if issue.key is None:
+            return self._old.has_cause(issue) or self._new.has_cause(issue)
+        return issue.is_accepted or bool(self._new.find_finding(issue)) or self._is_unowed(issue)
+
+    def find_earlier_form(self, issue: Issue) -> Issue | None:
+        """Return the finding of the base of which `issue` is another form."""
+        fixed = (
+            known
+            for fault in _iter_faults(issue)
+            for earlier, items in self._old.findings.items()
+            if earlier not in self._new.findings
+            for known in items
+            if self._is_form_of(fault, earlier, known) and self._old.has_same_step(known, issue)
+        )
+        return self._old.find_finding(issue) or next(fixed, None)
+
+    def _is_form_of(self, fault: _Fault, earlier: _Fault, known: Issue) -> bool:
+        """Tell whether the fix of `earlier`, the fault of `known`, is what causes `fault`."""
+        if known.finding is None and not known.goal.endswith(_REQUIREMENT_SUFFIXES):
+            return self._is_on_route(fault, earlier)
+        if earlier.scope != fault.scope:
+            return False
+        if earlier.target == fault.target:
+            # Only another key ends a collision.
+            return earlier.family == fault.family or (
+                fault.family == "duplicate" and known.family == "key-collision"
+            )
+        shared_targets = set.intersection(*self._map_targets(fault.scope))
+        is_replaced = fault.target not in shared_targets or fault.family == "mixed-values"
+        return known.family == fault.family and is_replaced and fault.family != "race"
+
+    def _is_on_route(self, fault: _Fault, hazard: _Fault) -> bool:
+        """A hazard between operations names its sender, and its channel or the work at its end."""
+        sender = find_operation(self._releases.old, hazard.scope)
+        reached = self._releases.old_routes.collect_downstream(sender) if sender else set()
+        if not any(fault.scope in (n, get_service_name(n)) for n in (hazard.scope, *reached)):
+            return False
+        # The target of a hazard on a field is its channel and its name.
+        targets = {hazard.target, hazard.target.rpartition(" ")[0]}
+        if fault.target in targets:
+            return True
+        operation = find_operation(self._releases.old, fault.scope)
+        if operation is None or fault.family != "duplicate":
+            return False
+        channels = (Channel(fault.target, is_topic) for is_topic in (True, False))
+        receivers = (item for c in channels for item in self._releases.old_routes.list_receivers(c))
+        work = {key.name for item in receivers for key in map_work(item, self._releases.old)}
+        return not targets.isdisjoint((operation.topic, operation.name, *work))
+
+    def list_involved(self, issue: Issue) -> list[str]:
+        """Return the lowered operations that can have caused `issue`, the most likely first."""
+        segments = issue.finding.segments if issue.finding else ()
+        steps = (event.step for segment in reversed(segments) for event in segment.events)
+        names = [issue.operation, *(step.operation for step in steps if step)]
+        names.append(issue.obligation.id.rpartition("/")[0])
+        services = set(map(get_service_name, names))
+        names += (name for name in self._lowered if get_service_name(name) in services)
+        return [name for name in dict.fromkeys(names) if name in self._lowered] or [*self._lowered]
+
+    def _is_unowed(self, issue: Issue) -> bool:
+        """Tell whether `issue` is the loss of something that one release never does.
+
+        With the operation as its target, that is only the choice of the release.
+        """
+        if issue.key is None or issue.key.kind not in ("lost-work", "dropped-input"):
+            return False
+        involved = self.list_involved(issue)
+        return issue.key.target == issue.operation or any(
+            issue.key.target in self._collect_optional_targets(name) for name in involved
+        )
+
+    def _collect_optional_targets(self, name: str) -> set[str]:
+        """Return the targets that only one release has, if the other has none of its own.
+
+        A further step that undoes work is owed once that work is done.
+        """
+        old, new = self._map_targets(name)
+        merged = self._lowered[name].merged
+        further = iter_steps(merged.old_steps + merged.new_steps) if merged else ()
+        if (old - new and new - old) or any(getattr(step, "compensates", ()) for step in further):
+            return set()
+        return old ^ new
+
+    def _map_targets(self, name: str) -> list[set[str]]:
+        models = self._releases.old, self._releases.new
+        return [{key.name for key in map_work(find_operation(m, name), m)} for m in models]

@@ -1,0 +1,125 @@
+"""The checks of one edit against its base: the model to run, and the verdicts from its report."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from retrycheck.model.loader import LoadedModel
+from retrycheck.report.reading import LazyReport
+from retrycheck.rollout.advice import ADVICE
+from retrycheck.rollout.assembly import ModelAssembler
+from retrycheck.rollout.attribution import Attributor, KnownIssues
+from retrycheck.rollout.hazards import Hazard
+from retrycheck.rollout.interfaces import Interfaces
+from retrycheck.rollout.issues import is_collision_of_keys, list_differing_issues
+from retrycheck.rollout.lowering import lower_operations
+from retrycheck.rollout.moved_work import iter_moved_work
+from retrycheck.rollout.obligations import Failures, build_obligation, describe_note, list_advice
+from retrycheck.rollout.operations import find_operation
+from retrycheck.rollout.passed_values import iter_misread_values
+from retrycheck.rollout.releases import pair_releases
+from retrycheck.rollout.traces import TraceWriter
+from retrycheck.schema.options import RunOptions, is_selected
+from retrycheck.schema.report import ROLLOUT_SUFFIX, Rollout
+from retrycheck.schema.verdicts import TRANSIENT_CAUSES
+
+
+class RolloutCheck:
+    """`mixed` is the model of both releases, or `None` if no operation needs a search."""
+
+    def __init__(self, base: LoadedModel, edit: LoadedModel, options: RunOptions) -> None:
+        self._base, self._edit, self._options = base, edit, options
+        self._releases = releases = pair_releases(base.model, edit.model)
+        interfaces = Interfaces(releases)
+        self._lowered, unsupported = lower_operations(releases, interfaces)
+        hazards = (
+            *_iter_type_conflicts(unsupported),
+            *iter_moved_work(releases),
+            *iter_misread_values(releases, interfaces),
+        )
+        self._hazards = [hazard for hazard in hazards if self._is_selected(hazard.operation)]
+        self.mixed: LoadedModel | None = None
+        if self._lowered:
+            assembler = ModelAssembler(base, edit, releases, interfaces, self._lowered)
+            self.mixed = assembler.build_model()
+
+    def build_rollout(self, reports: tuple[LazyReport, ...] = ()) -> Rollout | None:
+        """Return `None` if the steps alone show that the edit is safe.
+
+        With `mixed`, `reports` holds its report and the edit's. Without the base's as a third, each
+        finding of the base counts as new.
+        """
+        failures = defaultdict[str, Failures](lambda: Failures([], []))
+        for hazard in self._hazards:
+            failures[hazard.operation].hazards.append(hazard)
+        notes, writer = [], None
+        if self.mixed is not None:
+            notes = self._add_issues(failures, reports)
+            writer = TraceWriter(self._base, self.mixed, self._lowered, self._releases.base_names)
+        names = {*failures, *(item.subject for item in self._lowered.values())}
+        obligations, advice = [], {}
+        for name in sorted(name for name in names if name in failures or self._is_selected(name)):
+            obligation = build_obligation(name, failures[name], self._edit, self._options, writer)
+            obligations.append(obligation)
+            if texts := list_advice(failures[name], obligation, self._edit):
+                advice[obligation.id] = tuple(texts)
+        if not obligations:
+            return None
+        return Rollout(self._base.model.content_hash, tuple(obligations), advice, tuple(notes))
+
+    def _add_issues(
+        self, failures: dict[str, Failures], reports: tuple[LazyReport, ...]
+    ) -> list[str]:
+        """Add the issues that neither release has alone to `failures`, and return the notes."""
+        assert self.mixed is not None
+        issues, new_issues, old_issues = (*list_differing_issues(reports), [])[:3]
+        releases, lowered = self._releases, self._lowered
+        old = KnownIssues(old_issues, True, releases, lowered)
+        attributor = Attributor(
+            releases, lowered, old, KnownIssues(new_issues, False, releases, lowered)
+        )
+        executed = {(issue.goal, issue.key) for issue in issues if issue.finding}
+        notes: dict[object, str] = {}
+        # The targets on which the edit changes a key in order to fix the base.
+        noted_targets = set[str]()
+        for issue in sorted(issues, key=lambda issue: issue.family != "duplicate"):
+            is_repeated = issue.finding is None and (issue.goal, issue.key) in executed
+            is_of_operation = find_operation(self.mixed.model, issue.operation) is not None
+            if is_repeated or not is_of_operation or attributor.is_irrelevant(issue):
+                continue
+            subject = lowered[attributor.list_involved(issue)[0]].subject
+            if known := attributor.find_earlier_form(issue):
+                notes.setdefault((subject, known.family), describe_note(subject, issue, known))
+                noted_targets.update(
+                    [issue.key.target] if issue.key and issue.family == "duplicate" else []
+                )
+            elif not is_collision_of_keys(issue, noted_targets):
+                failures[subject].issues.append(issue)
+        # What blocks an obligation adds nothing to an execution that violates it.
+        failed_ids = {
+            i.obligation.id for item in failures.values() for i in item.issues if i.finding
+        }
+        for item in failures.values():
+            item.issues[:] = [
+                i for i in item.issues if i.finding or i.obligation.id not in failed_ids
+            ]
+        return list(notes.values())
+
+    def _is_selected(self, name: str) -> bool:
+        requirements = (f"/{item}" for item in self._edit.model.get_operation(name).requirements)
+        suffixes = (ROLLOUT_SUFFIX, *requirements)
+        return any(is_selected(name + suffix, self._options.select) for suffix in suffixes)
+
+
+def is_proven(rollout: Rollout | None) -> bool:
+    return rollout is None or all(item.verdict == "proven" for item in rollout.obligations)
+
+
+def is_final(rollout: Rollout) -> bool:
+    """Tell whether another run would have the same result."""
+    return all(item.cause not in TRANSIENT_CAUSES for item in rollout.obligations)
+
+
+def _iter_type_conflicts(unsupported: dict[str, list[str]]) -> Iterator[Hazard]:
+    for name, subjects in unsupported.items():
+        reason = f"The two releases give {subjects[0]} types that have no value in common."
+        yield Hazard(name, reason, ADVICE["changed_type"])

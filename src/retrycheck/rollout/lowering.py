@@ -1,0 +1,180 @@
+"""Decides which operations of an edit need a search, and merges the releases of each."""
+
+from collections.abc import Iterator
+from functools import partial
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from retrycheck.model.declarations import Operation, Service
+from retrycheck.model.expressions import (
+    Binary,
+    Constant,
+    Expired,
+    Expression,
+    InputField,
+    RowColumn,
+)
+from retrycheck.model.steps import Call, Insert, Publish, Step, Update, iter_steps, map_steps
+from retrycheck.rollout.extensions import needs_search
+from retrycheck.rollout.interfaces import Interfaces
+from retrycheck.rollout.merging import NULL, MergedSteps, MergeRules, merge_steps
+from retrycheck.rollout.operations import (
+    collect_read_fields,
+    find_operation,
+    map_operands,
+    substitute_in_steps,
+)
+from retrycheck.rollout.releases import Releases
+from retrycheck.schema.facts import KeyFields
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.normalization import normalize_service
+
+_TRUE, _FALSE = Constant(True), Constant(False)
+
+
+class LoweredOperation(NamedTuple):
+    """An operation of the model of both releases, on which the check of `subject` rests.
+
+    `merged` is `None` for a new operation, which can get rows or messages of the base.
+    """
+
+    operation: Operation
+    subject: str
+    merged: MergedSteps | None
+
+
+class Lowering(NamedTuple):
+    """`unsupported` has, for each operation that cannot be lowered, what has conflicting types."""
+
+    operations: dict[str, LoweredOperation]
+    unsupported: dict[str, list[str]]
+
+
+def lower_operations(releases: Releases, interfaces: Interfaces) -> Lowering:
+    lowering = Lowering({}, {})
+    for name, (old, new) in _iter_candidates(releases, interfaces):
+        if not releases.is_checked(name):
+            continue
+        if old and new and (conflicts := interfaces.list_conflicts(old, new)):
+            lowering.unsupported[name] = conflicts
+        elif lowered := _lower_operation(releases, interfaces, old, new):
+            lowering.operations[name] = lowered
+    return lowering
+
+
+def _iter_candidates(
+    releases: Releases, interfaces: Interfaces
+) -> Iterator[tuple[str, tuple[Operation | None, Operation | None]]]:
+    """Yield the changed operations, and those whose inputs or routing differ by release."""
+    candidates = dict(releases.changed_operations)
+    for channel, change in interfaces.message_changes.items():
+        for new in releases.new_routes.list_receivers(channel) if change.filled_fields else ():
+            fields = change.filled_fields & collect_read_fields(new)
+            if fields and new.name not in candidates:
+                # One message can arrive with and without these fields.
+                steps = substitute_in_steps(new.steps, {InputField(n): NULL for n in fields})
+                candidates[new.name] = replace(new, steps=steps), new
+    if releases.old.facts is not releases.new.facts:
+        for _, name, attribute in releases.new.facts:
+            if attribute == "routing" and is_rerouted(releases, name):
+                pair = find_operation(releases.old, name), find_operation(releases.new, name)
+                candidates.setdefault(name, pair)
+    yield from sorted(candidates.items())
+
+
+def is_rerouted(releases: Releases, name: str) -> bool:
+    """Tell whether the two releases route the inputs of the operation `name` by other keys."""
+    old = releases.get_old_fact(name, "routing")
+    new = releases.new.facts.get(("operations", name, "routing"))
+    return isinstance(old, KeyFields) and isinstance(new, KeyFields) and {*old.key} != {*new.key}
+
+
+def _lower_operation(
+    releases: Releases, interfaces: Interfaces, old: Operation | None, new: Operation | None
+) -> LoweredOperation | None:
+    if old is None:
+        assert new is not None
+        is_exposed = interfaces.reads_missing_value(new)
+        return LoweredOperation(new, new.name, None) if is_exposed else None
+    if new is None:
+        if (successor := releases.retired.get(old.name)) is None:
+            return None
+        rules = MergeRules(lambda *_: False, lambda *_: (), ())
+        merged = merge_steps(old.steps, (), rules, guard=(_TRUE, _FALSE))
+        return LoweredOperation(replace(old, steps=merged.steps), successor, merged)
+    service_name = get_service_name(new.name)
+    old_service, service = releases.old.services[service_name], releases.new.services[service_name]
+    old = _normalize_operation(old_service, _add_column_defaults(old, interfaces))
+    new = _normalize_operation(service, new)
+
+    def is_same_route(old_step: Step, step: Step) -> bool:
+        if not (_is_plain_send(old_step) and _is_plain_send(step)):
+            return False
+        leaves = releases.old_routes.describe_leaves(old_step, old)
+        return leaves is not None and leaves == releases.new_routes.describe_leaves(step, new)
+
+    assigned = _collect_assigned_columns(old) & _collect_assigned_columns(new)
+    rules = MergeRules(is_same_route, partial(interfaces.list_ignored_values, new.name), assigned)
+    poll, guard = new.poll, None
+    if old.poll is not None and poll is not None and old.poll.where != poll.where:
+        conditions = old.poll.where or _TRUE, poll.where or _TRUE
+        poll = replace(poll, where=Binary("or", *conditions))
+        guard = _convert_row_condition(conditions[0]), _convert_row_condition(conditions[1])
+    merged = merge_steps(old.steps, new.steps, rules, guard)
+    if not (
+        needs_search(merged, old_service, service)
+        or any(map(interfaces.reads_missing_value, (old, new)))
+        or is_rerouted(releases, new.name)
+    ):
+        return None
+    return LoweredOperation(replace(new, steps=merged.steps, poll=poll), new.name, merged)
+
+
+def _normalize_operation(service: Service, operation: Operation) -> Operation:
+    single = replace(service, operations={operation.name: operation})
+    return normalize_service(single).operations[operation.name]
+
+
+def _add_column_defaults(operation: Operation, interfaces: Interfaces) -> Operation:
+    changes = interfaces.get_table_changes(get_service_name(operation.name))
+
+    def add_defaults(step: Step) -> Step:
+        if not (isinstance(step, Insert) and step.table in changes):
+            return step
+        is_upsert = step.on_conflict == "update" and step.assignments is None
+        values = dict(sorted((step.values | changes[step.table].defaults).items()))
+        if values == step.values:
+            return step
+        return replace(
+            step, values=values, assignments=step.values if is_upsert else step.assignments
+        )
+
+    return (
+        replace(operation, steps=map_steps(operation.steps, add_defaults)) if changes else operation
+    )
+
+
+def _is_plain_send(step: Step) -> bool:
+    """Tell whether `step` is a publish, a call or an insert that no other step depends on."""
+    members = ("binding", "on_error", "on_timeout", "compensates")
+    is_send = isinstance(step, Publish | Call) or (
+        isinstance(step, Insert) and step.on_conflict == "ignore"
+    )
+    return is_send and all(getattr(step, name, None) in (None, ()) for name in members)
+
+
+def _collect_assigned_columns(operation: Operation) -> set[tuple[str, str]]:
+    writes = (step for step in iter_steps(operation.steps) if isinstance(step, Update | Insert))
+    return {(step.table, name) for step in writes for name in step.assignments or ()}
+
+
+def _convert_row_condition(condition: Expression) -> Expression:
+    """Return the `where` of a poller as a condition on its input."""
+
+    def convert_operand(operand: Expression) -> Expression:
+        if isinstance(operand, RowColumn):
+            return InputField(operand.name)
+        return _TRUE if isinstance(operand, Expired) else operand
+
+    return map_operands(condition, convert_operand)

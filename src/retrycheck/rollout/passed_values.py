@@ -1,0 +1,209 @@
+"""Finds the values that one release passes to an operation of the other, which misreads them.
+
+A search takes each attempt of the reader for a valid one, whichever release wrote its message, row
+or result. So this compares the work that the two releases of the reader reach with that value.
+"""
+
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from retrycheck.analysis.footprints import Channel, can_reach_end, get_output_channel
+from retrycheck.model.declarations import Model, Operation
+from retrycheck.model.expressions import Constant, Expression
+from retrycheck.model.steps import Insert, Return, Update, iter_steps
+from retrycheck.rollout.advice import ADVICE
+from retrycheck.rollout.declarations import list_inserts
+from retrycheck.rollout.hazards import Hazard
+from retrycheck.rollout.interfaces import Interfaces
+from retrycheck.rollout.merging import NULL
+from retrycheck.rollout.operations import WorkTarget, collect_read_columns
+from retrycheck.rollout.reachability import Given, compute_reach
+from retrycheck.rollout.releases import Releases
+from retrycheck.rollout.routes import get_channel_of, iter_sends
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.values import Scalar
+
+
+class _Cell(NamedTuple):
+    """A field of the channel, a column of the table, or the result of the callee `owner`.
+
+    The `member` of a table is empty for the existence of a row.
+    """
+
+    kind: str
+    owner: str
+    member: str
+    service: str = ""
+
+
+# The literals that an operation gives each cell. It gives `...` if the value is not a literal.
+_Writes = dict[_Cell, set[object]]
+
+
+class _Difference(NamedTuple):
+    """Only the new release of `writer` gives `cell` the `value`, or with `is_old` only the old.
+
+    With `is_omission`, that release does not write the cell, which the other does.
+    """
+
+    writer: str
+    cell: _Cell
+    value: Scalar
+    is_old: bool
+    is_omission: bool
+
+
+def iter_misread_values(releases: Releases, interfaces: Interfaces) -> Iterator[Hazard]:
+    pairs = releases.changed_operations
+    readers = [(old, new) for old, new in pairs.values() if old and new]
+    for difference in _iter_differences(releases, interfaces) if len(pairs) > 1 else ():
+        for old, new in readers:
+            is_checked = releases.is_checked(new.name) and releases.is_checked(difference.writer)
+            given = _create_given(difference, new)
+            if is_checked and given is not None and new.name != difference.writer:
+                yield from _compare_readers(releases, difference, given, old, new)
+
+
+def _iter_differences(releases: Releases, interfaces: Interfaces) -> Iterator[_Difference]:
+    for name, (old, new) in releases.changed_operations.items():
+        old_writes, writes = (_map_writes(item) if item else {} for item in (old, new))
+        for is_old, own, other in ((True, old_writes, writes), (False, writes, old_writes)):
+            for cell, values in own.items():
+                for value in sorted(values - other.get(cell, set()) - {...}, key=repr):
+                    assert isinstance(value, str | int | None)
+                    if cell.member and ... not in other.get(cell, ()):
+                        yield _Difference(name, cell, value, is_old, is_omission=False)
+            for cell in sorted(other.keys() - own.keys()) if old and new else ():
+                if cell.kind == "table":
+                    model = releases.old if is_old else releases.new
+                    for value in _list_unwritten_values(interfaces, model, cell, other[cell]):
+                        yield _Difference(name, cell, value, is_old, is_omission=True)
+                elif any(item[:2] == cell[:2] for item in own):
+                    yield _Difference(name, cell, None, is_old, is_omission=True)
+
+
+def _list_unwritten_values(
+    interfaces: Interfaces, model: Model, cell: _Cell, written: set[object]
+) -> list[Scalar]:
+    """Return what a column holds if the release `model` does not give it one of `written`."""
+    service = model.services[cell.service]
+    change = interfaces.get_table_changes(cell.service).get(cell.owner)
+    table = change.table if change else service.tables.get(cell.owner)
+    if table is None or not cell.member:
+        return [None]
+    if change and cell.member in change.defaults:
+        return [change.defaults[cell.member].value]
+    column = table.columns[cell.member]
+    inserted = {
+        insert.values.get(cell.member, NULL) for insert in list_inserts(service, cell.owner)
+    }
+    values = [item.value for item in inserted if isinstance(item, Constant)]
+    values += table.initial_values.get(cell.member, ())
+    if not values and not inserted:
+        values += (
+            [None] if column.optional else [False] if column.kind == "bool" else column.literals[:1]
+        )
+    return sorted({value for value in values if value not in written}, key=repr)
+
+
+def _map_writes(operation: Operation) -> _Writes:
+    writes: _Writes = {}
+
+    def add_values(cell: _Cell, values: Iterable[tuple[str, Expression]]) -> None:
+        for name, value in values:
+            if value != NULL:
+                literal = value.value if isinstance(value, Constant) else ...
+                writes.setdefault(cell._replace(member=name), set()).add(literal)
+
+    for send in iter_sends(operation):
+        channel = get_output_channel(send)
+        add_values(_Cell(_get_kind(channel), channel.name, ""), send.values.items())
+    for step in iter_steps(operation.steps):
+        if isinstance(step, Insert | Update):
+            cell = _Cell("table", step.table, "", get_service_name(operation.name))
+            add_values(cell, (step.assignments or {}).items())
+            if isinstance(step, Insert):
+                add_values(cell, (("", Constant(True)), *step.values.items()))
+        elif isinstance(step, Return) and operation.kind == "request":
+            values = (("outcome", Constant(step.status)), *step.values.items())
+            add_values(_Cell("result", operation.name, ""), values)
+    if operation.kind == "request" and can_reach_end(operation.steps):
+        add_values(_Cell("result", operation.name, ""), [("outcome", Constant("ok"))])
+    return writes
+
+
+def _get_kind(channel: Channel) -> str:
+    return "topic" if channel.is_topic else "request"
+
+
+def _create_given(difference: _Difference, reader: Operation) -> Given | None:
+    cell, value = difference.cell, difference.value
+    if cell.kind == "result":
+        return Given(cell.member, value, callee=cell.owner)
+    if cell.kind == "table":
+        is_peer = get_service_name(reader.name) == cell.service
+        return Given(cell.member, value, table=cell.owner) if is_peer else None
+    channel = get_channel_of(reader)
+    is_receiver = channel and (_get_kind(channel), channel.name) == cell[:2]
+    return Given(cell.member, value) if is_receiver else None
+
+
+def _compare_readers(
+    releases: Releases, difference: _Difference, given: Given, old: Operation, new: Operation
+) -> Iterator[Hazard]:
+    """`own` is the release that writes the value, and `other` the one that can also read it."""
+    sides = [(old, releases.old), (new, releases.new)]
+    own_side, other_side = sides if difference.is_old else sides[::-1]
+    own, other = compute_reach(*own_side, given), compute_reach(*other_side, given)
+    if own.work == other.work or not (difference.is_old or other.can_settle):
+        # An input that the old release fails is retried until the new one takes it.
+        return
+    shared = compute_reach(*own_side).work & compute_reach(*other_side).work
+    lost, added = (own.work - other.work) & shared, (other.work - own.work) & shared
+    if difference.is_omission:
+        added = frozenset()
+    elif given.table and (given.table, given.member) not in collect_read_columns(other_side[0]):
+        return
+    elif not (difference.is_old or given.table):
+        lost |= _collect_specific_work(releases, given, new) & own.work - other.work
+    for targets, verb in ((lost, "skips the work"), (added, "does further work")):
+        if targets:
+            yield _create_hazard(difference, new.name, verb, min(targets))
+            return
+
+
+def _collect_specific_work(
+    releases: Releases, given: Given, reader: Operation
+) -> frozenset[WorkTarget]:
+    """Return the work that `reader` does only for the value of `given`, a new kind of message."""
+    field = reader.input.fields.get(given.member)
+    if given.callee or field is None or field.kind not in ("list", "string"):
+        return frozenset()
+    others: list[Scalar] = [item for item in field.literals if item != given.value]
+    if field.kind == "list" and not others:
+        return frozenset()
+    reaches = (compute_reach(reader, releases.new, given._replace(value=v)) for v in others or [""])
+    return compute_reach(reader, releases.new).work.difference(*(item.work for item in reaches))
+
+
+def _create_hazard(difference: _Difference, reader: str, verb: str, target: WorkTarget) -> Hazard:
+    cell = difference.cell
+    own, other = ("old", "new") if difference.is_old else ("new", "old")
+    if not difference.is_omission:
+        action = (
+            f"gives `{cell.member}` of {cell.owner} the value {_format_value(difference.value)}"
+        )
+    elif cell.member:
+        action = f"does not set `{cell.member}` of {cell.owner}"
+    else:
+        action = f"inserts no row into {cell.owner}"
+    reason = (
+        f"The {own} release of {difference.writer} {action}. The {other} release of {reader} then "
+        f"{verb} on {target.name}, unlike its {own} release."
+    )
+    advice = ADVICE["missing_value" if difference.is_omission else "changed_value"]
+    return Hazard(reader, reason, advice)
+
+
+def _format_value(value: Scalar) -> str:
+    return str(value).lower() if isinstance(value, bool) else str(value)

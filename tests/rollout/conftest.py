@@ -1,0 +1,3 @@
+from tests.report.conftest import cluster
+
+__all__ = ["cluster"]
