@@ -2,6 +2,9 @@
 
 from collections.abc import Callable, Iterator
 
+from msgspec.structs import replace
+
+from retrycheck.model.expressions import Binary, Unary
 from retrycheck.model.steps import (
     BLOCK_MEMBERS,
     If,
@@ -12,17 +15,33 @@ from retrycheck.model.steps import (
     Transaction,
     get_expressions,
     get_step_target,
-    iter_steps,
 )
-from retrycheck.rollout.operations import BASE_SUFFIX, Steps, list_defined_bindings
+from retrycheck.rollout.operations import (
+    BASE_SUFFIX,
+    Steps,
+    collect_defined_bindings,
+    list_defined_bindings,
+)
 
 _PAIR_SCORE = 2
+_NEGATED_OPERATORS = {"==": "!=", "!=": "=="}
 
 Alignment = list[tuple[int, int]]
 
 
 def get_block(step: Step, member: str) -> Steps:
     return getattr(step, member, None) or ()
+
+
+def orient_branch(old: Step, new: Step) -> Step:
+    """Return `old`, with its blocks swapped if it is an `if` on the negation of that of `new`."""
+    if not (isinstance(old, If) and isinstance(new, If)):
+        return old
+    first, second = old.condition, new.condition
+    is_negation = first == Unary("not", second) or second == Unary("not", first)
+    if isinstance(first, Binary) and first.operator in _NEGATED_OPERATORS:
+        is_negation |= replace(first, operator=_NEGATED_OPERATORS[first.operator]) == second
+    return If(old.index, second, old.else_steps, old.then_steps) if is_negation else old
 
 
 class StepAligner:
@@ -45,14 +64,14 @@ class StepAligner:
         for old_name, name in self._iter_binding_pairs(old, new):
             if old_name not in names and name not in names.values():
                 names[old_name] = name
-        taken = {name for step in iter_steps(new) for name in list_defined_bindings(step)}
-        for name in (name for step in iter_steps(old) for name in list_defined_bindings(step)):
+        taken = collect_defined_bindings(new)
+        for name in sorted(collect_defined_bindings(old)):
             names.setdefault(name, name + BASE_SUFFIX * (name in taken))
         return {old_name: name for old_name, name in names.items() if old_name != name}
 
     def _iter_binding_pairs(self, old: Steps, new: Steps) -> Iterator[tuple[str, str]]:
         for old_position, position in self.align_steps(old, new):
-            old_step, step = old[old_position], new[position]
+            old_step, step = orient_branch(old[old_position], new[position]), new[position]
             yield from zip(*map(list_defined_bindings, (old_step, step)), strict=False)
             for member in BLOCK_MEMBERS:
                 blocks = get_block(old_step, member), get_block(step, member)
@@ -89,6 +108,7 @@ class StepAligner:
     def _score_pair(self, old: Step, new: Step) -> int:
         if type(old) is not type(new) or _get_subject(old) != _get_subject(new):
             return _PAIR_SCORE * self._is_same_route(old, new)
+        old = orient_branch(old, new)
         expressions = zip(get_expressions(old), get_expressions(new), strict=False)
         equal_count = sum(old_item == item for old_item, item in expressions)
         blocks = ((get_block(old, name), get_block(new, name)) for name in BLOCK_MEMBERS)

@@ -171,7 +171,9 @@ class Attributor:
         """Return the lowered operations that can have caused `issue`, the most likely first."""
         segments = issue.finding.segments if issue.finding else ()
         steps = (event.step for segment in reversed(segments) for event in segment.events)
-        names = [issue.operation, *(step.operation for step in steps if step)]
+        cited = (segment.violation.step for segment in segments[-1:])
+        names = [step.operation for step in cited if step] + [issue.operation]
+        names += (step.operation for step in steps if step)
         names.append(issue.obligation.id.rpartition("/")[0])
         services = set(map(get_service_name, names))
         names += (name for name in self._lowered if get_service_name(name) in services)

@@ -11,7 +11,8 @@ from retrycheck.rollout.attribution import Attributor, KnownIssues
 from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.interfaces import Interfaces
 from retrycheck.rollout.issues import is_collision_of_keys, list_differing_issues
-from retrycheck.rollout.lowering import lower_operations
+from retrycheck.rollout.lowering import collect_rekeyed_externals, lower_operations
+from retrycheck.rollout.missed_rows import iter_missed_rows
 from retrycheck.rollout.moved_work import iter_moved_work
 from retrycheck.rollout.obligations import Failures, build_obligation, describe_note, list_advice
 from retrycheck.rollout.operations import find_operation
@@ -34,6 +35,7 @@ class RolloutCheck:
         hazards = (
             *_iter_type_conflicts(unsupported),
             *iter_moved_work(releases),
+            *iter_missed_rows(releases),
             *iter_misread_values(releases, interfaces),
         )
         self._hazards = [hazard for hazard in hazards if self._is_selected(hazard.operation)]
@@ -79,9 +81,8 @@ class RolloutCheck:
         )
         executed = {(issue.goal, issue.key) for issue in issues if issue.finding}
         notes: dict[object, str] = {}
-        # The targets on which the edit changes a key in order to fix the base.
-        noted_targets = set[str]()
-        for issue in sorted(issues, key=lambda issue: issue.family != "duplicate"):
+        rekeyed = collect_rekeyed_externals(lowered.values())
+        for issue in issues:
             is_repeated = issue.finding is None and (issue.goal, issue.key) in executed
             is_of_operation = find_operation(self.mixed.model, issue.operation) is not None
             if is_repeated or not is_of_operation or attributor.is_irrelevant(issue):
@@ -89,10 +90,7 @@ class RolloutCheck:
             subject = lowered[attributor.list_involved(issue)[0]].subject
             if known := attributor.find_earlier_form(issue):
                 notes.setdefault((subject, known.family), describe_note(subject, issue, known))
-                noted_targets.update(
-                    [issue.key.target] if issue.key and issue.family == "duplicate" else []
-                )
-            elif not is_collision_of_keys(issue, noted_targets):
+            elif not is_collision_of_keys(issue, rekeyed):
                 failures[subject].issues.append(issue)
         # What blocks an obligation adds nothing to an execution that violates it.
         failed_ids = {

@@ -52,7 +52,7 @@ def get_family(kind: str) -> str:
 def is_collision_of_keys(issue: Issue, targets: Collection[str]) -> bool:
     """Tell whether `issue` needs the old key of one input to be the new key of another.
 
-    `targets` are the externals whose keys change.
+    `targets` are the externals whose keys change. Keys from other sources are assumed to differ.
     """
     if issue.finding is None or issue.family not in ("stuck", "key-collision"):
         return False

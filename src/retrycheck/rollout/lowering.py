@@ -1,12 +1,12 @@
 """Decides which operations of an edit need a search, and merges the releases of each."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import partial
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from retrycheck.model.declarations import Operation, Service
+from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
     Constant,
@@ -18,17 +18,18 @@ from retrycheck.model.expressions import (
 from retrycheck.model.steps import Call, Insert, Publish, Step, Update, iter_steps, map_steps
 from retrycheck.rollout.extensions import needs_search
 from retrycheck.rollout.interfaces import Interfaces
-from retrycheck.rollout.merging import NULL, MergedSteps, MergeRules, merge_steps
+from retrycheck.rollout.merging import NULL, MergedSteps, MergeRules, is_choice, merge_steps
 from retrycheck.rollout.operations import (
     collect_read_fields,
     find_operation,
     map_operands,
+    normalize_operation,
     substitute_in_steps,
 )
 from retrycheck.rollout.releases import Releases
-from retrycheck.schema.facts import KeyFields
+from retrycheck.rollout.routes import is_same_work
+from retrycheck.schema.facts import FactValue, KeyFields
 from retrycheck.schema.requirements import get_service_name
-from retrycheck.slices.normalization import normalize_service
 
 _TRUE, _FALSE = Constant(True), Constant(False)
 
@@ -63,6 +64,14 @@ def lower_operations(releases: Releases, interfaces: Interfaces) -> Lowering:
     return lowering
 
 
+def collect_rekeyed_externals(operations: Iterable[LoweredOperation]) -> set[str]:
+    """Return the targets of the calls whose key depends on the release."""
+    steps = (step for item in operations for step in iter_steps(item.operation.steps))
+    return {
+        step.target for step in steps if isinstance(step, Call) and any(map(is_choice, step.key))
+    }
+
+
 def _iter_candidates(
     releases: Releases, interfaces: Interfaces
 ) -> Iterator[tuple[str, tuple[Operation | None, Operation | None]]]:
@@ -84,10 +93,20 @@ def _iter_candidates(
 
 
 def is_rerouted(releases: Releases, name: str) -> bool:
-    """Tell whether the two releases route the inputs of the operation `name` by other keys."""
-    old = releases.get_old_fact(name, "routing")
-    new = releases.new.facts.get(("operations", name, "routing"))
-    return isinstance(old, KeyFields) and isinstance(new, KeyFields) and {*old.key} != {*new.key}
+    """Tell whether both releases route the inputs of `name`, but to other members."""
+    old_routing, old_pool = (releases.get_old_fact(name, item) for item in ("routing", "pool"))
+    routing, pool = (
+        releases.new.facts.get(("operations", name, item)) for item in ("routing", "pool")
+    )
+    if not {old_routing, routing}.isdisjoint((None, "round_robin")):
+        return False
+    # A pool that the edit no longer declares has only another name.
+    has_moved = old_pool != pool and ("pools", old_pool, "concurrency") in releases.new.facts
+    return has_moved or _describe_routing(old_routing) != _describe_routing(routing)
+
+
+def _describe_routing(routing: FactValue | None) -> object:
+    return set(routing.key) if isinstance(routing, KeyFields) else routing
 
 
 def _lower_operation(
@@ -105,14 +124,18 @@ def _lower_operation(
         return LoweredOperation(replace(old, steps=merged.steps), successor, merged)
     service_name = get_service_name(new.name)
     old_service, service = releases.old.services[service_name], releases.new.services[service_name]
-    old = _normalize_operation(old_service, _add_column_defaults(old, interfaces))
-    new = _normalize_operation(service, new)
+    old = normalize_operation(_add_column_defaults(old, interfaces))
+    new = normalize_operation(new)
 
     def is_same_route(old_step: Step, step: Step) -> bool:
-        if not (_is_plain_send(old_step) and _is_plain_send(step)):
+        # Only a call has a result or a timeout, with which the steps of its release can go on.
+        are_calls = isinstance(old_step, Call) and isinstance(step, Call)
+        if not (are_calls or (_is_plain_send(old_step) and _is_plain_send(step))):
             return False
-        leaves = releases.old_routes.describe_leaves(old_step, old)
-        return leaves is not None and leaves == releases.new_routes.describe_leaves(step, new)
+        if _loses_receiver(releases, old_step, old):
+            return False
+        leaves = releases.old_routes.collect_leaves(old_step, old)
+        return is_same_work(leaves, releases.new_routes.collect_leaves(step, new))
 
     assigned = _collect_assigned_columns(old) & _collect_assigned_columns(new)
     rules = MergeRules(is_same_route, partial(interfaces.list_ignored_values, new.name), assigned)
@@ -129,11 +152,6 @@ def _lower_operation(
     ):
         return None
     return LoweredOperation(replace(new, steps=merged.steps, poll=poll), new.name, merged)
-
-
-def _normalize_operation(service: Service, operation: Operation) -> Operation:
-    single = replace(service, operations={operation.name: operation})
-    return normalize_service(single).operations[operation.name]
 
 
 def _add_column_defaults(operation: Operation, interfaces: Interfaces) -> Operation:
@@ -153,6 +171,13 @@ def _add_column_defaults(operation: Operation, interfaces: Interfaces) -> Operat
     return (
         replace(operation, steps=map_steps(operation.steps, add_defaults)) if changes else operation
     )
+
+
+def _loses_receiver(releases: Releases, step: Step, operation: Operation) -> bool:
+    """Tell whether the edit leaves the message or the row of `step` without one of its receivers."""
+    receivers = releases.old_routes.list_step_receivers(step, operation)
+    is_stored = not isinstance(step, Call)
+    return is_stored and not all(find_operation(releases.new, item.name) for item in receivers)
 
 
 def _is_plain_send(step: Step) -> bool:

@@ -33,21 +33,28 @@ from retrycheck.model.steps import (
     Transaction,
     Update,
     Write,
+    get_expressions,
     get_step_target,
     iter_steps,
     map_steps,
 )
-from retrycheck.rollout.alignment import StepAligner, get_block
+from retrycheck.rollout.alignment import StepAligner, get_block, orient_branch
 from retrycheck.rollout.operations import (
+    BASE_SUFFIX,
     Steps,
+    collect_defined_bindings,
     get_binding,
+    list_defined_bindings,
     map_step_operands,
     rename_bindings,
 )
 
 IS_NEW = Binding("is_new_release")
 NULL = Constant(None)
+# Starts the `as` that a write gets if it has none.
+WRITE_PREFIX = "is_written_by_step_"
 
+_CHOICE_PREFIX = "value_by_release_"
 _OLD_INDEX_OFFSET = 1_000_000
 _TRUE = Constant(True)
 _HANDLERS = ("on_error", "on_timeout", "on_busy")
@@ -102,6 +109,11 @@ def merge_steps(
     return _StepMerger(rules).merge_operation(old, new, guard)
 
 
+def is_choice(expression: Expression) -> bool:
+    """Tell whether `expression` stands for another value in each release."""
+    return isinstance(expression, Binding) and expression.name.startswith(_CHOICE_PREFIX)
+
+
 class _StepMerger:
     def __init__(self, rules: MergeRules) -> None:
         self._rules = rules
@@ -113,6 +125,7 @@ class _StepMerger:
         self._old_steps: list[Step] = []
         self._new_steps: list[Step] = []
         self._has_edited_step = False
+        self._shared_names: set[str] = set()
 
     def merge_operation(
         self, old: Steps, new: Steps, guard: tuple[Expression, Expression] | None
@@ -123,7 +136,9 @@ class _StepMerger:
         }
         self._origins |= {s.index: Origin(None, s.index) for s in iter_steps(new)}
         names = self._aligner.pair_bindings(old, new)
-        steps = self._merge_lists(rename_bindings(old, names), new, {}, is_in_transaction=False)
+        old = rename_bindings(old, names)
+        self._shared_names = collect_defined_bindings(old) & collect_defined_bindings(new)
+        steps = self._merge_lists(old, new, {}, is_in_transaction=False)
         if guard is not None:
             failure = Fail(next(self._added_indexes), "this release does not take the input")
             condition = Unary("not", self._choose_condition(*guard))
@@ -145,11 +160,21 @@ class _StepMerger:
         )
 
     def _finish_steps(self, steps: Steps) -> Steps:
-        sites = itertools.count()
+        """A compensation also undoes the step that the other release has in place of its own."""
+        sites, by_index = itertools.count(), {step.index: step for step in iter_steps(steps)}
+
+        def iter_counterparts(index: int) -> Iterator[int]:
+            yield (index := self._merged_indexes.get(index, index))
+            for other in by_index.values() if index not in self._merged_indexes.values() else ():
+                is_of_other_release = (other.index < _OLD_INDEX_OFFSET) != (
+                    index < _OLD_INDEX_OFFSET
+                )
+                if is_of_other_release and _describe_work(other) == _describe_work(by_index[index]):
+                    yield other.index
 
         def finish_step(step: Step) -> Step:
             step = map_step_operands(step, lambda x: Fresh(next(sites)) if type(x) is Fresh else x)
-            indexes = {self._merged_indexes.get(i, i) for i in getattr(step, "compensates", ())}
+            indexes = {j for i in getattr(step, "compensates", ()) for j in iter_counterparts(i)}
             return replace(step, compensates=tuple(sorted(indexes))) if indexes else step
 
         return map_steps(steps, finish_step)
@@ -163,11 +188,24 @@ class _StepMerger:
             old_part, new_part = old[old_start:old_end], new[new_start:new_end]
             self._old_steps += old_part
             self._new_steps += new_part
-            merged += self._branch_on_release(old_part, new_part)
+            if all(map(self._can_share_binding, old_part + new_part)):
+                merged += old_part + new_part
+            else:
+                merged += self._branch_on_release(old_part, new_part)
             if old_end < len(old):
-                merged += self._merge_pair(old[old_end], new[new_end], choices, is_in_transaction)
+                pair = orient_branch(old[old_end], new[new_end]), new[new_end]
+                merged += self._merge_pair(*pair, choices, is_in_transaction)
             old_start, new_start = old_end + 1, new_end + 1
         return tuple(merged)
+
+    def _can_share_binding(self, step: Step) -> bool:
+        """Tell whether both releases may run `step`, so that no analysis takes it for `null`."""
+        if not isinstance(step, Let) or not self._shared_names.isdisjoint(
+            list_defined_bindings(step)
+        ):
+            return False
+        operators = (getattr(node, "operator", "") for node in iter_nodes(get_expressions(step)))
+        return {"+", "-"}.isdisjoint(operators)
 
     def _branch_on_release(self, old: Steps, new: Steps) -> Steps:
         """No step of one release is `required`, since the other never promised it."""
@@ -182,8 +220,11 @@ class _StepMerger:
         origin = self._origins[new.index] = Origin(old.index - _OLD_INDEX_OFFSET, new.index)
         self._origins[old.index] = origin
         if (type(old), get_step_target(old)) != (type(new), get_step_target(new)):
-            self._merged_indexes[old.index] = new.index
-            return (_remove_required(new),)
+            # The two lead to the same work, so the edit's stands for both.
+            if not (isinstance(old, Call) and isinstance(new, Call)):
+                self._merged_indexes[old.index] = new.index
+                return (_remove_required(new),)
+            old = replace(old, target=new.target, key=new.key, values=new.values)
         if ignored := self._rules.list_ignored_values(old, new):
             values = _get_values(new, "values")
             kept = {n: v for n, v in _get_values(old, "values").items() if n not in ignored}
@@ -244,7 +285,7 @@ class _StepMerger:
         self._has_edited_step = True
         if (old, new) not in choices or Fresh(0) in iter_nodes((old, new)):
             indexes = next(self._added_indexes), next(self._added_indexes)
-            binding = choices[old, new] = Binding(f"value_by_release_{-indexes[0]}")
+            binding = choices[old, new] = Binding(f"{_CHOICE_PREFIX}{-indexes[0]}")
             old_let, new_let = (
                 Let(index, ((binding.name, value),))
                 for index, value in zip(indexes, (old, new), strict=True)
@@ -272,7 +313,7 @@ class _StepMerger:
             or (isinstance(new, Insert) and any(type(item) is RowColumn for item in operands))
         ):
             return None
-        binding = get_binding(new) or get_binding(old) or f"is_written_{new.index}"
+        binding = get_binding(new) or get_binding(old) or f"{WRITE_PREFIX}{new.index}"
         old_part, new_part = (
             replace(step, assignments={n: item[n] for n in sorted(common)}, binding=binding)
             for step, item in zip((old, new), sets, strict=True)
@@ -310,6 +351,10 @@ def _prepare_steps(steps: Steps, offset: int) -> Steps:
         return (replace(step, index=step.index + offset),)
 
     return expand_steps(steps, prepare_step)
+
+
+def _describe_work(step: Step) -> object:
+    return type(step), get_step_target(step), (get_binding(step) or "").removesuffix(BASE_SUFFIX)
 
 
 def _remove_required(step: Step) -> Step:

@@ -1,4 +1,4 @@
-"""Finds work that an edit moves between two operations which handle the same input.
+"""Finds work that an edit moves from one operation to another.
 
 No search sees that, as each operation is complete in either release.
 """
@@ -11,7 +11,7 @@ from retrycheck.rollout.advice import ADVICE
 from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.operations import WorkTarget, map_work, substitute_in_steps
 from retrycheck.rollout.releases import Releases
-from retrycheck.rollout.routes import Fields, Routes, get_channel_of
+from retrycheck.rollout.routes import Fields, Routes, is_same_work
 
 _Work = dict[WorkTarget, list[Step]]
 
@@ -49,40 +49,25 @@ def _explain_move(
     old_steps: list[Step],
     steps: list[Step],
 ) -> str | None:
-    old_routes, routes = releases.old_routes, releases.new_routes
-    old_recipient = releases.changed_operations[recipient.name][0]
-    is_sibling = donor.topic is not None and donor.topic == recipient.topic
-    if old_recipient is not None:
-        if (
-            is_sibling
-            or recipient.name in old_routes.collect_downstream(donor)
-            or donor.name in old_routes.collect_downstream(old_recipient)
-            or _have_common_sender(old_routes, donor, old_recipient)
-        ):
-            return (
-                f"an input that the new release of {donor.name} and the old release of "
-                f"{recipient.name} handle does not get it."
-            )
+    new_donor = releases.changed_operations[donor.name][1]
+    if releases.changed_operations[recipient.name][0] is not None:
+        return (
+            f"an input that the new release of {donor.name} and the old release of "
+            f"{recipient.name} handle does not get it."
+        )
+    routes = releases.new_routes
+    fields = _find_sent_fields(routes, donor, recipient)
+    if fields is None and new_donor and recipient.name in routes.collect_downstream(new_donor):
         return None
-    fields = {} if is_sibling else _find_sent_fields(routes, donor, recipient)
-    if fields is None:
-        return None
-    old_leaves = [old_routes.describe_leaves(step, donor) for step in old_steps]
-    leaves = [
-        routes.describe_leaves(s, recipient) for s in substitute_in_steps(tuple(steps), fields)
-    ]
-    if None not in leaves and all(item in old_leaves for item in leaves):
+    old_leaves = [releases.old_routes.collect_leaves(step, donor) for step in old_steps]
+    moved_steps = substitute_in_steps(tuple(steps), fields or {})
+    leaves = (routes.collect_leaves(step, recipient) for step in moved_steps)
+    if all(any(is_same_work(old, new) for old in old_leaves) for new in leaves):
         return None
     return (
         f"the old release of {donor.name} and the new operation both do it for one input, and "
         "share no key."
     )
-
-
-def _have_common_sender(routes: Routes, first: Operation, second: Operation) -> bool:
-    channels = filter(None, map(get_channel_of, (first, second)))
-    senders = [{sender.name for sender, _ in routes.list_sends(channel)} for channel in channels]
-    return len(senders) == 2 and bool(senders[0] & senders[1])
 
 
 def _find_sent_fields(routes: Routes, donor: Operation, recipient: Operation) -> Fields | None:
@@ -94,8 +79,8 @@ def _find_sent_fields(routes: Routes, donor: Operation, recipient: Operation) ->
     visited = {donor.name}
     for sender, fields in pending:
         for step, receiver in routes.iter_successors(sender):
-            (sent,) = substitute_in_steps((step,), fields)
             if receiver.name not in visited:
+                (sent,) = substitute_in_steps((step,), fields)
                 visited.add(receiver.name)
                 pending.append((receiver, routes.map_input_fields(sent, sender)))
     return next((fields for item, fields in pending if item.name == recipient.name), None)

@@ -9,7 +9,7 @@ from retrycheck.model.loader import LoadedModel
 from retrycheck.rollout.advice import ADVICE
 from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.issues import Issue, get_family
-from retrycheck.rollout.traces import TraceWriter
+from retrycheck.rollout.traces import TraceWriter, describe_names
 from retrycheck.schema.findings import FindingReport
 from retrycheck.schema.locations import Location
 from retrycheck.schema.options import RunOptions
@@ -131,7 +131,7 @@ def _list_findings(
         assert writer is not None
         violation = finding.segments[-1].violation
         segments = tuple(map(writer.describe_segment, finding.segments))
-        reason = f"{_PREFIX}: {finding.reason}"
+        reason = f"{_PREFIX}: {describe_names(finding.reason)}"
         described = replace(finding, reason=reason, segments=segments, steps=(), step_signatures=())
         findings.setdefault((violation.code, violation.target), described)
     # A duplicate often has further consequences, which would only hide it.

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from retrycheck.model.declarations import Model, Operation
+from retrycheck.model.declarations import Model, Operation, Service
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -33,6 +33,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.model.targets import get_qualified_target
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.normalization import normalize_service
 
 # Ends a name of the base that the edit uses for another table, operation or binding.
 BASE_SUFFIX = "_of_base"
@@ -73,6 +74,12 @@ def find_operation(model: Model, name: str) -> Operation | None:
     return None if service is None else service.operations.get(name)
 
 
+def normalize_operation(operation: Operation) -> Operation:
+    """Return the form that checks read, in which equivalent expressions are equal."""
+    service = Service(get_service_name(operation.name), {}, {operation.name: operation}, b"")
+    return normalize_service(service).operations[operation.name]
+
+
 def get_local_name(qualified_name: str) -> str:
     return qualified_name.partition(".")[2]
 
@@ -110,6 +117,10 @@ def list_defined_bindings(step: Step) -> list[str]:
     if isinstance(step, Let):
         return [name for name, _ in step.bindings]
     return list(filter(None, [get_binding(step)]))
+
+
+def collect_defined_bindings(steps: Steps) -> set[str]:
+    return {name for step in iter_steps(steps) for name in list_defined_bindings(step)}
 
 
 def get_used_binding(operand: Expression) -> str | None:

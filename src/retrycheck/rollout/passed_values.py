@@ -54,12 +54,12 @@ class _Difference(NamedTuple):
 
 
 def iter_misread_values(releases: Releases, interfaces: Interfaces) -> Iterator[Hazard]:
-    pairs = releases.changed_operations
-    readers = [(old, new) for old, new in pairs.values() if old and new]
-    for difference in _iter_differences(releases, interfaces) if len(pairs) > 1 else ():
+    readers = releases.list_edited_operations()
+    has_two_parties = readers and len(releases.changed_operations) > 1
+    for difference in _iter_differences(releases, interfaces) if has_two_parties else ():
         for old, new in readers:
             is_checked = releases.is_checked(new.name) and releases.is_checked(difference.writer)
-            given = _create_given(difference, new)
+            given = _create_given(difference, old, new)
             if is_checked and given is not None and new.name != difference.writer:
                 yield from _compare_readers(releases, difference, given, old, new)
 
@@ -136,10 +136,12 @@ def _get_kind(channel: Channel) -> str:
     return "topic" if channel.is_topic else "request"
 
 
-def _create_given(difference: _Difference, reader: Operation) -> Given | None:
+def _create_given(difference: _Difference, old: Operation, reader: Operation) -> Given | None:
     cell, value = difference.cell, difference.value
     if cell.kind == "result":
-        return Given(cell.member, value, callee=cell.owner)
+        calls = (map(get_output_channel, iter_sends(item)) for item in (old, reader))
+        is_caller = all(Channel(cell.owner, is_topic=False) in channels for channels in calls)
+        return Given(cell.member, value, callee=cell.owner) if is_caller else None
     if cell.kind == "table":
         is_peer = get_service_name(reader.name) == cell.service
         return Given(cell.member, value, table=cell.owner) if is_peer else None

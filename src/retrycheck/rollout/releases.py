@@ -16,6 +16,7 @@ from retrycheck.rollout.operations import (
     find_operation,
     get_local_name,
     map_work,
+    normalize_operation,
 )
 from retrycheck.rollout.renames import Names, RenamedBase, rename_columns_in, rename_input_fields
 from retrycheck.rollout.routes import Routes, get_channel_of, iter_sends
@@ -53,6 +54,15 @@ class Releases:
         old, new = (_map_operations(model, self.service_names) for model in (self.old, self.new))
         pairs = {name: (old.get(name), new.get(name)) for name in sorted({*old, *new})}
         return {name: pair for name, pair in pairs.items() if not _has_same_code(*pair)}
+
+    def list_edited_operations(self) -> list[tuple[Operation, Operation]]:
+        """Return the two forms of each changed operation that both releases have, in normal form."""
+        pairs = self.changed_operations.values()
+        return [
+            (normalize_operation(old), normalize_operation(new))
+            for old, new in pairs
+            if old and new
+        ]
 
     def is_checked(self, name: str) -> bool:
         """Tell whether the operation `name`, or the one that has its work, requires `rollout`."""

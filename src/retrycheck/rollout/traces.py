@@ -8,7 +8,8 @@ from msgspec.structs import replace
 
 from retrycheck.model.loader import LoadedModel
 from retrycheck.rollout.lowering import LoweredOperation
-from retrycheck.rollout.merging import IS_NEW
+from retrycheck.rollout.merging import IS_NEW, WRITE_PREFIX
+from retrycheck.rollout.operations import BASE_SUFFIX
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.locations import Location
 from retrycheck.schema.traces import Event, Segment
@@ -44,7 +45,13 @@ class TraceWriter:
         pairs = zip(segment.events, events, strict=True)
         cited = [described.step for event, described in pairs if step and event.step == step]
         violation = replace(segment.violation, step=cited[-1] if cited else step, hints=())
-        return replace(segment, events=tuple(e for e in events if e.text), violation=violation)
+        return replace(
+            segment,
+            inputs=tuple(map(describe_names, segment.inputs)),
+            initial_rows=tuple(map(describe_names, segment.initial_rows)),
+            events=tuple(_describe_event_names(event) for event in events if event.text),
+            violation=replace(violation, text=describe_names(violation.text)),
+        )
 
     def locate_steps(self, segments: list[Segment]) -> dict[str, Location]:
         """Return the position of each step that the described `segments` cite."""
@@ -94,6 +101,17 @@ class TraceWriter:
         return replace(event, text=text, step=step)
 
 
+def describe_names(text: str) -> str:
+    """Reword the names of the base's tables and operations that the edit uses for others."""
+    return text.replace(BASE_SUFFIX, " (old)")
+
+
+def _describe_event_names(event: Event) -> Event:
+    changes = tuple(map(describe_names, event.changes))
+    target = event.target and describe_names(event.target)
+    return replace(event, text=describe_names(event.text), changes=changes, target=target)
+
+
 def restore_segment(segment: Segment) -> Segment:
     """Return a described `segment` with the violating step that its replay reaches."""
     step = segment.violation.step
@@ -112,7 +130,7 @@ def _describe_branch(match: re.Match[str], is_new: bool, bindings: Mapping[str, 
         if isinstance(node, ast.Constant):
             return ""
         condition = ast.unparse(node)
-    if condition.startswith("is_written_"):
+    if condition.startswith(WRITE_PREFIX):
         return ""
     condition = re.sub(r"(?<![\w.])\w+", lambda word: bindings.get(word[0], word[0]), condition)
     return f"{separator}`{condition}` is {truth}"
