@@ -79,8 +79,9 @@ def test_model_and_base_get_their_own_reports(model_path, tmp_path, pipeline_run
     reports = check_paths([model_path, base_path])
     assert reports[0] != reports[1] == base_report
     run_count = len(pipeline_runs)
-    assert check_paths([base_path, model_path]) == reports[::-1]
+    assert check_paths([model_path, base_path]) == reports
     assert len(pipeline_runs) == run_count
+    assert check_paths([base_path, model_path]) == reports[::-1]
 
 
 def test_report_with_a_transient_unknown_is_not_kept(model_path, monkeypatch):

@@ -133,7 +133,7 @@ def test_relay_outside_the_selection_may_lose_a_message():
     directory = BUG_DIRECTORY / "gate/lossy_sender_not_recognized"
     arguments = ("existing_loss_edit.yaml", "--base=existing_loss_base.yaml", "--select=dispatch.*")
     result = run_command("check", *arguments, "--jobs=1", cwd=directory)
-    assert (result.returncode, "work moved from" in result.stdout) == (3, True)
+    assert (result.returncode, "work moved from" in result.stdout) == (1, True)
 
 
 @pytest.mark.parametrize("prefix", ["", "hazard_"])

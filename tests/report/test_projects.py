@@ -40,7 +40,8 @@ runtime: {operations: {dispatch.book: {delivery: at_least_once}}}
 """,
 }
 PUBLISH_STEP = {"publish": "shipments", "values": {"shipment_id": "input.order_id"}}
-SHIPPING = {"services/orders/operations/ship/steps": [PUBLISH_STEP]}
+INSERT_STEP = {"insert": "orders", "key": "input.order_id", "on_conflict": "ignore"}
+SHIPPING = {"services/orders/operations/ship/steps": [INSERT_STEP, PUBLISH_STEP]}
 ACCEPTANCE = {"requirement": "idempotency", "target": "mailer", "reason": "It is harmless."}
 
 

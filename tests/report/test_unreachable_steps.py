@@ -110,14 +110,14 @@ def test_format_names_the_step(format_name):
 
 
 @pytest.mark.parametrize(
-    ("case", "expected_text"),
+    ("case", "expected_code", "expected_text"),
     [
-        ("inverted_guard", "no execution performs `call: psp`"),
-        ("refund_deleted", "no step publishes it any more"),
+        ("inverted_guard", 1, "no execution performs `call: psp`"),
+        ("refund_deleted", 3, "no step publishes it any more"),
     ],
 )
-def test_gate_names_the_work_that_is_cut_off(case, expected_text):
+def test_gate_names_the_work_that_is_cut_off(case, expected_code, expected_text):
     arguments = ("check", f"{case}_edit.yaml", "--jobs=1")
     result = run_command(*arguments, f"--base={case}_base.yaml", cwd=CASE_DIRECTORY)
-    assert (result.returncode, expected_text in result.stdout) == (3, True)
+    assert (result.returncode, expected_text in result.stdout) == (expected_code, True)
     assert run_command(*arguments, f"--base={case}_edit.yaml", cwd=CASE_DIRECTORY).returncode == 0

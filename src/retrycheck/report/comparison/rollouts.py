@@ -47,7 +47,7 @@ def iter_rollout_changes(base: LazyReport, report: LazyReport) -> Iterator[Chang
 
 
 def iter_unchecked_rollouts(
-    base: LazyReport, report: LazyReport, renames: Renames, is_selected: Callable[[str], bool]
+    base: LazyReport, report: LazyReport, renames: Renames, is_edited: Callable[[str], bool]
 ) -> Iterator[Change]:
     """Yield a weakening for each edited operation. The reports do not tell if its edit is safe."""
     for name, old_name in (
@@ -58,7 +58,7 @@ def iter_unchecked_rollouts(
             new.location is not None
             and "rollout" not in new.opt_outs
             and _describe_steps(old) != _describe_steps(new)
-            and is_selected(f"operation {name}")
+            and is_edited(name)
         ):
             causes = (_UNCHECKED_CAUSE,)
             yield Change(name + ROLLOUT_SUFFIX, "weakened", True, None, None, causes, new.location)

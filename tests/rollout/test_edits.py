@@ -1,0 +1,132 @@
+"""Each file of edits is a diff of a whole model, whose first line is its model-labelled verdict."""
+
+import asyncio
+from pathlib import Path
+
+import pytest
+
+from retrycheck.pipeline.control import RunControl
+from retrycheck.pipeline.memory_cache import MemoryCache
+from retrycheck.pipeline.rollouts import add_rollout, check_rollout
+from retrycheck.pipeline.run import Pipeline
+from retrycheck.report.reading import decode_report
+from retrycheck.report.view import create_view
+from retrycheck.rollout.checks import RolloutCheck, is_proven
+from retrycheck.rollout.replay import iter_replays
+from retrycheck.schema.options import RunOptions
+from retrycheck.slices.results import create_unknown
+from tests.support.models import load_text
+from tests.support.runs import InlineExecutor
+
+EDITS = Path(__file__).with_name("edits")
+OPTIONS = RunOptions()
+
+
+def load_edit(name):
+    _, *lines = (EDITS / f"{name}.diff").read_text().splitlines(keepends=True)
+    return [load_text("".join(line[1:] for line in lines if line[0] != sign)) for sign in "+-"]
+
+
+class LimitedExecutor(InlineExecutor):
+    async def run_check(self, task_key, task):
+        return create_unknown("limit", "The search reached a limit.")
+
+
+class Deployment:
+    """Has the reports of a base and its edit. `executor` runs only the further checks."""
+
+    def __init__(self, name):
+        self.base, self.edit = load_edit(name)
+        self.pipeline, self.cache, self.executor = Pipeline(), MemoryCache(), InlineExecutor()
+        self.control = None
+        self.base_report, self.report = (
+            asyncio.run(self.run_model(m)) for m in (self.base, self.edit)
+        )
+        self.executor = InlineExecutor()
+
+    def run_model(self, model):
+        return self.pipeline.run(model, OPTIONS, self.cache, self.executor, self.control)
+
+    def check_rollout(self):
+        return asyncio.run(
+            check_rollout(self.run_model, self.base, self.edit, OPTIONS, self.report)
+        )
+
+    def list_changes(self):
+        report = add_rollout(self.report, self.check_rollout())
+        changes = create_view(
+            report.join_chunks(), self.base_report.join_chunks()
+        ).comparison.changes
+        return [(c.kind, c.is_regression) for c in changes if c.id.endswith("/rollout")]
+
+
+@pytest.mark.parametrize("path", sorted(EDITS.iterdir()), ids=lambda path: path.stem)
+def test_only_a_safe_edit_is_proven_and_each_finding_replays(path):
+    deployment = Deployment(path.stem)
+    rollout = deployment.check_rollout()
+    assert is_proven(rollout) == path.read_text().startswith("# safe")
+    if rollout is not None:
+        failed_ids = {item.id for item in rollout.obligations if item.verdict != "proven"}
+        assert rollout.advice.keys() == failed_ids
+        report = decode_report(deployment.report.join_chunks())
+        replays = iter_replays(report, rollout, deployment.base, deployment.edit)
+        assert [error for *_, error in replays if error] == []
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "new_call_and_record",
+        "optional_field_added",
+        "column_renamed",
+        "service_renamed",
+        "new_subscriber",
+    ],
+)
+def test_unobserved_edit_needs_no_model_of_both_releases(name):
+    check = RolloutCheck(*load_edit(name), OPTIONS)
+    assert (check.mixed, check.build_rollout()) == (None, None)
+
+
+def test_model_of_both_releases_shares_the_other_services_with_the_edit():
+    base, edit = load_edit("key_gets_prefix")
+    mixed = RolloutCheck(base, edit, OPTIONS).mixed.model
+    assert mixed.services["notices"] is edit.model.services["notices"]
+    assert (mixed.facts is edit.model.facts, mixed.topics is edit.model.topics) == (True, True)
+
+
+def test_second_check_takes_every_result_from_the_cache():
+    deployment = Deployment("inbox_key_changes")
+    rollout = deployment.check_rollout()
+    assert deployment.executor.tasks
+    deployment.pipeline, deployment.executor = Pipeline(), InlineExecutor()
+    assert (deployment.check_rollout(), deployment.executor.tasks) == (rollout, [])
+
+
+def test_limit_is_a_regression():
+    deployment = Deployment("guarded_amount_changes")
+    deployment.executor = LimitedExecutor()
+    assert deployment.list_changes() == [("new", True)]
+
+
+def test_cancellation_leaves_the_comparison_incomplete():
+    deployment = Deployment("guarded_amount_changes")
+    deployment.control = RunControl()
+    deployment.control.cancel()
+    assert deployment.list_changes() == [("incomplete", False)]
+
+
+@pytest.mark.parametrize(
+    ("name", "expected_text"),
+    [
+        ("key_gets_prefix", "Keep the key"),
+        ("inbox_key_changes", "Write both keys first"),
+        ("external_renamed", "renamed_from"),
+        ("message_value_changes", "Keep the identity"),
+        ("lock_renamed", "both the old and the new lock"),
+        ("topic_renamed", "handles both forms"),
+    ],
+)
+def test_advice_fits_the_edit(name, expected_text):
+    (advice,) = Deployment(name).check_rollout().advice.values()
+    assert expected_text in advice[0]
