@@ -1,6 +1,7 @@
 """Each file of edits is a diff of a whole model, whose first line is its model-labelled verdict."""
 
 import asyncio
+import time
 from pathlib import Path
 
 import pytest
@@ -30,6 +31,11 @@ def load_edit(name):
 class LimitedExecutor(InlineExecutor):
     async def run_check(self, task_key, task):
         return create_unknown("limit", "The search reached a limit.")
+
+
+class StalledExecutor(InlineExecutor):
+    async def run_check(self, task_key, task):
+        await asyncio.Event().wait()
 
 
 class Deployment:
@@ -113,6 +119,13 @@ def test_cancellation_leaves_the_comparison_incomplete():
     deployment = Deployment("guarded_amount_changes")
     deployment.control = RunControl()
     deployment.control.cancel()
+    assert deployment.list_changes() == [("incomplete", False)]
+
+
+def test_deadline_that_has_passed_leaves_the_comparison_incomplete():
+    deployment = Deployment("key_gets_prefix")
+    deployment.control = RunControl(deadline_seconds=1, start_time=time.monotonic() - 1000)
+    deployment.executor = StalledExecutor()
     assert deployment.list_changes() == [("incomplete", False)]
 
 

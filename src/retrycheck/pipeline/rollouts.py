@@ -46,4 +46,6 @@ def add_rollout(report: RenderedReport, rollout: Rollout | None) -> RenderedRepo
     index = next(i for i, chunk in enumerate(chunks) if END_OF_HEADER in chunk.content)
     content = insert_rollout(chunks[index].content, rollout)
     chunks[index] = ReportChunk(hashlib.sha256(content).digest(), content)
-    return replace(report, chunks=tuple(chunks), is_complete=report.is_complete and is_final(rollout))
+    return replace(
+        report, chunks=tuple(chunks), is_complete=report.is_complete and is_final(rollout)
+    )

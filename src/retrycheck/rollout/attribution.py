@@ -55,7 +55,10 @@ class KnownIssues:
 
     def has_cause(self, issue: Issue) -> bool:
         digests = self._causes.get((issue.goal, issue.cause or ""), ())
-        return issue.check_digest in digests if issue.cause in _EARLY_END_CAUSES else bool(digests)
+        if issue.cause in _EARLY_END_CAUSES:
+            # A run that ended before its plan has no digests.
+            return bool(issue.check_digest) and issue.check_digest in digests
+        return bool(digests)
 
     def find_finding(self, issue: Issue) -> Issue | None:
         """Return a finding of the same family, on the same target and step."""

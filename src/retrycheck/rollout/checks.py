@@ -73,7 +73,7 @@ class RolloutCheck:
     ) -> list[str]:
         """Add the issues that neither release has alone to `failures`, and return the notes."""
         assert self.mixed is not None
-        issues, new_issues, old_issues = (*list_differing_issues(reports), [])[:3]
+        issues, new_issues, old_issues = (*list_differing_issues(reports, self._lowered), [])[:3]
         releases, lowered = self._releases, self._lowered
         old = KnownIssues(old_issues, True, releases, lowered)
         attributor = Attributor(

@@ -60,14 +60,18 @@ def is_collision_of_keys(issue: Issue, targets: Collection[str]) -> bool:
     return len({event.input_index for event in calls if event.target in targets}) > 1
 
 
-def list_differing_issues(reports: Sequence[LazyReport]) -> list[list[Issue]]:
-    """Return the issues of each of `reports`, without the obligations that are equal in all."""
+def list_differing_issues(
+    reports: Sequence[LazyReport], names: Collection[str]
+) -> list[list[Issue]]:
+    """Return the issues of the operations `names`, and of the obligations in which reports differ."""
     contents = [list(map(bytes, report.encoded_obligations)) for report in reports]
     shared = set(contents[0]).intersection(*contents[1:])
     issues = []
     for report, items in zip(reports, contents, strict=True):
         pairs = zip(report.encoded_obligations, items, strict=True)
         obligations = report.decode_obligations(raw for raw, item in pairs if item not in shared)
+        for name in names:
+            obligations |= report.find_obligations(name)
         issues.append([issue for item in obligations.values() for issue in _iter_issues(item)])
     return issues
 
