@@ -141,5 +141,6 @@ def test_deadline_that_has_passed_leaves_the_comparison_incomplete():
     ],
 )
 def test_advice_fits_the_edit(name, expected_text):
-    (advice,) = Deployment(name).check_rollout().advice.values()
-    assert expected_text in advice[0]
+    assert any(
+        expected_text in texts[0] for texts in Deployment(name).check_rollout().advice.values()
+    )

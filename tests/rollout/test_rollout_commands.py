@@ -1,4 +1,4 @@
-"""Each directory of cases has a base, and an edit whose first line has its model-labelled exit codes."""
+"""Each case has a base, and an edit whose first line has its model-labelled exit codes."""
 
 import json
 import re
@@ -130,6 +130,7 @@ def test_jobs_that_submit_and_then_report_get_the_check(run_with_service):
     assert run_with_service("report", run_id, "--base", base_id, "--allow-weakened").returncode == 1
     alone = run_with_service("submit", "edit.yaml", "--select=billing.*/*", "--format=json")
     assert "rollout" not in json.loads(alone.stdout)
+    assert run_with_service("report", run_id, "--format=json").stdout == alone.stdout
 
 
 def test_project_checks_an_edit_against_its_head(run_with_service):

@@ -104,8 +104,11 @@ class Runs:
     def _write_whole_report(self, options, contents):
         parser = argparse.ArgumentParser()
         add_output_arguments(parser)
+        writer = ReportWriter(parser.parse_args(options))
+        if contents[1:]:
+            writer.note_missing_base_model()
         try:
-            return ReportWriter(parser.parse_args(options)).write_report(*contents)
+            return writer.write_report(*contents)
         except CommandError as error:
             print(error, file=sys.stderr)
             return error.exit_code

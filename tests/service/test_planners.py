@@ -238,8 +238,9 @@ def test_idle_planner_returns_to_the_base_of_its_run_and_survives_an_invalid_one
     for run_id in (base_id, invalid_id):
         load_count = len(server.list_loads())
         assert_proven(server.client, server.client.submit_run(create_large_files(), base=run_id).id)
-        (run_pid, _), (rewind_pid, _) = wait_until(
-            lambda count=load_count: len(loads := server.list_loads()[count:]) == 2 and loads
+        # The second load is that of the base, for the check of the deployment.
+        (run_pid, _), _, (rewind_pid, _) = wait_until(
+            lambda count=load_count: len(loads := server.list_loads()[count:]) == 3 and loads
         )
         assert run_pid == rewind_pid
     assert get_metric(server.node.url, "retrycheck_planner_failures_total") == 0

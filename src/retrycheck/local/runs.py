@@ -125,8 +125,9 @@ async def _run_models(
         if len(models) == 1:
             return await runner.run_models(models, runner.create_controls(1))
         report, base_report = await runner.run_with_base(*models)
+        edit, base = models
         rollout = await check_rollout(
-            runner.run_further_model, *models[::-1], options, report, base_report
+            runner.run_further_model, base, edit, options, report, base_report
         )
         reports = [add_rollout(report, rollout), base_report]
         if cache_directory is not None and reports[0].is_complete and is_worth_encoding(pipeline):

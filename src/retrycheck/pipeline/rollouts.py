@@ -1,14 +1,14 @@
 """Checks an edit against its base, by further runs of the pipeline that checked the edit."""
 
-import hashlib
 from collections.abc import Awaitable, Callable
 
+import msgspec
 from msgspec.structs import replace
 
 from retrycheck.model.loader import LoadedModel
-from retrycheck.report.build import RenderedReport, ReportChunk
-from retrycheck.report.comparison.rollouts import insert_rollout
-from retrycheck.report.header import END_OF_HEADER
+from retrycheck.report.build import RenderedReport
+from retrycheck.report.chunks import create_chunk
+from retrycheck.report.header import END_OF_HEADER, START_OF_ROLLOUT
 from retrycheck.report.reading import LazyReport
 from retrycheck.rollout.checks import RolloutCheck, is_final, is_proven
 from retrycheck.schema.options import RunOptions
@@ -40,12 +40,14 @@ def open_reports(*reports: RenderedReport) -> tuple[LazyReport, ...]:
 
 
 def add_rollout(report: RenderedReport, rollout: Rollout | None) -> RenderedReport:
+    """Add a chunk, which only a comparison reads."""
     if rollout is None:
         return report
     chunks = list(report.chunks)
     index = next(i for i, chunk in enumerate(chunks) if END_OF_HEADER in chunk.content)
-    content = insert_rollout(chunks[index].content, rollout)
-    chunks[index] = ReportChunk(hashlib.sha256(content).digest(), content)
+    start, separator, end = chunks[index].content.partition(END_OF_HEADER)
+    contents = start, START_OF_ROLLOUT + msgspec.json.encode(rollout), separator + end
+    chunks[index : index + 1] = map(create_chunk, filter(None, contents))
     return replace(
         report, chunks=tuple(chunks), is_complete=report.is_complete and is_final(rollout)
     )

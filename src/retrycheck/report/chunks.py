@@ -8,6 +8,7 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from retrycheck.report.header import START_OF_ROLLOUT
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Value
 
@@ -68,7 +69,7 @@ class ChunkIndex(NamedTuple):
     unproven_services: frozenset[str] = frozenset()
     is_optional: bool = False
     blocker_sets: frozenset[str] = frozenset()
-    role: Literal["member", "entries", "other"] = "other"
+    role: Literal["member", "entries", "rollout", "other"] = "other"
     entry_names: frozenset[str] = frozenset()
 
 
@@ -88,6 +89,8 @@ _ENTRIES_DECODER = msgspec.json.Decoder(dict[str, list[msgspec.Raw]])
 
 
 def index_chunk(content: bytes) -> ChunkIndex:
+    if content.startswith(START_OF_ROLLOUT):
+        return ChunkIndex(role="rollout")
     items, has_separator = content.removeprefix(ITEM_SEPARATOR), content.startswith(ITEM_SEPARATOR)
     with contextlib.suppress(msgspec.DecodeError):
         obligations = _OBLIGATIONS_DECODER.decode(b"[%b]" % items)

@@ -8,6 +8,8 @@ from retrycheck.schema.report import ReportedOptions
 END_OF_REPORT = b"\n}}\n"
 VERDICTS_BY_SEVERITY = ("disproven", "unknown", "proven")
 
+# A run with a base stores this line before the end of the header. It is no part of the report.
+START_OF_ROLLOUT = b',\n"rollout":'
 END_OF_HEADER = b',\n"obligations":'
 
 

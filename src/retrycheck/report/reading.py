@@ -1,6 +1,7 @@
 """Decodes a stored report, whole or on demand."""
 
 import contextlib
+import re
 from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 from fnmatch import fnmatchcase
@@ -9,8 +10,8 @@ from typing import TypeVar
 
 import msgspec
 
+from retrycheck.report.header import START_OF_ROLLOUT, ReportHeader
 from retrycheck.report.header import InvalidReportError as InvalidReportError
-from retrycheck.report.header import ReportHeader
 from retrycheck.schema.findings import AcceptEntry, ExposedSteps, FindingReport
 from retrycheck.schema.report import (
     REPORT_FORMAT,
@@ -29,6 +30,7 @@ from retrycheck.schema.summaries import (
 from retrycheck.schema.traces import Semantics
 
 _Decoded = TypeVar("_Decoded")
+_ROLLOUT_LINE = re.compile(START_OF_ROLLOUT + rb".*(?=,\n)")
 _SERVICE_DECLARATIONS = ("request", "table")
 
 
@@ -108,8 +110,9 @@ class LazyReport:
         return self
 
     def iter_content(self) -> Iterator[bytes]:
-        """Return the JSON of the whole report, in blocks."""
-        return iter([bytes(self._content)])
+        """Return the JSON of the whole report, in blocks, without its `rollout`."""
+        content = bytes(self._content)
+        return iter([_ROLLOUT_LINE.sub(b"", content, count=1) if self.rollout else content])
 
     def load_services(self, names: Iterable[str]) -> None:
         """Announce that these services will be read, so that a subclass fetches them at once."""

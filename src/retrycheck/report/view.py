@@ -116,10 +116,12 @@ class ReportView(msgspec.Struct, dict=True):
         return reached[1:]
 
     def encode_json(self) -> Iterator[bytes]:
-        """Return the bytes of the report, with the member `comparison` if there is a base."""
+        """Return the bytes of the report, and with a base its `rollout` and its `comparison`."""
         blocks = self.report.iter_content()
         if self.comparison is None:
             return blocks
+        if self.rollout is not None:
+            blocks = _append_member(blocks, b'"rollout":' + msgspec.json.encode(self.rollout))
         return _append_member(blocks, b'"comparison":' + msgspec.json.encode(self.comparison))
 
     def _list_items(self, obligations: Iterable[ObligationReport]) -> list[Item]:

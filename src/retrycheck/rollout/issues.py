@@ -63,7 +63,7 @@ def is_collision_of_keys(issue: Issue, targets: Collection[str]) -> bool:
 def list_differing_issues(
     reports: Sequence[LazyReport], names: Collection[str]
 ) -> list[list[Issue]]:
-    """Return the issues of the operations `names`, and of the obligations in which reports differ."""
+    """Return the issues of the operations `names`, and of the obligations that differ."""
     contents = [list(map(bytes, report.encoded_obligations)) for report in reports]
     shared = set(contents[0]).intersection(*contents[1:])
     issues = []

@@ -174,7 +174,7 @@ def _add_column_defaults(operation: Operation, interfaces: Interfaces) -> Operat
 
 
 def _loses_receiver(releases: Releases, step: Step, operation: Operation) -> bool:
-    """Tell whether the edit leaves the message or the row of `step` without one of its receivers."""
+    """Tell whether the edit removes a receiver of the message or the row of `step`."""
     receivers = releases.old_routes.list_step_receivers(step, operation)
     is_stored = not isinstance(step, Call)
     return is_stored and not all(find_operation(releases.new, item.name) for item in receivers)

@@ -56,7 +56,7 @@ class Releases:
         return {name: pair for name, pair in pairs.items() if not _has_same_code(*pair)}
 
     def list_edited_operations(self) -> list[tuple[Operation, Operation]]:
-        """Return the two forms of each changed operation that both releases have, in normal form."""
+        """Return the two normal forms of each changed operation that both releases have."""
         pairs = self.changed_operations.values()
         return [
             (normalize_operation(old), normalize_operation(new))

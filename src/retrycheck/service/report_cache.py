@@ -55,6 +55,11 @@ class Page:
         is_shared = self._download_count >= _UNMERGED_DOWNLOAD_COUNT
         return is_shared and self._merged_frame is None and self.byte_count <= _MAX_MERGED_BYTES
 
+    def remove_rollout(self) -> "Page":
+        """Return the page as the report has it, which depends on no base."""
+        chunks = [chunk for chunk in self.mandatory_chunks if chunk.index.role == "rollout"]
+        return Page(self.digest, [c for c in self.chunks if c not in chunks]) if chunks else self
+
     def join_frames(self) -> bytes:
         """Return frames with the content of the page.
 

@@ -1,11 +1,10 @@
-"""Adds the `rollout` member to a report, and its obligations to a comparison."""
+"""Adds the obligations of the `rollout` of a report to its comparison."""
 
 from collections.abc import Callable, Iterator
 
 import msgspec
 
 from retrycheck.report.comparison.renames import Renames
-from retrycheck.report.header import END_OF_HEADER
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.changes import Change
 from retrycheck.schema.report import ROLLOUT_SUFFIX, Rollout
@@ -17,13 +16,6 @@ _UNCHECKED_CAUSE = (
     "it is not checked while both releases run, which needs the files of the base: give --base the "
     "model, or the run that the edit was submitted with"
 )
-
-
-def insert_rollout(content: bytes, rollout: Rollout) -> bytes:
-    """`content` is a report, or one of its chunks. Only one of those has the end of the header."""
-    return content.replace(
-        END_OF_HEADER, b',"rollout":' + msgspec.json.encode(rollout) + END_OF_HEADER, 1
-    )
 
 
 def get_rollout(report: LazyReport, base_model_hash: str) -> Rollout | None:

@@ -154,7 +154,7 @@ function showHeader() {
   document.getElementById("title").textContent = title;
   const subtitle = document.getElementById("subtitle");
   subtitle.textContent = escapeControls(parts.join(" · "));
-  subtitle.after(...[...wording.settings.notices, ...wording.rollout_notes].map((text) => createElement("p.notice", text)));
+  subtitle.after(...[...wording.settings.notices, ...(wording.rollout?.notes ?? [])].map((text) => createElement("p.notice", text)));
 }
 
 query.addEventListener("input", () => changeState(applyFilters));

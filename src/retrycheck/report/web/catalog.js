@@ -47,7 +47,7 @@ function getFinding(obligation, { finding_index: index, headings }) {
 // Returns the changes, then the other items from disproven to proven.
 function listItems() {
   const obligations = new Map(report.obligations.map((item) => [item.id, item]));
-  const rollouts = new Map((report.rollout?.obligations ?? []).map((item) => [item.id, item]));
+  const rollouts = new Map((wording.rollout?.obligations ?? []).map((item) => [item.id, item]));
   const items = wording.items.map((item) => {
     const obligation = item.has_obligation ? (obligations.get(item.id) ?? rollouts.get(item.id)) : null;
     const finding = obligation && getFinding(obligation, item);

@@ -64,7 +64,7 @@ def _collect_wording(view: ReportView) -> dict[str, object]:
     return {
         "summary": view.list_summary_lines(),
         "settings": view.settings._asdict(),
-        "rollout_notes": view.rollout.notes if view.rollout else (),
+        "rollout": view.rollout,
         "base_model_hash": comparison and comparison.base_model_hash,
         "fact_changes": comparison.facts if comparison else (),
         "change_keys": [item.key for item in view.items] if comparison else [],
