@@ -88,7 +88,7 @@ class UncommittedRows:
     def __init__(self, finder: RouteFinder) -> None:
         self._finder = finder
         self._reactions: dict[tuple[str, _Change], list[_Reaction]] = {}
-        self._routes: dict[Route, list[Route]] = {}
+        self._list_routes_from = functools.cache(finder.list_routes_from)
 
     def iter_hazards(self, name: str) -> Iterator[Hazard]:
         profile = self._finder.get_profile(name)
@@ -182,7 +182,7 @@ class UncommittedRows:
         blocked -= {*reaction.early, *continued}
         return all(self._needs_sends(each, name, blocked, set()) for each in sources) and any(
             self._is_at(route._replace(key=reaction.route.key), name, blocked, route.key)
-            for route in self._finder.list_routes(start)
+            for route in self._finder.list_routes_from(name, start)
         )
 
     def _needs_sends(self, receiver: str, name: str, indexes: set[int], visited: set[str]) -> bool:
@@ -561,15 +561,13 @@ class UncommittedRows:
         reaction: _Reaction,
     ) -> Iterator[Hazard]:
         profile, start = self._finder.get_profile(name), reaction.route._replace(length=0)
-        if start not in self._routes:
-            self._routes[start] = self._finder.list_routes(start)
         # The search of `name` covers the own steps of a continuation.
         is_searched = (
             write.operation == name
             and reaction.reader == start.operation
             and reaction.reader in profile.list_continuations(profile.service.operations[name])
         )
-        for route in self._routes[start]:
+        for route in self._list_routes_from(name, start):
             if self._is_at(route, name, indexes, key) and not (is_searched and route.length == 1):
                 send = profile.footprints[name].steps[route.step_index]
                 assert isinstance(send, Publish | Call | Insert)

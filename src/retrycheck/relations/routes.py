@@ -93,6 +93,26 @@ def _find_senders(
     return {"names": names, "exists": bool(names)}
 
 
+@derive_relation(level=1)
+def _find_upstream_flows(senders: _Senders, flow: Flow) -> Mapping[None, frozenset[Flow]]:
+    """Return the flows that lead to `flow` by one send, and that have a sender in turn."""
+    finder = RouteFinder(senders.profiles, senders.sending_services)
+    routes = (route for route in finder.list_sources(flow) if finder.has_sender(route.operation))
+    return {None: frozenset(filter(None, (create_flow(finder, route) for route in routes)))}
+
+
+@derive_relation(level=2)
+def _map_upstream_flows(senders: _Senders, first: Flow) -> Mapping[Channel, set[Flow]]:
+    """Return those flows for any number of sends, by channel."""
+    pending, flows = [first], dict[Channel, set[Flow]]()
+    for flow in pending:
+        for upstream in _find_upstream_flows(senders, flow)[None]:
+            if upstream not in (known := flows.setdefault(upstream.channel, set())):
+                known.add(upstream)
+                pending.append(upstream)
+    return flows
+
+
 class RouteFinder:
     def __init__(
         self,
@@ -101,7 +121,7 @@ class RouteFinder:
     ) -> None:
         self._profiles = profiles
         self._senders = _Senders(profiles, sending_services)
-        self._sends: dict[tuple[Channel, tuple[str, ...]], list[Send]] = {}
+        self._sends: dict[tuple[Channel, tuple[str, ...], str], list[Send]] = {}
 
     def get_profile(self, operation: str) -> ServiceProfile:
         return self._profiles[get_service_name(operation)]
@@ -123,13 +143,15 @@ class RouteFinder:
             return bool(self.list_sends_to(operation))
         return bool(_find_senders(self._senders, channel, ())["exists"])
 
-    def _list_sends(self, channel: Channel, names: tuple[str, ...]) -> list[Send]:
+    def _list_sends(
+        self, channel: Channel, names: tuple[str, ...], service: str = ""
+    ) -> list[Send]:
         """Omit the sends with a `fresh()` in one of `names`, as no other step has that value."""
-        if (channel, names) not in self._sends:
-            self._sends[channel, names] = list(self._iter_sends(channel, names))
-        return self._sends[channel, names]
+        if (key := (channel, names, service)) not in self._sends:
+            self._sends[key] = list(self._iter_sends(*key))
+        return self._sends[key]
 
-    def _iter_sends(self, channel: Channel, names: tuple[str, ...]) -> Iterator[Send]:
+    def _iter_sends(self, channel: Channel, names: tuple[str, ...], service: str) -> Iterator[Send]:
         def is_keyed(step: Publish | Call | Insert) -> bool:
             return not any(type(step.values.get(name)) is Fresh for name in names)
 
@@ -140,7 +162,11 @@ class RouteFinder:
                     if isinstance(step, Insert) and step.table == poll.table and is_keyed(step):
                         values = iter_assignments(step, profile.service.tables[poll.table])
                         yield self._create_send(name, step, dict(reversed(list(values))))
-        for name in _find_senders(self._senders, channel, names)["names"]:
+        for name in (
+            self._profiles[service].senders.get(channel, ())
+            if service
+            else _find_senders(self._senders, channel, names)["names"]
+        ):
             for send in filter(is_keyed, self.get_profile(name).footprints[name].sends[channel]):
                 yield self._create_send(name, send, send.values)
 
@@ -165,11 +191,37 @@ class RouteFinder:
                 pending += self.list_sources(flow, route.length + 1)
         return list(routes.values())
 
-    def list_sources(self, flow: Flow, length: int = 1) -> list[Route]:
-        """Return the routes into `flow` that have one send, and those that lead to them by rows."""
+    def list_routes_from(self, operation: str, start: Route) -> list[Route]:
+        """Return those of `list_routes` that begin at `operation`, without visiting the others.
+
+        Beyond 1, a `length` is only a lower bound.
+        """
+        profile, routes = self.get_profile(operation), self.list_local_routes(start)
+        channels = [*profile.senders, *map(self.get_input_channel, profile.pollers)]
+        for first, length in [(create_flow(self, each), each.length + 1) for each in routes]:
+            if first is None:
+                continue
+            upstream = _map_upstream_flows(self._senders, first)
+            for channel in channels:
+                flows = [(first, length)] if channel == first.channel else []
+                flows += ((flow, length + 1) for flow in upstream.get(channel, ()))
+                for flow, flow_length in flows:
+                    routes += self.list_sources(flow, flow_length, profile.service.name)
+        shortest: dict[Route, Route] = {}
+        for route in sorted(routes, key=lambda route: (route.step_index, route.length)):
+            if route.operation == operation:
+                shortest.setdefault(route._replace(guards=frozenset(), length=0), route)
+        return list(shortest.values())
+
+    def list_sources(self, flow: Flow, length: int = 1, service: str = "") -> list[Route]:
+        """Return the routes into `flow` that have one send, and those that lead to them by rows.
+
+        `service` selects the senders of one service.
+        """
         names = tuple(part.name for part in flow.key if isinstance(part, InputField))
         sent = (
-            self._extend_flow(flow, each, length) for each in self._list_sends(flow.channel, names)
+            self._extend_flow(flow, each, length)
+            for each in self._list_sends(flow.channel, names, service)
         )
         return [each for route in sent if route for each in self._follow_rows(route)]
 
