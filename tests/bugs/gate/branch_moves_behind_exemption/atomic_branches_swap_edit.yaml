@@ -1,5 +1,4 @@
-# expect exit: 1
-# without rollout: 3
+# expect exit: 3
 topics:
   orders: {fields: {id: string, customer: string, amount: int, kind: [card, invoice]}, identity: id}
   paid: {fields: {id: string, amount: int}, identity: id}
