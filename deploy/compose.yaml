@@ -21,6 +21,7 @@ services:
       - --secret-file=/run/secrets/cluster-secret
     environment:
       RETRYCHECK_STORE: ${RETRYCHECK_STORE:-sqlite:/var/lib/retrycheck/store.sqlite3}
+      RETRYCHECK_LOG_DIR: /var/lib/retrycheck/store.sqlite3-log
     ports: ["8470:8470"]
     secrets: [cluster-secret, server.pem, server.key]
     volumes: ["store:/var/lib/retrycheck"]

@@ -16,7 +16,8 @@ def pytest_collection_modifyitems(items):
 
 @pytest.fixture(autouse=True)
 def isolate_user_environment(tmp_path_factory, monkeypatch):
-    """Give each test an empty result cache, and no server or token of the user."""
+    """Give each test an empty result cache and log, and no server or token of the user."""
     monkeypatch.setenv("RETRYCHECK_CACHE_DIR", str(tmp_path_factory.mktemp("cache")))
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
     monkeypatch.delenv("RETRYCHECK_SERVER", raising=False)
     monkeypatch.delenv("RETRYCHECK_TOKEN", raising=False)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import hashlib
 import io
+import shutil
 
 import pytest
 
@@ -11,6 +12,7 @@ from retrycheck.client.errors import RefusalError
 from retrycheck.cluster.partitioned.store import NO_EPOCH
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage import runs
+from retrycheck.service.storage.acknowledgements.directory import get_default_path
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.blobs import compress_blobs, read_frames
 from retrycheck.service.storage.migrations import migrate_schema
@@ -20,7 +22,7 @@ from tests.service.test_projects import Project, create_linked_component
 from tests.support.api import Api
 from tests.support.cluster import kill_process_tree, wait_until
 from tests.support.nodes import create_unique_files, get_causes
-from tests.support.stores import Store, create_run
+from tests.support.stores import LoggedStore, Store, create_run
 
 FILES = {"model.yaml": b"content"}
 TEXTS = [create_linked_component(f"s{index}") for index in range(5)]
@@ -85,26 +87,40 @@ def test_damaged_checkpoint_is_not_resumed(store):
     assert (search.epoch, search.checkpoint) == (1, None)
 
 
-def test_damaged_file_fails_its_run_and_the_next_submission_repairs_it(deployment):
+@pytest.mark.parametrize("has_log", [True, False])
+def test_damaged_file_is_restored_or_fails_its_run(deployment, has_log):
     first, files = deployment.start_server(), create_unique_files()
     run_id = deployment.create_client(first).submit_run(files).id
     kill_process_tree(first.process.pid)
     with contextlib.closing(Store(deployment.store_url)) as store:
         digest = hashlib.sha256(files["model.yaml"]).digest()
         replace_blob(store, digest, create_unique_files("other")["model.yaml"])
+    if not has_log:
+        shutil.rmtree(get_default_path(deployment.store_url))
     second = deployment.start_server()
     deployment.start_workers(second)
     client = deployment.create_client(second)
-    with pytest.raises(RefusalError, match="damaged; submit the model again"):
-        client.wait_for_report(run_id)
-    assert set(get_causes(client.wait_for_report(client.submit_run(files).id))) == {"proven"}
+    if not has_log:
+        with pytest.raises(RefusalError, match="damaged; submit the model again"):
+            client.wait_for_report(run_id)
+        run_id = client.submit_run(files).id
+    assert set(get_causes(client.wait_for_report(run_id))) == {"proven"}
 
 
-def test_damaged_report_is_refused_until_an_equal_submission_repairs_it(deployment):
+def drop_other_copies(deployment, tmp_path):
+    """Take a backup, which lets the server delete its segments, and lose that backup."""
+    segments = list(get_default_path(deployment.store_url).glob("*.segment"))
+    assert deployment.run_admin("backup", tmp_path / "backup").returncode == 0
+    wait_until(lambda: not any(path.exists() for path in segments))
+    (tmp_path / "backup").unlink()
+
+
+def test_damaged_report_is_refused_until_an_equal_submission_repairs_it(deployment, tmp_path):
     server, files = deployment.start_server(), create_unique_files()
     deployment.start_workers(server)
     client = deployment.create_client(server)
     client.wait_for_run(run_id := client.submit_run(files).id)
+    drop_other_copies(deployment, tmp_path)
     with contextlib.closing(Store(deployment.store_url)) as store:
         report = store.read_report(run_id)
         ((listing,), *_) = store.query("SELECT chunk_digests FROM report_pages")
@@ -120,10 +136,11 @@ def test_damaged_report_is_refused_until_an_equal_submission_repairs_it(deployme
     assert wait_until(submit_again) == client.wait_for_report(run_id) == report
 
 
-def test_damaged_run_is_listed_as_failed_and_refused_to_a_retry(sqlite_deployment):
+def test_damaged_run_is_listed_as_failed_and_refused_to_a_retry(sqlite_deployment, tmp_path):
     server, files = sqlite_deployment.start_server(), {"model.yaml": TEXTS[0].encode()}
     client = sqlite_deployment.create_client(server)
     client.wait_for_run(client.submit_run(files, idempotency_key="key").id)
+    drop_other_copies(sqlite_deployment, tmp_path)
     with contextlib.closing(Store(sqlite_deployment.store_url)) as store:
         store.query("UPDATE runs SET model_hash = 'sha256:damaged'")
         (status,) = store.read(runs.list_runs, runs.RunFilter(), 10)
@@ -158,11 +175,12 @@ def test_invalid_utf8_in_one_run_stops_neither_the_queue_nor_a_backup(tmp_path, 
         "UPDATE components SET pending_manifest = substr(pending_manifest, 2)",
     ],
 )
-def test_damaged_head_blocks_no_component(deployment, statement):
+def test_damaged_head_blocks_no_component(deployment, statement, tmp_path):
     server = deployment.start_server()
     project = Project(Api(server.url, deployment.create_token("a", "--scope=publish:*/*")))
     for component, text in {"billing": TEXTS[1], "labels": TEXTS[2], "pending": "["}.items():
         project.publish(component, text)
+    drop_other_copies(deployment, tmp_path)
     kill_process_tree(server.process.pid)
     with contextlib.closing(Store(deployment.store_url)) as store:
         store.query(statement)
@@ -172,18 +190,17 @@ def test_damaged_head_blocks_no_component(deployment, statement):
     assert project.get_head() == {"billing": TEXTS[1], "labels": TEXTS[4]}
 
 
-def test_head_of_an_earlier_release_gets_copies_and_a_publication_repairs_it(sqlite_deployment):
+def test_publication_repairs_a_head_that_has_no_copy(sqlite_deployment):
     server = sqlite_deployment.start_server()
     project = Project(Api(server.url, sqlite_deployment.create_token("a", "--scope=publish:*/*")))
     project.publish("billing", TEXTS[1])
     kill_process_tree(server.process.pid)
     with contextlib.closing(Store(sqlite_deployment.store_url)) as store:
-        store.query("DELETE FROM blob_copies")
         store.query(
             "DELETE FROM blobs WHERE digest = ?", hashlib.sha256(TEXTS[1].encode()).digest()
         )
-        sqlite_deployment.start_server(predecessor=server)
-        wait_until(lambda: store.count_rows("blob_copies") == 1)
+    shutil.rmtree(get_default_path(sqlite_deployment.store_url))
+    sqlite_deployment.start_server(predecessor=server)
     assert project.publish("labels", TEXTS[2])["code"] == "damaged_data"
     assert "run" in project.publish("billing", TEXTS[1])
     assert "run" in project.publish("labels", TEXTS[2])
@@ -192,8 +209,7 @@ def test_head_of_an_earlier_release_gets_copies_and_a_publication_repairs_it(sql
 @pytest.mark.parametrize("part", ["row", "page header"])
 def test_flipped_bit_in_the_file_of_sqlite_does_not_stop_the_queue(tmp_path, part):
     path = tmp_path / "store"
-    with contextlib.closing(Store(f"sqlite:{path}")) as store:
-        store.write(migrate_schema)
+    with contextlib.closing(LoggedStore(f"sqlite:{path}")) as store:
         store.admit_run(create_run())
         ((offset,),) = store.query(
             "SELECT (rootpage - 1) * page_size FROM sqlite_master, pragma_page_size "
@@ -202,6 +218,6 @@ def test_flipped_bit_in_the_file_of_sqlite_does_not_stop_the_queue(tmp_path, par
     content = bytearray(path.read_bytes())
     content[content.index(b"alice", offset) if part == "row" else offset] ^= 1
     path.write_bytes(content)
-    with contextlib.closing(Store(f"sqlite:{path}")) as store:
+    with contextlib.closing(LoggedStore(f"sqlite:{path}")) as store:
         run_id = store.admit_run(create_run()).run.status.id
         assert run_id in [lease.fence.run_id for lease in store.claim_runs()]

@@ -1,4 +1,4 @@
-"""A SQLite file with a damaged page is built again from the copies of its tables."""
+"""A SQLite file with a damaged page is built again from its readable rows and the log."""
 
 import asyncio
 import contextlib
@@ -18,6 +18,7 @@ from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version
 from retrycheck.service.storage.results import SqlResultCache
 from retrycheck.service.storage.transactions import Mode, StoreError
 from tests.support.stores import (
+    LoggedStore,
     Store,
     count_backup_rows,
     create_blobs,
@@ -26,26 +27,42 @@ from tests.support.stores import (
     try_first_publication,
 )
 
-TABLES = ("runs", "blobs", "report_pages", "tokens", "servers", "schema_migrations")
+TABLES = ("runs", "blobs", "report_pages", "tokens", "schema_migrations")
 INDEX_LEAF_PAGE_TYPE = 10
 MIGRATION_TREES = ("schema_migrations", "sqlite_autoindex_schema_migrations_1")
 
 
-def open_store(path, **options):
-    return contextlib.closing(Store(f"sqlite:{path}", **options))
+@contextlib.contextmanager
+def open_store(path, is_scrubbed=True):
+    """A server starts with a scrub. Without one, the damage is as new as on a running server."""
+    with contextlib.closing(LoggedStore(f"sqlite:{path}")) as store:
+        yield store.run_maintenance() if is_scrubbed else store
+
+
+def save_files(path):
+    """Return a function that undoes all later changes of the store `path` and of its log."""
+    log_path = Path(f"{path}-log")
+    contents = {file: file.read_bytes() for file in (path, *log_path.iterdir())}
+
+    def restore_files():
+        for file in log_path.iterdir():
+            file.unlink()
+        for file, content in contents.items():
+            file.write_bytes(content)
+
+    return restore_files
 
 
 @pytest.fixture
 def path(tmp_path):
-    """A store of release 0.1.0, with later inserts, updates and deletes."""
+    """A store of release 0.1.0, with later inserts and updates."""
     shutil.copy(Path(__file__).with_name("released_store") / "store.sqlite3", tmp_path / "store")
     with open_store(tmp_path / "store") as store:
-        store.write(migrate_schema)
-        store.claim_runs()
+        for lease in store.claim_runs():
+            store.end_run(lease, store.build_outcome([b"resumed"]))
         store.finish_run([b"report"])
         store.write(tokens.insert_token, "token", "revoked")
         store.write(tokens.revoke_tokens, "revoked")
-        store.query("DELETE FROM tokens WHERE revoked_at IS NULL")
         store.query("DELETE FROM servers")
     return tmp_path / "store"
 
@@ -70,9 +87,9 @@ def read_rows(store):
 def test_damaged_root_of_any_table_or_index_loses_no_row(path):
     with open_store(path) as store:
         expected_rows = read_rows(store)
-    content = path.read_bytes()
+    restore_files = save_files(path)
     for name, offset in find_root_offsets(path).items():
-        path.write_bytes(content)
+        restore_files()
         flip_bits(path, offset)
         with open_store(path) as store:
             assert count_backup_rows(store), name
@@ -106,7 +123,7 @@ def test_damaged_pin_flag_hides_no_blob(tmp_path):
         assert store.read(blobs.get_blob_states, [blob.digest]) == {blob.digest: (blob.size, True)}
 
 
-@pytest.mark.parametrize("name", ["blobs", "report_pages", "copy_of_blobs", "copy_of_report_pages"])
+@pytest.mark.parametrize("name", ["blobs", "report_pages"])
 def test_blob_that_a_flipped_bit_turns_into_text_is_restored(tmp_path, name):
     with open_store(path := tmp_path / "store") as store:
         store.write(migrate_schema)
@@ -123,7 +140,7 @@ def test_blob_that_a_flipped_bit_turns_into_text_is_restored(tmp_path, name):
 
 
 def test_cached_result_of_another_type_is_corrupt(tmp_path):
-    with open_store(tmp_path / "results.db", is_cache=True) as store:
+    with contextlib.closing(Store(f"sqlite:{tmp_path / 'results.db'}", is_cache=True)) as store:
         store.write(migrate_schema)
         cache = SqlResultCache(store.database, should_wait=False)
         asyncio.run(cache.put_entries([create_entry(b"key", b"facts", b"result")]))
@@ -144,7 +161,10 @@ def test_zeroed_sector_and_damaged_frame_reach_no_backup(tmp_path):
         run_id = store.finish_run([b"the report"])
     flip_bits(path, path.read_bytes().index(b"the report"))
     zero_last_sector(path, "runs")
-    with open_store(path) as store, open_store(tmp_path / "restored") as restored:
+    with (
+        open_store(path) as store,
+        contextlib.closing(Store(f"sqlite:{tmp_path / 'restored'}")) as restored,
+    ):
         asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, file := io.BytesIO()))
         restored.write(restore_backup, file)
         assert store.read_report(run_id) == restored.read_report(run_id) == b"the report"
@@ -152,16 +172,13 @@ def test_zeroed_sector_and_damaged_frame_reach_no_backup(tmp_path):
 
 @pytest.mark.parametrize("is_restarted", [True, False])
 def test_zeroed_sector_of_an_index_keeps_an_idempotency_key(tmp_path, is_restarted):
-    with (
-        open_store(path := tmp_path / "store") as store,
-        open_store(path, should_verify=True) as successor,
-    ):
-        store.write(migrate_schema)
+    with open_store(path := tmp_path / "store") as store:
         store.admit_run(run := create_run())
         with contextlib.closing(sqlite3.connect(path)) as connection:
             connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
         zero_last_sector(path, "sqlite_autoindex_runs_2")
-        assert not (successor if is_restarted else store).admit_run(run._replace(id="new")).is_new
+        with open_store(path) if is_restarted else contextlib.nullcontext(store) as successor:
+            assert not successor.admit_run(run._replace(id="new")).is_new
 
 
 def collect_replies(store, new_runs):
@@ -180,7 +197,8 @@ def collect_replies(store, new_runs):
     ]
 
 
-def test_zeros_in_any_sector_of_a_table_or_an_index_change_no_reply(tmp_path):
+@pytest.mark.parametrize("is_scrubbed", [True, False])
+def test_zeros_in_any_sector_of_a_table_or_an_index_change_no_reply(tmp_path, is_scrubbed):
     new_runs = [create_run() for _ in range(6)]
     with open_store(path := tmp_path / "store") as store:
         store.write(migrate_schema)
@@ -191,14 +209,15 @@ def test_zeros_in_any_sector_of_a_table_or_an_index_change_no_reply(tmp_path):
             store.admit_run(run)
         publish_project(store, "p")
         pages = store.query("SELECT pgoffset, name FROM dbstat WHERE name NOT GLOB 'sqlite_[ms]*'")
-    content = path.read_bytes()
+    content, restore_files = path.read_bytes(), save_files(path)
     with open_store(path) as store:
         expected_replies = collect_replies(store, new_runs)
     sectors = [(name, start + offset) for start, name in pages for offset in range(0, 4096, 512)]
     for name, offset in sectors:
         if any(content[offset : offset + 512]):
+            restore_files()
             path.write_bytes(content[:offset] + bytes(512) + content[offset + 512 :])
-            with open_store(path) as store:
+            with open_store(path, is_scrubbed) as store:
                 assert collect_replies(store, new_runs) == expected_replies, (name, offset)
 
 
@@ -212,10 +231,10 @@ def test_flipped_bit_in_any_instance_of_a_value_changes_no_reply(tmp_path, value
         store.write(tokens.insert_token, "token", "alice", ["publish:a/b"], 1234.5)
         publish_project(store, "p")
         expected_values = read_values(store)
-    content = path.read_bytes()
+    content, restore_files = path.read_bytes(), save_files(path)
     assert value in content
     for match in re.finditer(re.escape(value), content):
-        path.write_bytes(content)
+        restore_files()
         flip_bits(path, match.start() + 2)
         with open_store(path) as store:
             assert read_values(store) == expected_values
@@ -263,12 +282,12 @@ def test_index_entry_that_points_to_another_row_changes_no_row(tmp_path, monkeyp
             store.finish_run([b"report"], run)
         for run in new_runs[2:]:
             store.admit_run(run)
-    content, offsets = path.read_bytes(), list_index_row_id_offsets(path)
+    restore_files, offsets = save_files(path), list_index_row_id_offsets(path)
     with open_store(path) as store:
         expected_rows = change_rows(store)
     assert len(offsets) > 50
     for name, offset in offsets:
-        path.write_bytes(content)
+        restore_files()
         flip_bits(path, offset)
         with open_store(path) as store:
             assert change_rows(store) == expected_rows, (name, offset)
@@ -294,51 +313,42 @@ def test_hidden_head_is_not_replaced_by_a_first_publication(tmp_path):
 
 def test_open_connection_of_another_server_sees_the_rebuilt_file(path):
     flip_bits(path, find_root_offsets(path)["runs"])
-    with open_store(path) as first, open_store(path) as second:
-        assert second.count_rows("tokens") == 1
+    with open_store(path, False) as first, open_store(path, False) as second:
+        assert second.count_rows("tokens") == 2
         run_ids = [store.finish_run([b"new"]) for store in (first, second)]
         assert [first.read_report(run_id) for run_id in run_ids] == [b"new", b"new"]
         assert second.query("PRAGMA integrity_check") == [("ok",)]
         assert second.query("PRAGMA journal_mode") == [("wal",)]
 
 
-def test_file_is_left_alone_if_a_table_and_its_copy_are_damaged(path):
-    offsets = find_root_offsets(path)
-    flip_bits(path, offsets["runs"], offsets["copy_of_runs"])
-    content = path.read_bytes()
+DAMAGES = [
+    pytest.param(lambda content: b"", id="empty file"),
+    pytest.param(lambda content: content[:8192], id="two pages"),
+    pytest.param(lambda content: bytes(len(content)), id="only zeros"),
+    pytest.param(lambda content: bytes(100) + content[100:], id="header"),
+    pytest.param(lambda content: content[:100] + b"\1" + content[101:], id="schema page"),
+    pytest.param(lambda content: content.replace(b"TABLE runs", b"TABLD runs"), id="schema"),
+]
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_damaged_schema_page_loses_no_row(path, damage):
     with open_store(path) as store:
-        with pytest.raises(StoreError, match="malformed"):
-            store.query("SELECT * FROM runs")
-        assert store.count_rows("tokens") == 1
-    assert path.read_bytes() == content
-
-
-@pytest.mark.xfail(
-    strict=True, raises=StoreError, reason="SQLite reads no table without its schema"
-)
-def test_damaged_schema_page_loses_no_row(path):
-    flip_bits(path, 100)
-    with open_store(path) as store:
-        assert store.count_rows("tokens") == 1
-
-
-@pytest.mark.parametrize(
-    "damage",
-    [
-        pytest.param(lambda content: b"", id="empty file"),
-        pytest.param(lambda content: content[:8192], id="two pages"),
-        pytest.param(lambda content: bytes(len(content)), id="only zeros"),
-        pytest.param(lambda content: bytes(100) + content[100:], id="header"),
-        pytest.param(lambda content: content.replace(b"TABLE runs", b"TABLD runs"), id="schema"),
-    ],
-)
-def test_file_that_cannot_be_repaired_is_reported_and_left_alone(path, damage):
+        expected_runs = store.read(runs.list_runs, runs.RunFilter(), 100)
+        expected_tokens = store.read(tokens.list_tokens)
     path.write_bytes(content := damage(path.read_bytes()))
-    with (
-        open_store(path, should_verify=True) as store,
-        pytest.raises(StoreError, match="admin restore"),
-    ):
-        store.write(migrate_schema)
+    with open_store(path) as store:
+        assert store.read(runs.list_runs, runs.RunFilter(), 100) == expected_runs
+        assert store.read(tokens.list_tokens) == expected_tokens
+    assert Path(f"{path}-damaged").read_bytes() == content
+
+
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_file_that_cannot_be_repaired_is_reported_and_left_alone(path, damage):
+    shutil.rmtree(f"{path}-log")
+    path.write_bytes(content := damage(path.read_bytes()))
+    with pytest.raises(StoreError, match="admin restore"), open_store(path):
+        pass
     assert path.read_bytes() == content
     path.unlink()
     with open_store(path) as store:

@@ -43,9 +43,10 @@ SMALL_CACHES = """
 import gc, pathlib, signal, sys
 from retrycheck.service import coordinator, report_cache, waiting
 from retrycheck.service.storage import manifests
+from retrycheck.service.storage.acknowledgements import memory
 
 coordinator._FORWARDED_BYTES = report_cache._CACHE_BYTES = 50_000
-waiting._CACHED_RUN_COUNT = manifests._REMEMBERED_FILE_COUNT = 10
+waiting._CACHED_RUN_COUNT = manifests._REMEMBERED_FILE_COUNT = memory._RUN_COUNT = 10
 
 def write_block_count(*_):
     gc.collect()

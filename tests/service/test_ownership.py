@@ -21,6 +21,7 @@ from tests.service.test_projects import (
     Project,
 )
 from tests.support.api import Api
+from tests.support.nodes import BELIEVE_STORE
 from tests.support.stores import Store
 
 ORDERS = "topics: {orders: {fields: {id: string}, identity: id}}"
@@ -130,7 +131,7 @@ def test_foreign_edit_in_the_head_is_reported_unless_it_has_the_project_scope(te
 
 
 def test_opt_out_that_an_earlier_release_admitted_passes_no_double_charge(sqlite_deployment):
-    server = sqlite_deployment.start_server()
+    server = sqlite_deployment.start_server(prelude=BELIEVE_STORE)
     sqlite_deployment.start_workers(server)
     admin, mail = (
         Project(Api(server.url, sqlite_deployment.create_token(name, f"--scope={scope}")), "shop")
@@ -287,7 +288,7 @@ def test_invalid_token_of_the_publisher_excuses_no_foreign_edit(sqlite_deploymen
     sqlite_deployment.create_token("mail", "--scope=publish:shop/*")
     with contextlib.closing(Store(sqlite_deployment.store_url)) as store:
         store.query(f"UPDATE tokens SET {column} = 1 WHERE submitter = 'mail'")
-    server = sqlite_deployment.start_server()
+    server = sqlite_deployment.start_server(prelude=BELIEVE_STORE)
     sqlite_deployment.start_workers(server)
     dispatch, mail = (
         Project(

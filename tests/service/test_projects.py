@@ -12,7 +12,7 @@ from retrycheck.service.coordinator import SERVICE_SUBMITTER
 from tests.service.test_planners import LoggedServer
 from tests.support.api import Api
 from tests.support.cluster import wait_until
-from tests.support.nodes import create_unique_files
+from tests.support.nodes import BELIEVE_STORE, create_unique_files
 from tests.support.stores import Store
 
 TOPIC = "topics: {shipments: {fields: {shipment_id: string}, identity: shipment_id}}"
@@ -350,7 +350,7 @@ def test_slow_check_of_the_head_delays_no_submission_and_still_finishes(
     gate_path = tmp_path / "gate"
     gate_path.touch()
     server = sqlite_deployment.start_server(
-        prelude=HOLD_SLOW_CHECKS.format(gate_path=str(gate_path))
+        prelude=BELIEVE_STORE + HOLD_SLOW_CHECKS.format(gate_path=str(gate_path))
     )
     sqlite_deployment.start_workers(server)
     project = Project(Api(server.url, sqlite_deployment.create_token("a", "--scope=publish:*/*")))

@@ -13,13 +13,16 @@ import shutil
 from pathlib import Path
 
 import pytest
+import zstandard
 
 from retrycheck.report.reading import decode_report
 from retrycheck.service.storage import migrations
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.transactions import Mode
+from tests.service.test_lost_commits import empty_store
+from tests.service.test_projects import Project
 from tests.support.api import Api
-from tests.support.cluster import run_command
+from tests.support.cluster import get_metric, kill_process_tree, run_command, wait_until
 from tests.support.nodes import Deployment, get_causes
 from tests.support.stores import Store
 
@@ -76,7 +79,37 @@ def test_runs_of_the_release_open_whole_resume_and_serve_as_a_base(released_url,
         assert api.call("GET", page, run_id=run["id"], query=f"?base={base_id}")[0] == 200
 
 
-@pytest.mark.parametrize("schema_version", [1, 2])
+@pytest.mark.parametrize("schema_version", [2, 3])
+@pytest.mark.parametrize("source", ["file", "backup", "backup into PostgreSQL"])
+def test_later_schemas_open_whole_and_get_a_log(request, tmp_path, schema_version, source):
+    """The servers of commits 34d13c1 and 771f902 wrote these stores and backups."""
+    fixture, url = FIXTURE / f"schema_{schema_version}", f"sqlite:{tmp_path / 'store'}"
+    expected = json.loads((fixture / "expected.json").read_bytes())
+    if source == "file":
+        content = zstandard.decompress((fixture / "store.sqlite3.zst").read_bytes())
+        (tmp_path / "store").write_bytes(content)
+    else:
+        if source != "backup":
+            postgres = request.getfixturevalue("postgres")
+            url = postgres.get_url(postgres.create_database())
+        assert run_command("admin", "restore", fixture / "backup", f"--store={url}").returncode == 0
+
+    def verify_store(server):
+        api = Api(server.url, expected["token"])
+        for run_id, digest in expected["reports"].items():
+            assert (api.get_report(run_id)[0], compute_digest(api.content)) == (200, digest)
+        assert Project(api, "freight").get_head() == expected["head"]
+        assert Api(server.url, expected["revoked_token"]).call("GET", "/v1/runs")[0] == 401
+
+    with Deployment(url, tmp_path) as deployment:
+        verify_store(server := deployment.start_server())
+        wait_until(lambda: get_metric(server.url, "retrycheck_log_complete"))
+        kill_process_tree(server.process.pid)
+        empty_store(deployment)
+        verify_store(deployment.start_server(predecessor=server))
+
+
+@pytest.mark.parametrize("schema_version", [1, 2, 3])
 def test_admin_keeps_the_schema_of_an_earlier_release(released_url, schema_version, monkeypatch):
     def run_action(*arguments):
         result = run_command("admin", *arguments, f"--store={released_url}", text=True)

@@ -1,9 +1,11 @@
 """A server keeps running while its store returns to an earlier state, as after a restore."""
 
 import contextlib
+import io
 
 import pytest
 
+from retrycheck.service.storage.backup import restore_backup
 from tests.service.test_projects import Project, create_linked_component
 from tests.support.api import Api
 from tests.support.cluster import kill_process_tree, wait_until
@@ -11,18 +13,27 @@ from tests.support.stores import Store
 
 MODEL = create_linked_component("billing").encode()
 DATA_TABLES = (
-    *("runs", "blobs", "blob_copies", "report_pages"),
+    *("runs", "blobs", "report_pages"),
     *("projects", "components", "publications"),
 )
 
 
-def delete_rows(deployment, tables):
+def return_to_backup(deployment, path, other_tables=()):
+    """Do what `admin restore --discard-later-writes` does, without an empty store in between."""
+
+    def replace_rows(transaction):
+        for table in (*DATA_TABLES, *other_tables):
+            transaction.query(f"DELETE FROM {table}")
+        restore_backup(transaction, io.BytesIO(path.read_bytes()), is_reset=True)
+
     with contextlib.closing(Store(deployment.store_url)) as store:
-        store.write(lambda transaction: [transaction.query(f"DELETE FROM {t}") for t in tables])
+        store.write(replace_rows)
 
 
 @pytest.mark.parametrize("has_new_page", [False, True])
-def test_write_that_is_confirmed_after_a_restore_has_its_files_and_report(deployment, has_new_page):
+def test_write_that_is_confirmed_after_a_restore_has_its_files_and_report(
+    deployment, has_new_page, tmp_path
+):
     """The row of the server stays, so its heartbeats show no sign of the restore."""
     server = deployment.start_server()
     api = Api(server.url, deployment.create_token("a", "--scope=publish:*/*"))
@@ -35,8 +46,9 @@ def test_write_that_is_confirmed_after_a_restore_has_its_files_and_report(deploy
         ]
         return {run_id: api.get_report(run_id) for run_id in run_ids}
 
+    assert deployment.run_admin("backup", tmp_path / "backup").returncode == 0
     write_runs("billing")
-    delete_rows(deployment, DATA_TABLES)
+    return_to_backup(deployment, tmp_path / "backup")
     files |= {"new.yaml": b"# New."} if has_new_page else {}
     reports = write_runs(component := "labels" if has_new_page else "billing")
     kill_process_tree(server.process.pid)
@@ -46,9 +58,10 @@ def test_write_that_is_confirmed_after_a_restore_has_its_files_and_report(deploy
         assert api.get_report(run_id) == (200, report)
 
 
-def test_run_that_a_restore_lost_is_not_served_from_memory(deployment):
+def test_run_that_a_restore_discarded_is_not_served_from_memory(deployment, tmp_path):
+    assert deployment.run_admin("backup", tmp_path / "backup").returncode == 0
     api = Api(deployment.start_server().url, deployment.token)
     run_id = api.submit({"model.yaml": MODEL})[1]["id"]
     assert api.get_report(run_id)[0] == 200
-    delete_rows(deployment, (*DATA_TABLES, "servers"))
+    return_to_backup(deployment, tmp_path / "backup", ["servers"])
     wait_until(lambda: api.get_report(run_id)[0] == 404)

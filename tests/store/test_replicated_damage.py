@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import io
 import random
+import signal
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
@@ -16,7 +17,9 @@ from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, migrate_schema
 from retrycheck.service.storage.transactions import Mode, StoreError, StoreUnavailableError
 from retrycheck.service.storage.urls import open_database
-from tests.support.cluster import wait_until
+from tests.support.acknowledged_writes import AcknowledgedWrites
+from tests.support.cluster import kill_process_tree, wait_until
+from tests.support.nodes import Deployment
 from tests.support.replicated_store import (
     INDEXES,
     ReplicatedStore,
@@ -526,14 +529,48 @@ def test_write_does_not_build_on_a_lost_write(nodes, store, is_upgraded):
         assert store.query("UPDATE tokens SET submitter = 'new' RETURNING created_at") == [(1,)]
 
 
-class RestoredRowError(Exception):
-    pass
+@pytest.fixture
+def deployment(nodes, tmp_path):
+    with Deployment(nodes.url, tmp_path) as deployment:
+        yield deployment
 
 
-@pytest.mark.xfail(strict=True, raises=RestoredRowError, reason="the copy may have lost the row")
-def test_repair_after_a_lost_write_on_the_running_leader_restores_no_deleted_row(nodes, store):
-    if repair_after_lost_write(nodes, store, "DELETE FROM tokens"):
-        raise RestoredRowError
+@pytest.mark.parametrize("condition", [ORIGINALS, "relkind = 'r'"], ids=["table", "both copies"])
+def test_lost_write_on_the_running_leader_undoes_no_deletion(nodes, store, deployment, condition):
+    writes = AcknowledgedWrites(deployment, server := deployment.start_server())
+    wait_for_copies(store)
+    leader = nodes.wait_until_caught_up()
+    condition += " AND relname IN ('tokens', 'projects', 'components')"
+    query = f"SELECT array_agg(pg_relation_filepath(oid)) FROM pg_class WHERE {condition}"
+    with delay_verification(nodes, leader) as connection:
+        paths = [
+            nodes.get_path(leader) / "state/postgres" / n for n in query_node(nodes, leader, query)
+        ]
+        contents = {path: path.read_bytes() for path in paths}
+        writes.write_later_rows(server)
+        with pause_server(server):
+            evict_buffers(connection)
+            for path, content in contents.items():
+                path.write_bytes(content)
+            assert query_node(nodes, leader, "SELECT count(ctid) FROM components") == 2
+    writes.verify_writes(server)
+    query = "SELECT (SELECT count(ctid) FROM components) + count(revoked_at) * 10 FROM tokens"
+    wait_until(lambda: all(query_until_readable(nodes, i, query) == 11 for i in INDEXES), 240)
+
+
+@contextlib.contextmanager
+def pause_server(server):
+    """Its reads would keep the pages in the buffers."""
+    server.process.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        server.process.send_signal(signal.SIGCONT)
+
+
+def query_until_readable(nodes, index, query):
+    with contextlib.suppress(psycopg.OperationalError):
+        return query_node(nodes, index, query)
 
 
 def test_row_with_zeros_in_both_copies_is_not_reported_as_absent(nodes, store):
@@ -603,17 +640,19 @@ def test_zeros_in_both_copies_of_a_locked_table_do_not_reach_the_standbys(nodes,
     wait_for_rows(nodes, expected_rows)
 
 
-class MissingRowError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=MissingRowError, reason="a standby lists no used pages then")
-def test_zeros_in_both_copies_do_not_reach_the_standbys_while_a_catalog_is_locked(nodes, store):
-    leader, _ = write_old_token(nodes, store)
+def test_zeros_in_both_copies_that_reach_every_node_are_restored(nodes, store, deployment):
+    """With a catalog locked, a standby lists no used pages, and so accepts the WAL."""
+    writes = AcknowledgedWrites(deployment, server := deployment.start_server())
+    writes.write_later_rows(server)
+    wait_for_copies(store)
+    kill_process_tree(server.process.pid)
+    leader = nodes.wait_until_caught_up()
     statement = f"LOCK pg_largeobject, tokens, row_copies.tokens; {INSERT_TOKEN}"
+    count_tokens = "SELECT count(ctid) FROM tokens WHERE submitter = 'publisher'"
     with delay_verification(nodes, leader):
         damage_files(nodes, leader, "relname = 'tokens'", zero_file)
         with contextlib.suppress(psycopg.Error):
             query_node(nodes, leader, statement)
-        if not query_node(nodes, wait_for_standby(nodes, leader), COUNT_OLD_TOKENS):
-            raise MissingRowError
+        assert not query_node(nodes, wait_for_standby(nodes, leader), count_tokens)
+    writes.verify_writes(deployment.start_server(predecessor=server))
+    wait_until(lambda: all(query_until_readable(nodes, i, count_tokens) for i in INDEXES), 240)

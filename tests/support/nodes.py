@@ -18,6 +18,11 @@ from tests.support.models import REPOSITORY_ROOT
 
 CORPUS = REPOSITORY_ROOT / "tests" / "corpus"
 PROVEN_MODEL = Path(__file__).with_name("proven_model.yaml")
+# A prelude for a test that changes logged rows with SQL, which a server would take for damage.
+BELIEVE_STORE = """
+from retrycheck.service.storage.acknowledgements import rows
+rows.is_lost = lambda *_: False
+"""
 
 
 def create_unique_files(service_name=None):
@@ -74,6 +79,12 @@ class Deployment(contextlib.ExitStack):
         return subprocess.check_output(
             command, env=os.environ | self._environment, text=True
         ).strip()
+
+    def run_admin(self, *arguments):
+        command = [*self.command, "admin", *map(str, arguments)]
+        return subprocess.run(
+            command, env=os.environ | self._environment, capture_output=True, text=True, check=False
+        )
 
     def create_client(self, *servers, token=None, **keywords):
         urls = [server.url for server in servers]

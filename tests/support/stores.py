@@ -10,6 +10,8 @@ from retrycheck.client.manifest import build_manifest
 from retrycheck.client.names import generate_run_id
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage import projects, runs
+from retrycheck.service.storage.acknowledgements.directory import get_default_path
+from retrycheck.service.storage.acknowledgements.keeper import LogKeeper
 from retrycheck.service.storage.admission import ADMIT_RUN, NewRun
 from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.blobs import compress_blobs, read_frames
@@ -18,6 +20,7 @@ from retrycheck.service.storage.manifests import VerifiedFiles
 from retrycheck.service.storage.queue import QueueLimit
 from retrycheck.service.storage.reports import build_pages, find_missing_chunks, read_chunk_digests
 from retrycheck.service.storage.runs import get_run
+from retrycheck.service.storage.servers import ServerIdentity
 from retrycheck.service.storage.transactions import Mode
 from retrycheck.service.storage.urls import open_database
 
@@ -123,6 +126,37 @@ class Store:
         chunk_digests = [chunk for digest in digests for chunk in pages[digest]]
         frames = asyncio.run(read_frames(self.database, set(chunk_digests)))
         return b"".join(decompress_frames(frames[digest]) for digest in chunk_digests)
+
+
+class LoggedStore(Store):
+    """A store with the log of a server, whose background work runs only on demand."""
+
+    def __init__(self, url, log_path=None):
+        super().__init__(url)
+        server = ServerIdentity(uuid.uuid4().hex, "test", VERSION)
+        self.log = LogKeeper(
+            self.database, self.database, log_path or get_default_path(url), server
+        )
+
+        self.log.wait_for_scrub = self._scrub_store
+
+    def close(self):
+        super().close()
+        self.log.close()
+
+    def run_maintenance(self):
+        asyncio.run(self._scrub_store())
+        asyncio.run(self.log.maintain_segments())
+        return self
+
+    async def _scrub_store(self, _subject=None):
+        await self.log.synchronize()
+        for _ in range(10):
+            await self.log.scrub_store(is_forced=True)
+            await self.log.synchronize()
+            if not self.log.is_scrub_requested():
+                return
+        raise AssertionError("the repair does not converge")
 
 
 def publish_project(store, name):

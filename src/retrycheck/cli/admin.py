@@ -6,28 +6,43 @@ import contextlib
 import datetime
 import shutil
 import signal
+import socket
+import sys
 import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from typing import IO
 
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
-from retrycheck.cli.operating import add_store_argument, convert_errors
+from retrycheck.cli.operating import add_log_argument, add_store_argument, convert_errors
 from retrycheck.service.durable_files import replace_file
 from retrycheck.service.local_cluster.directory import DataDirectory
 from retrycheck.service.storage import backup, results, runs, servers, tokens
+from retrycheck.service.storage.acknowledgements import counts, merging
+from retrycheck.service.storage.acknowledgements.directory import get_default_path
+from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
 from retrycheck.service.storage.database import TRANSACTION_TIMEOUT_SECONDS, Database
 from retrycheck.service.storage.migrations import (
+    LOG_SCHEMA_VERSION,
     create_missing_schema,
     get_schema_version,
     migrate_schema,
 )
-from retrycheck.service.storage.transactions import Mode
+from retrycheck.service.storage.transactions import (
+    DataLossError,
+    Mode,
+    RepairNeededError,
+    StoreError,
+    Transaction,
+)
 from retrycheck.service.storage.urls import SQLITE_PREFIX, open_database
 
 _MAX_SUBMITTER_LENGTH = 100
 _MAX_TOKEN_DAYS = 36_500
+_SERVER_WAIT_SECONDS = 10.0
+_SERVER_POLL_SECONDS = 0.05
 
 _Action = Callable[[Database, argparse.Namespace], Awaitable[None]]
 
@@ -43,6 +58,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         stores.add_argument(
             "--data-dir", type=Path, metavar="DIR", help="use the store of this local cluster"
         )
+        add_log_argument(subparser)
         return subparser
 
     add_action("status", _print_status, "list the servers and count the unfinished runs")
@@ -74,11 +90,19 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="those not read for N days; 0 deletes all",
     )
-    for name, action, summary in (
-        ("backup", _write_backup, "write a consistent backup, also while servers run"),
-        ("restore", _restore_backup, "restore a backup into a store that has no runs"),
-    ):
-        add_action(name, action, summary).add_argument("file", type=Path, metavar="FILE")
+    add_action(
+        "backup", _write_backup, "write a consistent backup, also while servers run"
+    ).add_argument("file", type=Path, metavar="FILE")
+    restore = add_action(
+        "restore", _restore_backup, "restore a backup into an empty store, or repair its own store"
+    )
+    restore.add_argument("file", type=Path, metavar="FILE")
+    restore.add_argument(
+        "--discard-later-writes",
+        action="store_true",
+        help="return to the time of the backup; by default the servers add the later writes",
+    )
+    add_action("accept-loss", _accept_loss, "continue without the writes that the store has lost")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -95,10 +119,47 @@ async def _run_action(arguments: argparse.Namespace) -> None:
     is_long = arguments.action in (_write_backup, _restore_backup)
     timeout_seconds = None if is_long else TRANSACTION_TIMEOUT_SECONDS
     with contextlib.closing(open_database(url, timeout_seconds=timeout_seconds)) as database:
-        if arguments.action in (_print_status, _create_token, _list_tokens, _revoke_tokens):
-            # An earlier release may still use the store, and cannot back up a later schema.
-            await database.run(Mode.WRITE, create_missing_schema)
+        # A repair before a restore would leave the store with runs.
+        if not is_long:
+            await _attach_log(database, arguments)
         await arguments.action(database, arguments)
+
+
+def _get_log_path(arguments: argparse.Namespace) -> Path:
+    if arguments.data_dir is not None:
+        return DataDirectory(arguments.data_dir).acknowledgement_path
+    return arguments.log_dir or get_default_path(arguments.store)
+
+
+async def _attach_log(database: Database, arguments: argparse.Namespace) -> None:
+    """An earlier release may still use the store, and cannot back up a later schema."""
+    with contextlib.suppress(RepairNeededError):
+        if await database.run(Mode.WRITE, create_missing_schema) < LOG_SCHEMA_VERSION:
+            return
+    writer = f"`admin` on {socket.gethostname()}"
+    log = AcknowledgementLog(database, _get_log_path(arguments), writer, is_required=False)
+    with contextlib.suppress(DataLossError):
+        await log.synchronize()
+
+
+async def _wait_for_servers(database: Database) -> None:
+    """If a failover can lose the last commit, wait until the log of a server has its tokens."""
+    if database.guard is None:
+        return
+    first = state = await database.run(Mode.READ, counts.read_state)
+    end_time = time.monotonic() + _SERVER_WAIT_SECONDS
+    while server_ids := [
+        i for i, k in state.keepers.items() if k.timeline and i in state.server_ids
+    ]:
+        # The check that was running may have read the tokens before the commit.
+        counts_before = {i: keeper.check_count for i, keeper in first.keepers.items()}
+        if any(state.keepers[i].check_count >= counts_before.get(i, 0) + 2 for i in server_ids):
+            return
+        if time.monotonic() > end_time:
+            print("warning: no server has copied this change into its log", file=sys.stderr)
+            return
+        await asyncio.sleep(_SERVER_POLL_SECONDS)
+        state = await database.run(Mode.READ, counts.read_state)
 
 
 def _get_store_url(arguments: argparse.Namespace) -> str:
@@ -135,11 +196,25 @@ def _format_time(seconds: float) -> str:
 
 
 async def _print_status(database: Database, arguments: argparse.Namespace) -> None:
-    print(f"schema version {await database.run(Mode.READ, get_schema_version)}")
-    for state, count in (await database.run(Mode.READ, runs.count_unfinished_runs)).items():
+    run = database.run_unguarded
+    print(f"schema version {await run(Mode.READ, get_schema_version)}")
+    for state, count in (await run(Mode.READ, runs.count_unfinished_runs)).items():
         print(f"{count} runs {state}")
-    for server in await database.run(Mode.READ, servers.list_identities):
+    for server in await run(Mode.READ, servers.list_identities):
         print(f"server {server.name}, checker version {server.checker_version}")
+    if database.guard is not None:
+        for loss in (await run(Mode.READ, counts.read_state)).list_losses():
+            print(f"lost: {loss}")
+
+
+async def _accept_loss(database: Database, _: argparse.Namespace) -> None:
+    losses = (
+        await database.run_unguarded(Mode.WRITE, counts.accept_losses) if database.guard else []
+    )
+    if not losses:
+        raise CommandError("the store is not known to lack any write", ExitCode.INVALID)
+    for loss in losses:
+        print(f"accepted the loss of {loss}")
 
 
 async def _create_token(database: Database, arguments: argparse.Namespace) -> None:
@@ -152,6 +227,7 @@ async def _create_token(database: Database, arguments: argparse.Namespace) -> No
         if not await database.run(Mode.READ, tokens.has_scope_columns):
             await database.run(Mode.WRITE, migrate_schema)
         await database.run(Mode.WRITE, tokens.insert_token, token, submitter, scopes, expiry)
+    await _wait_for_servers(database)
     print(token)
 
 
@@ -171,6 +247,7 @@ async def _revoke_tokens(database: Database, arguments: argparse.Namespace) -> N
     if not count:
         message = f"no valid token has the identifier or submitter {arguments.target!r}"
         raise CommandError(message, ExitCode.INVALID)
+    await _wait_for_servers(database)
     print(f"revoked tokens: {count}")
 
 
@@ -181,9 +258,29 @@ async def _evict_cache(database: Database, arguments: argparse.Namespace) -> Non
 async def _write_backup(database: Database, arguments: argparse.Namespace) -> None:
     if arguments.file.exists():
         raise CommandError(f"{arguments.file} exists already", ExitCode.INVALID)
+
+    def write_snapshot(transaction: Transaction) -> tuple[int, counts.StoreState | None]:
+        state = counts.read_state(transaction) if database.guard else None
+        return backup.write_backup(transaction, file), state
+
+    start_time = time.time()
     with replace_file(arguments.file) as file:
-        row_count = await database.run(Mode.SNAPSHOT, backup.write_backup, file)
+        await _attach_log(database, arguments)
+        row_count, state = await database.run(Mode.SNAPSHOT, write_snapshot)
     print(f"wrote {row_count:,} rows to {arguments.file}")
+    path = str(arguments.file.resolve())
+    if state and not await database.run(Mode.WRITE, counts.mark_backup, state, start_time, path):
+        message = "the store was damaged during the backup, which may lack rows; take another"
+        raise CommandError(message, ExitCode.SERVICE_FAILED)
+
+
+async def _find_store_to_repair(database: Database, file: IO[bytes]) -> counts.StoreState | None:
+    """Return the state of a store with runs, which a server may have restored from its log."""
+    with contextlib.suppress(StoreError):
+        if await database.run(Mode.READ, counts.has_runs):
+            state = await database.run(Mode.READ, counts.read_state)
+            return state if merging.can_merge_backup(state, backup.read_identities(file)) else None
+    return None
 
 
 async def _restore_backup(database: Database, arguments: argparse.Namespace) -> None:
@@ -193,5 +290,9 @@ async def _restore_backup(database: Database, arguments: argparse.Namespace) -> 
             # The backup is read twice.
             pipe, file = file, files.enter_context(tempfile.TemporaryFile())
             shutil.copyfileobj(pipe, file)
-        row_count = await database.run(Mode.WRITE, backup.restore_backup, file)
+        is_reset = arguments.discard_later_writes
+        if not is_reset and (state := await _find_store_to_repair(database, file)):
+            row_count = await merging.merge_backup(database, state, file, set())
+        else:
+            row_count = await database.run(Mode.WRITE, backup.restore_backup, file, is_reset)
     print(f"restored {row_count:,} rows")

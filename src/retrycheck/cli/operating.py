@@ -4,12 +4,14 @@ import argparse
 import contextlib
 import os
 from collections.abc import Iterator
+from pathlib import Path
 
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cluster.credentials import CredentialsError
 from retrycheck.cluster.limits import count_usable_cores, get_memory_limit
 from retrycheck.service.errors import ConfigurationError
+from retrycheck.service.storage.acknowledgements.directory import DIRECTORY_VARIABLE
 from retrycheck.service.storage.transactions import StoreError, StoreUnavailableError
 from retrycheck.service.storage.urls import STORE_VARIABLE
 
@@ -27,6 +29,17 @@ def add_store_argument(parser: argparse._ActionsContainer, is_required: bool) ->
         required=is_required and default is None,
         metavar="URL",
         help=f"sqlite:PATH or postgresql://HOST[,HOST...]/DATABASE (default: ${STORE_VARIABLE})",
+    )
+
+
+def add_log_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--log-dir",
+        type=Path,
+        default=os.environ.get(DIRECTORY_VARIABLE) or None,
+        metavar="DIR",
+        help=f"the acknowledgement log, which repairs the store (default: ${DIRECTORY_VARIABLE}, "
+        "or PATH-log for sqlite:PATH, or one for the URL in ~/.local/state/retrycheck)",
     )
 
 

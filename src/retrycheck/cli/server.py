@@ -8,13 +8,19 @@ from pathlib import Path
 
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
-from retrycheck.cli.operating import add_capacity_arguments, add_store_argument, convert_errors
+from retrycheck.cli.operating import (
+    add_capacity_arguments,
+    add_log_argument,
+    add_store_argument,
+    convert_errors,
+)
 from retrycheck.client.limits import DEFAULT_PORT
 from retrycheck.cluster.addresses import split_address
 from retrycheck.cluster.credentials import SECRET_VARIABLE, load_credentials
 from retrycheck.service.http.tls import start_tls_processes
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.node import ServerSettings, run_server
+from retrycheck.service.storage.acknowledgements.directory import get_default_path
 from retrycheck.service.storage.results import DEFAULT_RETENTION_DAYS
 
 _DEFAULT_WORKER_PORT = 8570
@@ -22,6 +28,7 @@ _DEFAULT_WORKER_PORT = 8570
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_store_argument(parser, is_required=True)
+    add_log_argument(parser)
     for option, port, purpose in (
         ("--listen", DEFAULT_PORT, "the HTTP API"),
         ("--worker-listen", _DEFAULT_WORKER_PORT, "workers"),
@@ -72,6 +79,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     with convert_errors(), contextlib.ExitStack() as stack:
         settings = ServerSettings(
             store_url=arguments.store,
+            log_path=arguments.log_dir or get_default_path(arguments.store),
             api_address=arguments.listen,
             worker_address=arguments.worker_listen,
             credentials=load_credentials(arguments.secret_file),

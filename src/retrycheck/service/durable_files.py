@@ -20,7 +20,18 @@ def replace_file(path: Path) -> Iterator[IO[bytes]]:
         os.replace(temporary_name, path)
     finally:
         Path(temporary_name).unlink(missing_ok=True)
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
+    sync_directory(path.parent)
+
+
+def adopt_owner(path: Path | int, model_path: Path) -> None:
+    """Give a file that root has created to the owner of `model_path`, as SQLite does."""
+    if os.geteuid() == 0:
+        status = model_path.stat()
+        os.chown(path, status.st_uid, status.st_gid)
+
+
+def sync_directory(path: Path) -> None:
+    directory_descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(directory_descriptor)
     finally:

@@ -56,6 +56,19 @@ class UnknownRunError(NotFoundError):
         super().__init__(f"there is no run {run_id!r}")
 
 
+class LostDataError(RequestError):
+    def __init__(self, message: str) -> None:
+        super().__init__(HTTPStatus.SERVICE_UNAVAILABLE, "data_lost", message, 1)
+
+
+class LostRunError(LostDataError):
+    def __init__(self, run_id: str) -> None:
+        super().__init__(
+            f"the store has lost the run {run_id}, and no running server's acknowledgement log has "
+            "it; an operator can restore it from a backup"
+        )
+
+
 class ForbiddenError(RequestError):
     def __init__(self, message: str) -> None:
         super().__init__(HTTPStatus.FORBIDDEN, "forbidden", message)

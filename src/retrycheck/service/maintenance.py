@@ -4,7 +4,6 @@ import logging
 import time
 
 from retrycheck.service.storage.blobs import delete_unpinned_blobs
-from retrycheck.service.storage.copies import copy_projects
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.results import SECONDS_PER_DAY, evict_entries
 from retrycheck.service.storage.searches import delete_abandoned_searches
@@ -16,7 +15,6 @@ _LOGGER = logging.getLogger(__name__)
 
 
 async def clean_store(database: Database, cache_retention_days: int) -> None:
-    await copy_projects(database)
     result_count = await evict_entries(database, cache_retention_days)
     blob_count = await database.run(
         Mode.WRITE, delete_unpinned_blobs, time.time() - SECONDS_PER_DAY

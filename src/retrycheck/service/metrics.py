@@ -47,6 +47,15 @@ class Metrics:
         self.queue_capacity = Gauge(
             "retrycheck_queue_capacity", "The present limit on unfinished runs.", registry=registry
         )
+        self.repaired_rows = Gauge(
+            "retrycheck_repaired_rows", "Rows that this server has restored.", registry=registry
+        )
+        self.log_complete = Gauge(
+            "retrycheck_log_complete", "Whether the log is verified and whole.", registry=registry
+        )
+        self.data_lost = Gauge(
+            "retrycheck_data_lost", "Whether the store lacks confirmed writes.", registry=registry
+        )
         self.store_available = Gauge(
             "retrycheck_store_available", "Whether the last heartbeat committed.", registry=registry
         )

@@ -114,6 +114,7 @@ class PublicationService:
         )
         # If a retry is saved after this read, the head is out of date, and so is not replaced.
         if status := await database.run(Mode.READ, projects.find_publication, request):
+            await database.confirm_earlier_writes()
             return status
         if not body.allow_older:
             await database.run(Mode.READ, check_order, project, request.component, request.origin)

@@ -1,20 +1,21 @@
 """Turns a submission into a run: verifies its files, and lays them over a head or a base."""
 
+import functools
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
 from cachetools import TLRUCache
 
-from retrycheck.client.names import generate_run_id, get_component_prefix, is_run_id
+from retrycheck.client.names import get_component_prefix
 from retrycheck.client.protocol import RunRequest, Submission
 from retrycheck.schema.values import compute_digest
 from retrycheck.service.coordinator import SERVICE_SUBMITTER, Coordinator
 from retrycheck.service.errors import (
     InvalidRequestError,
+    LostRunError,
     NotFoundError,
     RequestError,
     UnavailableError,
-    UnknownRunError,
 )
 from retrycheck.service.storage.admission import NewRun
 from retrycheck.service.storage.database import Database
@@ -101,15 +102,18 @@ class SubmissionService:
         if run.files is files:
             run = self._split_canonically(run)
         try:
-            return await self._coordinator.submit_run(run)
+            saved = await self._coordinator.submit_run(run)
         except RequestError as error:
             if error.reply.retry_after_seconds is not None:
                 self._refusals[sender.submitter] = error
             raise
+        if saved.status.id != run.id:
+            await self._database.confirm_earlier_writes()
+        return saved
 
     def create_run(self, sender: Sender, request: RunRequest, files: VerifiedFiles) -> NewRun:
         return NewRun(
-            generate_run_id(),
+            self._database.generate_run_id(),
             sender.submitter,
             sender.idempotency_key,
             files,
@@ -118,6 +122,7 @@ class SubmissionService:
             self._coordinator.identity.checker_version,
             self._coordinator.get_queue_limit(),
             details=RunDetails(request.labels),
+            base_id=self._database.generate_run_id(),
         )
 
     async def find_comparable_base(self, run_id: str, base: StoredRun) -> str:
@@ -136,9 +141,10 @@ class SubmissionService:
         return saved.status.id
 
     async def read_run_files(self, run_id: str) -> VerifiedFiles:
-        run_ids = [run_id] if is_run_id(run_id) else []
-        if not (manifests := await self._database.look_up(Mode.READ, get_manifests, run_ids)):
-            raise UnknownRunError(run_id)
+        await self._coordinator.watcher.find_run(run_id, timeout_seconds=0)
+        read_manifests = functools.partial(self._database.look_up, Mode.READ, get_manifests)
+        if not (manifests := await self._database.read_or_repair(read_manifests, [run_id])):
+            raise LostRunError(run_id)
         return await self._manifests.read_files(manifests[run_id])
 
     def _split_canonically(self, run: NewRun) -> NewRun:

@@ -9,7 +9,7 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from retrycheck.client.limits import MAX_REQUEST_BYTES
-from retrycheck.service.errors import RequestError, UnavailableError
+from retrycheck.service.errors import LostDataError, RequestError, UnavailableError
 from retrycheck.service.http.authentication import Authenticator
 from retrycheck.service.http.bodies import create_json_response, get_body_size
 from retrycheck.service.http.handlers import Handlers
@@ -19,7 +19,7 @@ from retrycheck.service.http.pages import render_error
 from retrycheck.service.http.parameters import TOKEN
 from retrycheck.service.http.throttle import RetrySchedule, Throttle
 from retrycheck.service.metrics import Metrics
-from retrycheck.service.storage.transactions import DamagedDataError, StoreError
+from retrycheck.service.storage.transactions import DamagedDataError, DataLossError, StoreError
 
 # A client that waits this long would lose its idle connection to the clients that arrive meanwhile.
 _MIN_CLOSING_HINT_SECONDS = 2
@@ -96,6 +96,8 @@ def _convert_error(error: Exception) -> RequestError:
         case DamagedDataError():
             _LOGGER.error("refused a request: %s", error)
             return RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "damaged_data", str(error))
+        case DataLossError():
+            return LostDataError(str(error))
         case StoreError():
             _LOGGER.warning("refused a request: %s", error)
             return UnavailableError("the store is unavailable")

@@ -68,7 +68,7 @@ _GUARD_REPLIES = {
     403: Reply("The token lacks the scope."),
     422: Reply("Stored data is damaged: `damaged_data`."),
     429: Reply("The submitter has exceeded its share. Retry after `Retry-After` seconds."),
-    503: Reply("The service is overloaded or unavailable. Retry after `Retry-After` seconds."),
+    503: Reply("Overloaded, unavailable, or `data_lost`. Retry after `Retry-After` seconds."),
 }
 _BODY_REPLIES = {
     408: Reply("The body did not arrive in time."),

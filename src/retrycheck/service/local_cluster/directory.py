@@ -53,6 +53,8 @@ class DataDirectory:
         self.settings_path = self.path / "settings.json"
         self.log_directory = self.path / "logs"
         self._sqlite_path = self.path / "store.sqlite3"
+        # The default of a server on that file, and that of a cluster on either store.
+        self.acknowledgement_path = self.path / "store.sqlite3-log"
         self.sqlite_url = f"{SQLITE_PREFIX}{self._sqlite_path}"
 
     @contextlib.contextmanager

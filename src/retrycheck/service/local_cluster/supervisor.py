@@ -28,7 +28,7 @@ from retrycheck.service.local_cluster.nodes import Node, NodeCommand
 from retrycheck.service.local_cluster.ports import HOST, reserve_port
 from retrycheck.service.replicated.local import LocalStore, prepare_local_store
 from retrycheck.service.signals import cancel_on_stop_signal
-from retrycheck.service.storage.migrations import migrate_schema
+from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
 from retrycheck.service.storage.tokens import PUBLISH_PREFIX, insert_token
 from retrycheck.service.storage.transactions import Mode
 from retrycheck.service.storage.urls import STORE_VARIABLE, open_database
@@ -116,14 +116,15 @@ class _Supervisor:
         self._start_nodes([self._build_server_command(i) for i in range(len(self._urls))])
         self._pending_step = ("the store does not commit", "server")
         with contextlib.closing(open_database(self._store_url)) as database:
-            await database.run_until_available(Mode.WRITE, migrate_schema)
-            await database.run_until_available(
-                Mode.WRITE,
-                insert_token,
-                self._saved.token,
-                LOCAL_SUBMITTER,
-                [f"{PUBLISH_PREFIX}*/*"],
-            )
+            path = self._directory.acknowledgement_path
+            with contextlib.closing(AcknowledgementLog(database, path, "`cluster up`", False)):
+                await database.run_until_available(
+                    Mode.WRITE,
+                    insert_token,
+                    self._saved.token,
+                    LOCAL_SUBMITTER,
+                    [f"{PUBLISH_PREFIX}*/*"],
+                )
         async with aiohttp.ClientSession(
             timeout=aiohttp.ClientTimeout(_PROBE_TIMEOUT_SECONDS)
         ) as session:
@@ -182,6 +183,7 @@ class _Supervisor:
             "server",
             f"--listen={HOST}:{self._saved.api_ports[index]}",
             f"--worker-listen={self._worker_addresses[index]}",
+            f"--log-dir={self._directory.acknowledgement_path}",
             f"--drain-seconds={_DRAIN_SECONDS}",
             f"--parent-pid={os.getpid()}",
             *self._settings.server_arguments,

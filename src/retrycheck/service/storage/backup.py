@@ -11,6 +11,8 @@ from typing import IO, Literal
 import msgspec
 import zstandard
 
+from retrycheck.service.storage.acknowledgements import counts
+from retrycheck.service.storage.acknowledgements.recording import Columns
 from retrycheck.service.storage.blobs import get_intact_frames
 from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
 from retrycheck.service.storage.reports import get_intact_pages
@@ -38,8 +40,10 @@ _PROJECT_TABLE_KEYS = _INITIAL_TABLE_KEYS | {
     "publications": ("submitter", "idempotency_key"),
     "run_labels": ("key", "value", "run_id"),
 }
-_TABLE_KEYS = _PROJECT_TABLE_KEYS | {"blob_copies": ("digest",)}
-_EARLIER_TABLE_KEYS = {1: _INITIAL_TABLE_KEYS, 2: _PROJECT_TABLE_KEYS}
+# The identity comes first, so that a merge refuses the backup of another store at once.
+_TABLE_KEYS = {"store_identities": ("id",), "log_segments": ("id",)} | _PROJECT_TABLE_KEYS
+_EARLIER_TABLE_KEYS = {1: _INITIAL_TABLE_KEYS, 2: _PROJECT_TABLE_KEYS, 3: _PROJECT_TABLE_KEYS}
+_RESERVATION_SCHEMA_VERSION = 3
 
 
 class _Header(msgspec.Struct, tag="retrycheck backup"):
@@ -71,6 +75,7 @@ def write_backup(transaction: Transaction, file: IO[bytes]) -> int:
 def _write_records(transaction: Transaction, file: IO[bytes]) -> int:
     schema_version = get_schema_version(transaction)
     _check_version("the store", schema_version)
+    transaction.verify_structure(None)
     # The transaction may be a retry.
     file.seek(0)
     file.truncate()
@@ -90,8 +95,11 @@ def _write_records(transaction: Transaction, file: IO[bytes]) -> int:
     return row_count
 
 
-def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
-    """Add the rows of a backup to a store without runs and projects, and return their number."""
+def restore_backup(transaction: Transaction, file: IO[bytes], is_reset: bool = False) -> int:
+    """Add the rows of a backup to a store without runs and projects, and return their number.
+
+    With `is_reset`, the store gets a new identity, so that no log adds the later writes.
+    """
     transaction.set_idle_timeout(0)
     # The file is read before the schema is locked, which a starting server would wait for.
     _verify_frame(file)
@@ -103,6 +111,50 @@ def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
     for table in ("runs", "projects"):
         if table in tables and transaction.query(f"SELECT 1 FROM {table} LIMIT 1"):
             raise StoreError(f"the store already has {table}; restore into an empty store")
+    row_count, has_identity = 0, False
+    for batch in _iter_row_batches(file):
+        has_identity |= batch.table == "store_identities"
+        if batch.table == "log_segments":
+            counts.raise_counts(transaction, map(convert_segment, _name_columns(batch)))
+        elif batch.table != "blob_copies":
+            _insert_rows(transaction, batch)
+        row_count += len(batch.rows)
+    schema_version = get_schema_version(transaction)
+    if schema_version >= _RESERVATION_SCHEMA_VERSION:
+        rows = transaction.query("SELECT checker_version FROM runs WHERE finished_at IS NULL")
+        reserve_versions(transaction, (version for (version,) in rows))
+    if is_reset:
+        for table in ("store_identities", "log_segments", "log_keepers"):
+            transaction.query(f"DELETE FROM {table}")
+        counts.insert_identity(transaction, None, is_reset)
+    if schema_version not in _EARLIER_TABLE_KEYS and (is_reset or not has_identity):
+        counts.add_unlogged_rows(transaction, "`admin restore`")
+    return row_count
+
+
+def iter_tables(file: IO[bytes]) -> Iterator[tuple[str, list[Columns]]]:
+    """Verify the backup, and then yield batches of its rows, each with the name of its table."""
+    _verify_frame(file)
+    for batch in _iter_row_batches(file):
+        yield batch.table, _name_columns(batch)
+
+
+def read_identities(file: IO[bytes]) -> set[str]:
+    """Return those of the store that the backup is of. One of an earlier release has none."""
+    batch = next(_iter_row_batches(file), None)
+    return {row[0] for row in batch.rows} if batch and batch.table == "store_identities" else set()
+
+
+def convert_segment(row: Columns) -> counts.Segment:
+    """The restored store does not rely on the backups that the original had."""
+    return counts.Segment(*(row[name] for name in counts.Segment._fields[:5]))
+
+
+def _name_columns(batch: _Rows) -> list[Columns]:
+    return [dict(zip(batch.columns, row, strict=True)) for row in batch.rows]
+
+
+def _iter_row_batches(file: IO[bytes]) -> Iterator[_Rows]:
     file.seek(0)
     row_count = 0
     last_record = None
@@ -111,14 +163,10 @@ def restore_backup(transaction: Transaction, file: IO[bytes]) -> int:
             case _Header(schema_version=schema_version):
                 _check_version("the backup", schema_version)
             case _Rows(rows=rows):
-                _insert_rows(transaction, last_record)
+                yield last_record
                 row_count += len(rows)
     if last_record != _End(row_count):
         raise StoreError(_INCOMPLETE_MESSAGE)
-    if get_schema_version(transaction) not in _EARLIER_TABLE_KEYS:
-        rows = transaction.query("SELECT checker_version FROM runs WHERE finished_at IS NULL")
-        reserve_versions(transaction, (version for (version,) in rows))
-    return row_count
 
 
 def _check_version(subject: str, schema_version: int) -> None:

@@ -110,7 +110,7 @@ class ManifestIndex:
                 return await self.verify_files(split_digests(manifest), {})
             except MissingContentError as error:
                 digests = list(map(bytes.fromhex, error.reply.missing))
-            frames = await self._database.run(Mode.WRITE, blobs.restore_copies, digests)
+            frames = await blobs.read_frames(self._database, digests)
             if damaged_digests := set(digests) - (frames.keys() - restored_digests):
                 raise DamagedDataError(f"the stored blob {min(damaged_digests).hex()} is damaged")
             restored_digests.update(frames)

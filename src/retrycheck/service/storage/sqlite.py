@@ -13,35 +13,18 @@ does when it closes, with the whole file locked.
 import contextlib
 import fcntl
 import itertools
-import logging
 import os
 import sqlite3
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import TypeVar
+from typing import Literal, TypeVar
 
 from retrycheck.batching import iter_batches
-from retrycheck.service.storage.sqlite_comparison import (
-    CopyMismatchError,
-    StatementComparator,
-    list_value_repairs,
-)
-from retrycheck.service.storage.sqlite_copies import (
-    create_copies,
-    find_copy,
-    is_intact,
-    rebuild_file,
-)
 from retrycheck.service.storage.sqlite_lock_holders import resume_stopped_servers
-from retrycheck.service.storage.sqlite_wal_copy import (
-    copy_commits,
-    delete_copy,
-    is_wal_different,
-    repair_wal,
-)
 from retrycheck.service.storage.transactions import (
     DialectStatement,
+    MalformedFileError,
     Mode,
     Row,
     StoreError,
@@ -51,12 +34,9 @@ from retrycheck.service.storage.transactions import (
 
 _ROW_BATCH_SIZE = 200
 _KEY_BATCH_SIZE = 4096
-_HEADER_BYTES = 100
+HEADER_BYTES = 100
 _LOCK_POLL_SECONDS = 0.001
 _STOPPED_WRITER_SECONDS = 5.0
-# An attempt reads the whole file, and blocks the writers meanwhile.
-_REBUILD_RETRY_SECONDS = 60.0
-_WAL_REPAIR_PAUSE_FACTOR = 10
 _PRAGMAS = (
     "journal_mode = WAL",
     "synchronous = FULL",
@@ -64,29 +44,23 @@ _PRAGMAS = (
     "cell_size_check = ON",
     f"journal_size_limit = {64 * 2**20}",
 )
-_DAMAGE_ADVICE = (
-    "; the copies of its tables cannot repair this damage, so stop the servers, move the file away "
-    "with its -wal and -shm files, and run `retrycheck admin restore`"
-)
-_LOGGER = logging.getLogger(__name__)
 
 _Result = TypeVar("_Result")
 
 
 class SqliteTransaction:
+    dialect: Literal["sqlite", "postgres"] = "sqlite"
     # A write transaction excludes every other writer.
     skip_locked_clause = ""
     can_hide_rows = False
 
-    def __init__(self, connection: sqlite3.Connection, comparator: StatementComparator) -> None:
+    def __init__(self, connection: sqlite3.Connection, path: Path, inode: int) -> None:
         self._connection = connection
-        self._comparator = comparator
+        self._path = path
+        self._inode = inode
 
     def query(self, sql: str, *parameters: object) -> list[Row]:
-        self._comparator.compare_change(sql, parameters)
-        rows = self._connection.execute(sql, parameters).fetchall()
-        self._comparator.compare_result(sql, parameters, rows)
-        return rows
+        return self._connection.execute(sql, parameters).fetchall()
 
     def query_keys(self, sql: str, keys: Sequence[object], *parameters: object) -> list[Row]:
         rows: list[Row] = []
@@ -96,12 +70,9 @@ class SqliteTransaction:
         return rows
 
     def execute_many(self, sql: str, rows: Iterable[Sequence[object]]) -> int:
-        rows = list(rows)
-        self._comparator.compare_change(sql, *rows)
         return self._connection.executemany(sql, rows).rowcount
 
     def insert_rows(self, sql: str, rows: Sequence[Row]) -> int:
-        self._comparator.compare_change(sql, *rows)
         inserted_count = 0
         for batch in iter_batches(rows, _ROW_BATCH_SIZE):
             values = ",".join([f"({','.join('?' * len(batch[0]))})"] * len(batch))
@@ -119,11 +90,17 @@ class SqliteTransaction:
         return [name for (name,) in self.query("SELECT name FROM pragma_table_info(?)", table)]
 
     def find_copy(self, table: str) -> str | None:
-        return find_copy(self._connection, table)
+        return None
 
     def has_lost_row(self, copy: str, keys: Sequence[object]) -> bool:
         """SQLite fails the read of a page of zeros."""
         return False
+
+    def verify_structure(self, table: str | None) -> None:
+        # The cache can hold a page that the disk has damaged since.
+        self.query("PRAGMA shrink_memory")
+        if (problem := self.query(f"PRAGMA integrity_check({table or 1})")[0][0]) != "ok":
+            raise MalformedFileError(self._path, self._inode, " ".join(problem.split()[:20]))
 
     def get_time(self) -> float:
         return time.time()
@@ -142,15 +119,16 @@ class SqliteTransaction:
 
 
 class SqliteSession:
-    def __init__(self, path: Path, has_copies: bool = True, should_verify: bool = False) -> None:
-        self._path = path
-        self._has_copies = has_copies
-        self._copied_schema_version: list[Row] = []
-        self._next_rebuild_time = self._next_wal_repair_time = 0.0
+    """The damage of a file that `is_cache` is not repaired, and its writers are not resumed."""
+
+    def __init__(self, path: Path, is_cache: bool = False) -> None:
+        self._path = path.resolve()
+        self._is_cache = is_cache
         # Since when every attempt has failed, which can span transactions with short timeouts.
         self._blocked_time: float | None = None
-        self._is_verified = not should_verify
         self._connection: sqlite3.Connection | None = None
+        self._pending_pragmas: list[str] = []
+        self._inode = 0
         self._is_interrupted = False
 
     def run_transaction(self, mode: Mode, function: Callable[[Transaction], _Result]) -> _Result:
@@ -166,6 +144,9 @@ class SqliteSession:
             except sqlite3.OperationalError as error:
                 # An error that Python's module raises itself has no name.
                 error_name = getattr(error, "sqlite_errorname", "SQLITE_ERROR")
+                # The WAL is shorter than its index says.
+                if error_name == "SQLITE_IOERR_SHORT_READ" and not self._is_cache:
+                    raise MalformedFileError(self._path, self._inode, error) from error
                 if error_name == "SQLITE_ERROR":
                     raise StoreError(f"SQLite file {self._path}: {error}") from error
                 is_busy = error_name.startswith("SQLITE_BUSY")
@@ -173,30 +154,30 @@ class SqliteSession:
                     raise StoreUnavailableError(f"SQLite file {self._path}: {error}") from error
             except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
                 # SQLite's message can quote a damaged schema.
-                is_damage = type(error) in (
-                    sqlite3.DatabaseError,
-                    CopyMismatchError,
-                    UnicodeDecodeError,
-                )
-                advice = _DAMAGE_ADVICE if is_damage and self._has_copies else ""
-                raise StoreError(f"SQLite file {self._path}: {error}{advice}") from error
+                if (
+                    type(error) in (sqlite3.DatabaseError, UnicodeDecodeError)
+                    and not self._is_cache
+                ):
+                    self.close()
+                    raise MalformedFileError(self._path, self._inode, error) from error
+                raise StoreError(f"SQLite file {self._path}: {error}") from error
             # SQLite's own busy handler backs off to 100 ms, which would dominate a run's latency.
             time.sleep(_LOCK_POLL_SECONDS)
 
     def interrupt(self) -> None:
         self._is_interrupted = True
+        if connection := self._connection:
+            with contextlib.suppress(sqlite3.ProgrammingError):
+                connection.interrupt()
 
     def close(self) -> None:
         if self._connection is not None:
-            # The last connection runs a checkpoint.
-            with contextlib.suppress(OSError, sqlite3.DatabaseError):
-                self._repair_wal()
             self._connection.close()
             self._connection = None
 
     def _resume_lock_holder(self, blocked_time: float | None) -> float:
         """Act once in `_STOPPED_WRITER_SECONDS`, and return the start of the current interval."""
-        if blocked_time is not None and self._has_copies:
+        if blocked_time is not None and not self._is_cache:
             if time.monotonic() - blocked_time < _STOPPED_WRITER_SECONDS:
                 return blocked_time
             resume_stopped_servers(get_lock_path(self._path))
@@ -205,143 +186,39 @@ class SqliteSession:
     def _attempt_transaction(
         self, mode: Mode, function: Callable[[Transaction], _Result]
     ) -> _Result:
-        connection = self._connection = self._connection or self._connect()
-        try:
-            if mode is Mode.SNAPSHOT or (mode is Mode.WRITE and not self._is_verified):
-                self._verify_file(connection)
-            return self._run_compared_statements(connection, mode, function)
-        except sqlite3.DatabaseError as error:
-            error_name = getattr(error, "sqlite_errorname", "")
-            if error_name.startswith(("SQLITE_CORRUPT", "SQLITE_NOTADB")) and self._repair_wal():
-                return self._attempt_transaction(mode, function)
-            if error_name == "SQLITE_CORRUPT_INDEX":
-                self._rebuild_indexes(connection)
-            elif error_name != "SQLITE_CORRUPT" or not self._rebuild_file(connection):
-                raise
-        return self._run_compared_statements(connection, mode, function)
-
-    def _run_compared_statements(
-        self, connection: sqlite3.Connection, mode: Mode, function: Callable[[Transaction], _Result]
-    ) -> _Result:
-        """Repair the file at the first difference. Believe only intact tables afterwards."""
-        is_verified = False
-        while True:
-            try:
-                return self._run_statements(connection, mode, function)
-            except CopyMismatchError as error:
-                if not is_verified:
-                    _LOGGER.error("SQLite file %s: %s", self._path, error)
-                    self._verify_file(connection)
-                    is_verified = True
-                elif all(is_intact(connection, table) for table in error.tables):
-                    self._comparator.exempt_query(error.sql)
-                else:
-                    raise
-
-    def _verify_file(self, connection: sqlite3.Connection) -> None:
-        """SQLite reads a zeroed cell as a row of NULLs, without an error."""
-        self._repair_wal()
-        if self._has_copies and (is_intact(connection, None) or self._rebuild_file(connection)):
-            self._repair_values(connection)
-        self._is_verified = True
-
-    def _repair_wal(self) -> bool:
-        """Return whether a frame was restored."""
-        is_repaired = False
-        if self._has_copies and is_wal_different(self._path):
-            with lock_writers(self._path):
-                is_repaired = repair_wal(self._path)
-        if self._connection is not None:
-            # The cache can hold a damaged page, also one that another connection has restored.
-            self._connection.execute("PRAGMA shrink_memory")
-        return is_repaired
-
-    def _secure_commit(self, connection: sqlite3.Connection) -> None:
-        """Copy the commit. If the disk has no space for that, move it into the database."""
-        try:
-            if copy_commits(self._path):
-                self._run_checkpoint(connection)
-        except OSError:
-            delete_copy(self._path)
-            ((is_busy, _, _),) = connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
-            if is_busy:
-                raise
-
-    def _run_checkpoint(self, connection: sqlite3.Connection) -> None:
-        """SQLite verifies no frame for it, and one block can span a table's page and its copy's."""
-        if (start_time := time.monotonic()) >= self._next_wal_repair_time:
-            repair_wal(self._path)
-            # While a backup reads, no checkpoint completes, and the WAL grows.
-            pause_seconds = _WAL_REPAIR_PAUSE_FACTOR * (time.monotonic() - start_time)
-            self._next_wal_repair_time = time.monotonic() + pause_seconds
-        with contextlib.suppress(sqlite3.OperationalError):
-            connection.execute("PRAGMA wal_checkpoint(PASSIVE)").fetchall()
-
-    def _repair_values(self, connection: sqlite3.Connection) -> None:
-        if not list_value_repairs(connection):
-            return
-        with lock_writers(self._path), connection:
-            connection.execute("BEGIN IMMEDIATE")
-            for statement in list_value_repairs(connection):
-                connection.execute(statement)
-        _LOGGER.error("%s had a damaged value, which is restored from its copy", self._path)
-
-    def _rebuild_indexes(self, connection: sqlite3.Connection) -> None:
-        # One row that differs from its index entry would fail every transaction that changes it.
-        _LOGGER.error("an index of %s does not match its table, and is built again", self._path)
-        if not self._rebuild_file(connection):
-            self._run_statements(
-                connection, Mode.WRITE, lambda transaction: transaction.query("REINDEX")
-            )
-
-    def _rebuild_file(self, connection: sqlite3.Connection) -> bool:
-        if not self._has_copies or time.monotonic() < self._next_rebuild_time:
-            return False
-        with lock_writers(self._path):
-            self._next_rebuild_time = time.monotonic() + _REBUILD_RETRY_SECONDS
-            if is_rebuilt := rebuild_file(connection):
-                self._next_rebuild_time = 0.0
-                _LOGGER.error("%s was malformed, and is restored from its copies", self._path)
-        return is_rebuilt
-
-    def _copy_new_tables(self, connection: sqlite3.Connection) -> None:
-        version = connection.execute("PRAGMA schema_version").fetchall()
-        if version != self._copied_schema_version:
-            create_copies(connection)
-            self._copied_schema_version = version
-
-    def _run_statements(
-        self, connection: sqlite3.Connection, mode: Mode, function: Callable[[Transaction], _Result]
-    ) -> _Result:
+        # Connecting writes the header of a new file, which must precede the lock file.
+        connection = self._connect()
         with lock_writers(self._path) if mode is Mode.WRITE else contextlib.nullcontext():
-            if mode is Mode.WRITE and self._has_copies:
-                self._copy_new_tables(connection)
+            # The file cannot be replaced while this lock is held.
+            connection = self._connect() if mode is Mode.WRITE else connection
             connection.execute("BEGIN IMMEDIATE" if mode is Mode.WRITE else "BEGIN")
             with connection:
-                if self._has_copies:
-                    self._comparator.load_schema()
-                result = function(SqliteTransaction(connection, self._comparator))
-            if mode is Mode.WRITE and self._has_copies:
-                self._secure_commit(connection)
-            return result
+                return function(SqliteTransaction(connection, self._path, self._inode))
 
     def _connect(self) -> sqlite3.Connection:
-        # SQLite would take the file for a new one, and delete its WAL.
-        was_written = self._has_copies and get_lock_path(self._path).exists()
-        if was_written and self._path.stat().st_size < _HEADER_BYTES:
-            raise sqlite3.DatabaseError("the file is truncated")
-        self._repair_wal()
-        connection = sqlite3.connect(
-            self._path, timeout=0, isolation_level=None, check_same_thread=False
-        )
-        # Damaged text must reach the checksum of its row, and not fail the whole query.
-        connection.text_factory = lambda content: content.decode(errors="replace")
-        for pragma in _PRAGMAS:
-            connection.execute(f"PRAGMA {pragma}")
-        if self._has_copies:
-            connection.execute("PRAGMA wal_autocheckpoint = 0")
-        self._comparator = StatementComparator(connection)
-        return connection
+        if not self._is_cache and not self._path.exists():
+            self._path.touch(mode=0o600)
+        status = None if self._is_cache else self._path.stat()
+        if status and status.st_ino != self._inode:
+            self.close()
+            self._inode = status.st_ino
+        if self._connection is None:
+            # SQLite would take the file for a new one, and delete its WAL.
+            if status and status.st_size < HEADER_BYTES and get_lock_path(self._path).exists():
+                raise sqlite3.DatabaseError("the file is truncated")
+            self._connection, self._pending_pragmas = connect_to_file(self._path), list(_PRAGMAS)
+        # A pragma can find the file locked.
+        while self._pending_pragmas:
+            self._connection.execute(f"PRAGMA {self._pending_pragmas[0]}")
+            del self._pending_pragmas[0]
+        return self._connection
+
+
+def connect_to_file(path: Path) -> sqlite3.Connection:
+    connection = sqlite3.connect(path, timeout=0, isolation_level=None, check_same_thread=False)
+    # Damaged text must reach the checksum of its row, and not fail the whole query.
+    connection.text_factory = lambda content: content.decode(errors="replace")
+    return connection
 
 
 def get_lock_path(path: Path) -> Path:

@@ -2,7 +2,8 @@
 
 import enum
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from typing import Any, NamedTuple, Protocol, TypeVar
+from pathlib import Path
+from typing import Any, Literal, NamedTuple, Protocol, TypeVar
 
 Row = tuple[Any, ...]
 _Result = TypeVar("_Result")
@@ -18,6 +19,23 @@ class StoreUnavailableError(StoreError):
 
 class RolledBackError(StoreUnavailableError):
     """The transaction certainly did not commit, and an immediate retry is likely to succeed."""
+
+
+class DataLossError(StoreUnavailableError):
+    """The store lacks confirmed writes, of which no copy is at hand. The message names them."""
+
+
+class RepairNeededError(StoreUnavailableError):
+    """The transaction did not commit. It can succeed after `TransactionGuard.repair_store`."""
+
+
+class MalformedFileError(RepairNeededError):
+    """SQLite has found damage in the file with `inode`."""
+
+    def __init__(self, path: Path, inode: int, reason: object) -> None:
+        super().__init__(f"SQLite file {path} is malformed: {reason}")
+        self.path = path
+        self.inode = inode
 
 
 class DamagedDataError(StoreError):
@@ -47,6 +65,7 @@ class Transaction(Protocol):
     `can_hide_rows` is true if a page of zeros reads as one without rows.
     """
 
+    dialect: Literal["sqlite", "postgres"]
     skip_locked_clause: str
     can_hide_rows: bool
 
@@ -72,6 +91,9 @@ class Transaction(Protocol):
 
     def has_lost_row(self, copy: str, keys: Sequence[object]) -> bool:
         """Return whether zeros may hide one of the text `keys` of `copy`, before it is read."""
+
+    def verify_structure(self, table: str | None) -> None:
+        """Raise `MalformedFileError` if `table`, or any, is damaged in a SQLite file."""
 
     def get_time(self) -> float:
         """Return the seconds since the Unix epoch, by the clock of the store."""
@@ -99,3 +121,25 @@ class Session(Protocol):
         """From another thread, make the current transaction fail soon."""
 
     def close(self) -> None: ...
+
+
+class TransactionGuard(Protocol):
+    """The acknowledgement log of a `Database`. `loss` is the message of a `DataLossError`."""
+
+    loss: str | None
+
+    def run_transaction(
+        self, session: Session, mode: Mode, function: Callable[[Transaction], _Result]
+    ) -> _Result: ...
+
+    async def repair_store(self, error: RepairNeededError) -> None: ...
+
+    async def synchronize(self) -> None:
+        """Make this process remember each record that the store has, even one in doubt."""
+
+    async def wait_for_scrub(self, subject: object) -> None:
+        """Return once no log can restore more of the absent or damaged `subject`."""
+
+    def generate_run_id(self) -> str: ...
+
+    def has_issued_run(self, run_id: str) -> bool: ...

@@ -19,12 +19,10 @@ def open_database(
     thread_count: int = 1,
     timeout_seconds: float | None = TRANSACTION_TIMEOUT_SECONDS,
     is_cache: bool = False,
-    should_verify: bool = False,
 ) -> Database:
     """Return a pool of at most `2 * thread_count` connections, which are opened on first use.
 
-    A SQLite file that `is_cache` keeps no copies of its tables. With `should_verify`, the whole
-    file is checked before the first write.
+    A SQLite file that `is_cache` is not repaired.
     """
     if url.startswith(SQLITE_PREFIX):
         if sqlite3.sqlite_version_info < _MIN_SQLITE_VERSION:
@@ -37,7 +35,7 @@ def open_database(
             get_lock_path(path).unlink(missing_ok=True)
             path.touch(mode=0o600)
         return Database(
-            lambda: SqliteSession(path, not is_cache, should_verify),
+            lambda: SqliteSession(path, is_cache),
             1,
             thread_count,
             timeout_seconds,

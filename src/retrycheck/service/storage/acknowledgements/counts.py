@@ -1,0 +1,271 @@
+"""The tables in which the store describes the logs: its identity, the segments and the servers."""
+
+import secrets
+from collections.abc import Collection, Iterable
+from typing import NamedTuple
+
+from retrycheck.service.storage.transactions import Transaction
+
+# Stands in `directory_id` for rows that no segment has: those of an earlier release or its backup.
+UNLOGGED_DIRECTORY = ""
+
+# A client that has seen the version of a lost publication must not see it again with other files.
+_ACCEPTED_LOSS_VERSION_GAP = 1000
+_TIMELINES = {
+    "sqlite": "''",
+    "postgres": "substr(pg_walfile_name(pg_current_wal_lsn()), 1, 8)",
+}
+_IS_ASYNCHRONOUS = {
+    "sqlite": "FALSE",
+    "postgres": "current_setting('synchronous_standby_names') = ''",
+}
+
+Counts = dict[str, int]
+
+
+class Segment(NamedTuple):
+    """The store has the first `record_count` records, and some process knows of `expected_count`.
+
+    `backed_up_at` is 0 unless the backup with `backed_up_count` records is known to be intact.
+    A segment of `admin` is not `is_required`, because the servers keep the tokens themselves.
+    """
+
+    id: str
+    directory_id: str
+    writer: str
+    is_required: int
+    record_count: int = 0
+    expected_count: int = 0
+    backed_up_count: int = 0
+    backed_up_at: float = 0.0
+    backup_path: str | None = None
+
+
+class Identity(NamedTuple):
+    """`damage_mark` changes whenever damage is found. With `is_reset`, other logs are obsolete."""
+
+    id: str
+    is_reset: int
+    damage_mark: str
+    accepted_loss_count: int
+
+
+class Keeper(NamedTuple):
+    """A server with a log. `timeline` is empty unless a failover can lose what it has confirmed."""
+
+    server_id: str
+    directory_id: str
+    name: str
+    timeline: str
+    check_count: int
+    scrubbed_mark: str
+
+
+class Summary(NamedTuple):
+    timeline: str
+    identity: str | None
+    record_count: int
+    is_complete: bool
+
+
+class StoreState(NamedTuple):
+    """`servers` are those that send heartbeats, including any of an earlier release."""
+
+    timeline: str
+    is_asynchronous: bool
+    identities: list[Identity]
+    segments: dict[str, Segment]
+    keepers: dict[str, Keeper]
+    server_ids: set[str]
+
+    @property
+    def damage_mark(self) -> str:
+        return self.identities[0].damage_mark if self.identities else ""
+
+    @property
+    def accepted_loss_count(self) -> int:
+        return max((identity.accepted_loss_count for identity in self.identities), default=0)
+
+    def list_losses(self) -> list[str]:
+        losses = [
+            f"records {s.record_count + 1} to {s.expected_count} of the segment {s.id}, written by "
+            f"{s.writer}" + ", of which a backup has some" * (s.backed_up_count > s.record_count)
+            for s in self.segments.values()
+            if s.expected_count > s.record_count
+        ]
+        return losses + [
+            f"what the server {keeper.name} confirmed just before the failover, if anything"
+            for keeper in self.keepers.values()
+            if keeper.timeline not in ("", self.timeline)
+        ]
+
+
+def read_summary(transaction: Transaction) -> Summary:
+    """Each confirmed transaction runs this one query."""
+    timeline = _TIMELINES[transaction.dialect]
+    ((current_timeline, identity, record_count, loss_count),) = transaction.query(
+        f"SELECT {timeline}, (SELECT min(id) FROM store_identities), "
+        "(SELECT coalesce(sum(record_count), 0) FROM log_segments), "
+        "(SELECT count(*) FROM log_segments WHERE expected_count > record_count) + "
+        f"(SELECT count(*) FROM log_keepers WHERE timeline NOT IN ('', {timeline}))"
+    )
+    return Summary(current_timeline, identity, int(record_count), not loss_count)
+
+
+def read_state(transaction: Transaction) -> StoreState:
+    dialect = transaction.dialect
+    ((timeline, is_asynchronous),) = transaction.query(
+        f"SELECT {_TIMELINES[dialect]}, {_IS_ASYNCHRONOUS[dialect]}"
+    )
+    segments = transaction.query(f"SELECT {', '.join(Segment._fields)} FROM log_segments")
+    keepers = transaction.query(f"SELECT {', '.join(Keeper._fields)} FROM log_keepers")
+    servers = transaction.query("SELECT id FROM servers WHERE reserving_release IS NULL")
+    return StoreState(
+        timeline,
+        bool(is_asynchronous),
+        list_identities(transaction),
+        # SQLite reads a zeroed cell as a row of NULLs.
+        {row[0]: Segment(*row) for row in sorted(r for r in segments if None not in r[:-1])},
+        {row[0]: Keeper(*row) for row in keepers if None not in row},
+        {server_id for (server_id,) in servers},
+    )
+
+
+def list_identities(transaction: Transaction) -> list[Identity]:
+    """A restore into a store that has been started leaves it with two."""
+    sql = f"SELECT {', '.join(Identity._fields)} FROM store_identities"
+    return sorted(Identity(*row) for row in transaction.query(sql) if None not in row)
+
+
+def has_runs(transaction: Transaction) -> bool:
+    return any(transaction.query(f"SELECT 1 FROM {t} LIMIT 1") for t in ("runs", "projects"))
+
+
+def select_identity(transaction: Transaction, own_id: str | None) -> str | None:
+    """Return the identity for a log that has `own_id`, or None if that is of another store."""
+    transaction.lock_schema()
+    transaction.verify_structure("store_identities")
+    identities = list_identities(transaction)
+    if any(identity.id == own_id for identity in identities):
+        return own_id
+    if identities and (own_id is None or any(identity.is_reset for identity in identities)):
+        return identities[0].id
+    # The row of the identity may be damaged.
+    sql = "SELECT 1 FROM log_segments WHERE id LIKE ? LIMIT 1"
+    if identities and has_runs(transaction) and not transaction.query(sql, f"{own_id}-%"):
+        return None
+    has_servers = transaction.query("SELECT 1 FROM servers WHERE reserving_release IS NULL")
+    if own_id is None and (has_servers or has_runs(transaction)):
+        add_unlogged_rows(transaction, "an earlier release")
+    return insert_identity(transaction, own_id)
+
+
+def insert_identity(transaction: Transaction, own_id: str | None, is_reset: bool = False) -> str:
+    identity = own_id or secrets.token_hex(8)
+    transaction.query(
+        "INSERT INTO store_identities VALUES (?, ?, '', 0)",
+        *(identity, int(is_reset)),
+    )
+    return identity
+
+
+def add_unlogged_rows(transaction: Transaction, writer: str) -> None:
+    """Declare that the store has rows of `writer` that no log has, so that the servers copy it."""
+    segment_id = f"unlogged-{secrets.token_hex(8)}"
+    raise_counts(transaction, [Segment(segment_id, UNLOGGED_DIRECTORY, writer, 1, 1, 1)])
+
+
+def raise_counts(transaction: Transaction, segments: Iterable[Segment]) -> None:
+    """Insert `segments`, or raise their counts."""
+    assignments = ", ".join(
+        f"{name} = CASE WHEN excluded.{name} > log_segments.{name} THEN excluded.{name} "
+        f"ELSE log_segments.{name} END"
+        for name in ("record_count", "expected_count")
+    )
+    transaction.execute_many(
+        f"INSERT INTO log_segments ({', '.join(Segment._fields)}) "
+        f"VALUES ({', '.join('?' * len(Segment._fields))}) "
+        f"ON CONFLICT (id) DO UPDATE SET {assignments}",
+        sorted(segments),
+    )
+
+
+def expect_records(transaction: Transaction, segments: Iterable[Segment]) -> None:
+    """The counts of `segments` may only be hidden by a damaged page."""
+    transaction.verify_structure("log_segments")
+    raise_counts(transaction, segments)
+
+
+def count_record(transaction: Transaction, segment: Segment) -> bool:
+    """Count the record after `segment.record_count`. Return False if the store lacks that one."""
+    if segment.record_count == 0:
+        raise_counts(transaction, [segment._replace(record_count=1)])
+        return True
+    sql = "UPDATE log_segments SET record_count = ? WHERE id = ? AND record_count = ? RETURNING 1"
+    return bool(transaction.query(sql, segment.record_count + 1, segment.id, segment.record_count))
+
+
+def update_keeper(transaction: Transaction, keeper: Keeper, absent_ids: Collection[str]) -> None:
+    """Replace the rows of `absent_ids`, for which `keeper` has checked the store, by its own."""
+    transaction.query_keys("DELETE FROM log_keepers WHERE server_id IN {keys}", sorted(absent_ids))
+    assignments = ", ".join(f"{name} = excluded.{name}" for name in Keeper._fields[1:])
+    transaction.query(
+        f"INSERT INTO log_keepers ({', '.join(Keeper._fields)}) VALUES (?, ?, ?, ?, ?, ?) "
+        f"ON CONFLICT (server_id) DO UPDATE SET {assignments}",
+        *keeper,
+    )
+
+
+def delete_keeper(transaction: Transaction, server_id: str) -> None:
+    transaction.query("DELETE FROM log_keepers WHERE server_id = ?", server_id)
+
+
+def mark_damage(transaction: Transaction) -> None:
+    """Make every server scrub."""
+    transaction.query("UPDATE store_identities SET damage_mark = ?", secrets.token_hex(8))
+
+
+def mark_backup(
+    transaction: Transaction, snapshot: StoreState, start_time: float, path: str
+) -> bool:
+    """Record a durable backup, unless damage was found since its `snapshot`."""
+    transaction.lock_tables(["store_identities"])
+    if list_identities(transaction) != snapshot.identities:
+        return False
+    transaction.execute_many(
+        "UPDATE log_segments SET backed_up_count = ?, backed_up_at = ?, backup_path = ? "
+        "WHERE id = ? AND backed_up_count <= ?",
+        [
+            (s.record_count, start_time, path, s.id, s.record_count)
+            for s in snapshot.segments.values()
+        ],
+    )
+    return True
+
+
+def revoke_backups(transaction: Transaction) -> None:
+    """A backup may lack what a repair has restored, so it lets no further segment be deleted."""
+    mark_damage(transaction)
+    transaction.query("UPDATE log_segments SET backed_up_at = 0 WHERE backed_up_at > 0")
+
+
+def accept_losses(transaction: Transaction) -> list[str]:
+    """Let the store continue without what it lacks, and return the descriptions of that."""
+    transaction.lock_tables(["projects", "log_segments", "log_keepers"])
+    state = read_state(transaction)
+    if losses := state.list_losses():
+        missing_count = sum(
+            max(segment.expected_count - segment.record_count, 0)
+            for segment in state.segments.values()
+        )
+        gap = missing_count + _ACCEPTED_LOSS_VERSION_GAP
+        transaction.query("UPDATE projects SET version = version + ?", gap)
+        transaction.query(
+            "UPDATE log_segments SET record_count = expected_count "
+            "WHERE expected_count > record_count"
+        )
+        transaction.query(
+            "UPDATE store_identities SET accepted_loss_count = accepted_loss_count + 1"
+        )
+        transaction.query("DELETE FROM log_keepers WHERE timeline NOT IN ('', ?)", state.timeline)
+    return losses

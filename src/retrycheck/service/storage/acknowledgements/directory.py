@@ -1,0 +1,129 @@
+"""The directory of a log, which the processes of one machine can share without a lock."""
+
+import contextlib
+import hashlib
+import logging
+import os
+import secrets
+import time
+from pathlib import Path
+
+import msgspec
+import platformdirs
+
+from retrycheck.service.durable_files import adopt_owner, replace_file, sync_directory
+from retrycheck.service.storage.acknowledgements import segments
+from retrycheck.service.storage.acknowledgements.counts import Counts, Segment
+from retrycheck.service.storage.acknowledgements.recording import TableRows
+from retrycheck.service.storage.blobs import DIGEST_BYTES
+from retrycheck.service.storage.urls import SQLITE_PREFIX
+
+DIRECTORY_VARIABLE = "RETRYCHECK_LOG_DIR"
+
+_SEGMENT_SUFFIX, _CHECKPOINT_SUFFIX = ".segment", ".checkpoint"
+_LOGGER = logging.getLogger(__name__)
+
+
+class StoreCopy(msgspec.Struct, frozen=True):
+    """A store with the counts `required` has every row of the counts `covered`."""
+
+    finished_at: float = 0.0
+    covered: Counts = {}
+    required: Counts = {}
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    """What the store is known to have had: the counts of all logs, the tokens and the projects."""
+
+    segments: dict[str, Segment] = {}
+    rows: TableRows = {}
+    copy: StoreCopy = StoreCopy()
+    accepted_loss_count: int = 0
+
+
+def get_default_path(store_url: str) -> Path:
+    if store_url.startswith(SQLITE_PREFIX):
+        return Path(f"{Path(store_url.removeprefix(SQLITE_PREFIX)).resolve()}-log")
+    # systemd sets the variable, and its units can write nowhere else.
+    systemd_path = os.environ.get("STATE_DIRECTORY", "").partition(":")[0]
+    root = Path(systemd_path or platformdirs.user_state_dir("retrycheck"))
+    return root / f"log-{hashlib.sha256(store_url.encode()).hexdigest()[:16]}"
+
+
+def _read_or_create_id(path: Path) -> str:
+    """Of concurrent processes, only one creates the link, and none reads it half written."""
+    if not path.exists():
+        with replace_file(own_path := path.with_name(f".{secrets.token_hex(8)}")) as file:
+            adopt_owner(file.fileno(), path.parent)
+            file.write(own_path.name.encode())
+        with contextlib.suppress(FileExistsError):
+            path.hardlink_to(own_path)
+        own_path.unlink()
+    return hashlib.sha256(path.read_bytes()).hexdigest()[:16]
+
+
+class LogDirectory:
+    """The name of each file starts with the identity of its store."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self._create_directory()
+        self.id = _read_or_create_id(self.path / "id")
+        self._confirmed_counts: dict[Path, tuple[int, int]] = {}
+
+    def find_identity(self) -> str | None:
+        paths = self._list_files("", _CHECKPOINT_SUFFIX) + self._list_files("", _SEGMENT_SUFFIX)
+        return paths[0].stem.partition("-")[0] if paths else None
+
+    def set_aside_files(self, identity: str) -> None:
+        (target := self.path / "discarded").mkdir(exist_ok=True)
+        for path in self.path.glob(f"{identity}*"):
+            with contextlib.suppress(FileNotFoundError):
+                path.rename(target / path.name)
+
+    def create_segment(self, identity: str) -> segments.SegmentWriter:
+        """The identifiers of segments sort by the time of their creation."""
+        self._create_directory()
+        segment_id = f"{identity}-{time.time_ns():020}-{secrets.token_hex(4)}"
+        return segments.SegmentWriter(self.get_segment_path(segment_id))
+
+    def get_segment_path(self, segment_id: str) -> Path:
+        return self.path / f"{segment_id}{_SEGMENT_SUFFIX}"
+
+    def count_confirmed_records(self, identity: str) -> Counts:
+        """Return the count of each segment, the oldest first."""
+        counts = {}
+        for path in self._list_files(identity, _SEGMENT_SUFFIX):
+            with contextlib.suppress(FileNotFoundError):
+                byte_count, cached = path.stat().st_size, self._confirmed_counts.get(path)
+                if cached is None or cached[0] != byte_count:
+                    cached = (byte_count, segments.count_confirmed_records(path))
+                counts[path.stem], self._confirmed_counts[path] = cached[1], cached
+        return counts
+
+    def read_checkpoint(self, identity: str) -> Checkpoint:
+        """The store supplies what an absent or damaged file lacks."""
+        path = self.path / f"{identity}{_CHECKPOINT_SUFFIX}"
+        with contextlib.suppress(FileNotFoundError):
+            content = path.read_bytes()
+            if hashlib.sha256(content[DIGEST_BYTES:]).digest() == content[:DIGEST_BYTES]:
+                return msgspec.msgpack.decode(content[DIGEST_BYTES:], type=Checkpoint)
+            _LOGGER.error("the checkpoint %s is damaged, and is written again", path)
+        return Checkpoint()
+
+    def write_checkpoint(self, identity: str, checkpoint: Checkpoint) -> None:
+        self._create_directory()
+        content = msgspec.msgpack.encode(checkpoint)
+        with replace_file(self.path / f"{identity}{_CHECKPOINT_SUFFIX}") as file:
+            adopt_owner(file.fileno(), self.path)
+            file.write(hashlib.sha256(content).digest() + content)
+
+    def _create_directory(self) -> None:
+        """It can also be deleted under a running server."""
+        if not self.path.is_dir():
+            self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+            adopt_owner(self.path, self.path.parent)
+            sync_directory(self.path.parent)
+
+    def _list_files(self, prefix: str, suffix: str) -> list[Path]:
+        return sorted(self.path.glob(f"{prefix}*{suffix}"))

@@ -1,0 +1,320 @@
+"""The log of a server, with its background work: checks, scrubs, copies and deletions."""
+
+import asyncio
+import logging
+import shutil
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import zstandard
+from cachetools import TTLCache
+
+from retrycheck.batching import iter_batches
+from retrycheck.service.storage.acknowledgements import counts, merging, rows, segments
+from retrycheck.service.storage.acknowledgements.counts import Counts, Keeper, StoreState
+from retrycheck.service.storage.acknowledgements.directory import StoreCopy
+from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
+from retrycheck.service.storage.acknowledgements.recording import Columns, record_rows
+from retrycheck.service.storage.blobs import get_intact_frames, split_digests
+from retrycheck.service.storage.database import Database
+from retrycheck.service.storage.manifests import decode_page
+from retrycheck.service.storage.servers import ServerIdentity
+from retrycheck.service.storage.table_repairs import drop_earlier_copies, verify_file
+from retrycheck.service.storage.transactions import (
+    Mode,
+    RepairNeededError,
+    StoreUnavailableError,
+    Transaction,
+)
+
+CHECK_INTERVAL_SECONDS = 0.5
+
+_MIN_SCRUB_PAUSE_SECONDS = 10.0
+_SCRUB_PAUSE_FACTOR = 20
+_SCRUB_WAIT_SECONDS = 5.0
+_SCRUB_POLL_SECONDS = 0.1
+# Requests for one lost row cause at most one scrub in this time.
+_SUBJECT_SECONDS = 3600.0
+_SUBJECT_COUNT = 10_000
+# A starting server has its row in `log_keepers` before that in `servers`.
+_ABSENCE_SECONDS = 5.0
+# The row of a dead server can outlast its row in `log_keepers`, but not by this much.
+_EARLIER_RELEASE_SECONDS = 10.0
+_COPY_ROW_COUNT = 100
+# A copy must leave space for the records of requests.
+_MIN_FREE_BYTES = 2**30
+# An upload can be pinned a day after its creation, and the clocks of servers differ.
+_COPY_OVERLAP_SECONDS = 2 * 86_400
+_COPY_CONDITIONS = {
+    "blobs": "is_pinned = 1 AND created_at >= {0}",
+    "runs": "(finished_at IS NULL OR finished_at >= {0})",
+}
+_LOGGER = logging.getLogger(__name__)
+
+
+class LogKeeper(AcknowledgementLog):
+    """`scrub_database` is a connection to the same store whose transactions can be long."""
+
+    def __init__(
+        self, database: Database, scrub_database: Database, path: Path, server: ServerIdentity
+    ) -> None:
+        super().__init__(database, path, f"the server {server.name}", is_required=True)
+        self.scrub_event = asyncio.Event()
+        # Whether this log is verified, and has all that it should.
+        self.is_complete = False
+        self._scrub_database = scrub_database
+        self._server = server
+        self._check_count = 0
+        self._absence_times: dict[str, float] = {}
+        self._scrubbed_mark: str | None = None
+        self._scrubbed_timeline = ""
+        self._next_scrub_time = 0.0
+        # When all servers last had a log.
+        self._last_uniform_time = time.monotonic()
+        self._has_dropped_copies = False
+        self._damaged_ids: set[str] = set()
+        # The covered segments that are ready for deletion, once their writers close them.
+        self._examined_ids: set[str] = set()
+        # Whether each subject's scrub has ended.
+        self._subjects: TTLCache[object, bool] = TTLCache(_SUBJECT_COUNT, _SUBJECT_SECONDS)
+
+    async def unregister_keeper(self) -> None:
+        """A standby that has this commit has all earlier ones, so no failover waits for it."""
+        if self.state is not None and self.loss is None:
+            await self.database.run(Mode.WRITE, counts.delete_keeper, self._server.id)
+
+    async def announce_check(self, state: StoreState) -> StoreState:
+        now, server = time.monotonic(), self._server
+        self._check_count += state.is_asynchronous
+        keeper = Keeper(
+            *(server.id, self.directory.id, server.name, state.timeline * state.is_asynchronous),
+            *(self._check_count, self._scrubbed_mark or ""),
+        )
+        others = [other for other in state.keepers.values() if other.server_id != server.id]
+        self._absence_times = {
+            other.server_id: self._absence_times.get(other.server_id, now)
+            for other in others
+            if other.server_id not in state.server_ids
+        }
+        replaced_ids = {
+            other.server_id
+            for other in others
+            if other.name == server.name
+            or (
+                now - self._absence_times.get(other.server_id, now) > _ABSENCE_SECONDS
+                if other.timeline in ("", state.timeline)
+                else other.directory_id == self.directory.id
+            )
+        }
+        if not replaced_ids and state.keepers.get(server.id) == keeper:
+            return state
+
+        def update_keeper(transaction: Transaction) -> None:
+            if counts.read_summary(transaction).timeline != state.timeline:
+                raise StoreUnavailableError("the store has failed over during its check")
+            counts.update_keeper(transaction, keeper, replaced_ids)
+
+        await self.database.run_unguarded(Mode.WRITE, update_keeper)
+        kept = {other.server_id: other for other in others if other.server_id not in replaced_ids}
+        return state._replace(keepers=kept | {server.id: keeper})
+
+    async def wait_for_scrub(self, subject: object) -> None:
+        """Return once every server has looked for the damaged `subject` in its log."""
+        if self._subjects.get(subject):
+            return
+        if subject not in self._subjects:
+            await self.database.run(Mode.WRITE, counts.mark_damage)
+            self._subjects[subject] = False
+        end_time = time.monotonic() + _SCRUB_WAIT_SECONDS
+        while time.monotonic() < end_time:
+            await self.synchronize()
+            state = self.state
+            assert state is not None
+            keepers = (state.keepers[i] for i in state.server_ids & state.keepers.keys())
+            if all(keeper.scrubbed_mark == state.damage_mark for keeper in keepers):
+                self._subjects[subject] = True
+                return
+            await asyncio.sleep(_SCRUB_POLL_SECONDS)
+        raise StoreUnavailableError("stored data is damaged, and the repair has not ended")
+
+    def is_scrub_requested(self) -> bool:
+        return self.state is not None and self.state.damage_mark != self._scrubbed_mark
+
+    async def scrub_store(self, is_forced: bool = False) -> None:
+        """Compare the store with the log, if that is due."""
+        if (state := self.state) is None or self.loss is not None:
+            return
+        start_time = time.monotonic()
+        is_requested = self.is_scrub_requested()
+        # The disk of a new primary has not been compared yet.
+        is_due = start_time >= self._next_scrub_time or state.timeline != self._scrubbed_timeline
+        if not (is_forced or is_requested or is_due):
+            return
+        try:
+            await self._compare_rows(state, is_requested and self._scrubbed_mark is not None)
+        except RepairNeededError as error:
+            await self.repair_store(error)
+            self._scrubbed_mark = None
+            return
+        self._scrubbed_mark, self._scrubbed_timeline = state.damage_mark, state.timeline
+        pause_seconds = _SCRUB_PAUSE_FACTOR * (time.monotonic() - start_time)
+        self._next_scrub_time = time.monotonic() + max(pause_seconds, _MIN_SCRUB_PAUSE_SECONDS)
+        self.scrub_event.set()
+
+    async def maintain_segments(self) -> None:
+        """Delete the segments that a backup covers, and copy the rows that no file has."""
+        if (state := self.state) is None or self.loss is not None or self.identity is None:
+            return
+        logged_counts = await asyncio.to_thread(
+            self.directory.count_confirmed_records, self.identity
+        )
+        if not self.is_scrub_requested():
+            await self._delete_covered_segments(state, logged_counts)
+        is_copy_needed = self._is_copy_needed(state, logged_counts)
+        # A server of an earlier release writes rows without a record.
+        has_earlier_release = not state.server_ids <= state.keepers.keys()
+        self.is_complete = self.scrub_event.is_set() and not (is_copy_needed or has_earlier_release)
+        if not has_earlier_release:
+            self._last_uniform_time = time.monotonic()
+            if is_copy_needed:
+                await self._copy_store(state)
+            elif not self._has_dropped_copies:
+                await self._scrub_database.run_unguarded(Mode.WRITE, drop_earlier_copies)
+                self._has_dropped_copies = True
+        elif (
+            not is_copy_needed
+            and time.monotonic() > self._last_uniform_time + _EARLIER_RELEASE_SECONDS
+        ):
+            await self.database.run(Mode.WRITE, counts.add_unlogged_rows, "an earlier release")
+            self._has_dropped_copies = False
+            await self.synchronize()
+
+    async def _compare_rows(self, state: StoreState, should_read_backups: bool) -> None:
+        database, rebuilt_tables = self._scrub_database, set[str]()
+        logged_counts = await asyncio.to_thread(self._count_confirmed_records)
+        for segment_id in reversed(logged_counts):
+            await self._scrub_segment(state, segment_id, logged_counts, rebuilt_tables)
+        if should_read_backups:
+            self.repaired_row_count += await merging.merge_recorded_backups(
+                database, state, state.segments.values(), rebuilt_tables
+            )
+        await database.run_unguarded(Mode.READ, verify_file)
+
+    async def _scrub_segment(
+        self, state: StoreState, segment_id: str, logged_counts: Counts, rebuilt_tables: set[str]
+    ) -> int:
+        """Return the number of restored rows."""
+        stored_count = (
+            state.segments[segment_id].record_count if segment_id in state.segments else 0
+        )
+        numbers = range(1, max(logged_counts[segment_id], stored_count) + 1)
+        logged, absent = await asyncio.to_thread(
+            merging.read_segment, self.directory, segment_id, numbers
+        )
+        path = self.directory.get_segment_path(segment_id)
+        if absent and segment_id not in self._damaged_ids and path.exists():
+            _LOGGER.error("record %d of %s is damaged, so the store is copied", absent[0], path)
+            self._damaged_ids.add(segment_id)
+        row_count = await merging.repair_rows(self._scrub_database, logged, rebuilt_tables)
+        self.repaired_row_count += row_count
+        return row_count
+
+    async def _delete_covered_segments(self, state: StoreState, logged_counts: Counts) -> None:
+        """A backup lacks what the store had lost, so the store is compared with each one first."""
+        backed_up = {i: s.backed_up_count for i, s in state.segments.items() if s.backed_up_at}
+        await asyncio.to_thread(self.close_segment_before, backed_up.keys() | self._damaged_ids)
+        covered_ids = [
+            segment_id
+            for segment_id in backed_up.keys() & logged_counts.keys()
+            if max(logged_counts[segment_id], state.segments[segment_id].record_count)
+            <= backed_up[segment_id]
+        ]
+        for segment_id in set(covered_ids) - self._examined_ids:
+            if await self._scrub_segment(state, segment_id, logged_counts, set()):
+                return
+        if not self._examined_ids.issuperset(covered_ids):
+            await self._record_heads()
+        self._examined_ids = set(covered_ids)
+        for segment_id in covered_ids:
+            path = self.directory.get_segment_path(segment_id)
+            if await asyncio.to_thread(
+                segments.delete_covered_segment, path, backed_up[segment_id]
+            ):
+                _LOGGER.info("deleted a segment that a backup covers", extra={"path": str(path)})
+
+    async def _record_heads(self) -> None:
+        """Every component needs the whole head, so its repair must not wait for a backup."""
+        manifests = [
+            manifest or b""
+            for project in self.checkpoint.rows.get("projects", [])
+            for manifest in (
+                project["manifest"],
+                *(c["pending_manifest"] for c in project["components"]),
+            )
+        ]
+        page_digests = split_digests(b"".join(manifests))
+        pages = await self.database.look_up(Mode.READ, get_intact_frames, page_digests)
+        files = (
+            file for page in pages.values() for file in decode_page(zstandard.decompress(page))
+        )
+        digests = sorted({*pages, *(digest for _, digest in files)})
+        for batch in iter_batches(digests, _COPY_ROW_COUNT):
+            await self.database.run(Mode.WRITE, _record_blobs, batch)
+
+    def _is_copy_needed(self, state: StoreState, logged_counts: Counts) -> bool:
+        """A directory without a copy may be one that was lost, so it answers for every segment."""
+        copy = self.checkpoint.copy
+        for segment in state.segments.values():
+            is_own = segment.directory_id in (self.directory.id, counts.UNLOGGED_DIRECTORY)
+            count = max(segment.backed_up_count, copy.covered.get(segment.id, 0))
+            if segment.id in logged_counts and segment.id not in self._damaged_ids:
+                # The last record can be in doubt.
+                count = max(count, logged_counts[segment.id] + 1)
+            if segment.record_count > count and (is_own or not copy.finished_at):
+                return True
+        if not copy.finished_at:
+            self._set_copy(StoreCopy(time.time()))
+        return False
+
+    async def _copy_store(self, state: StoreState) -> None:
+        """Log every row that the last backup may lack."""
+        _LOGGER.info("copying the store into the acknowledgement log")
+        earliest_time = max((s.backed_up_at for s in state.segments.values()), default=0.0)
+        earliest_time = max(earliest_time - _COPY_OVERLAP_SECONDS, 0.0)
+        required = {i: s.backed_up_count for i, s in state.segments.items() if earliest_time}
+        earlier_counts = await asyncio.to_thread(self._count_confirmed_records)
+        for table in rows.TABLE_KEYS:
+            condition = _COPY_CONDITIONS.get(table, "TRUE").format(earliest_time)
+            batch: list[Columns] = []
+            while batch := await self.database.run_until_available(
+                Mode.READ,
+                rows.read_following_rows,
+                *(table, condition, batch[-1] if batch else None, _COPY_ROW_COUNT),
+            ):
+                if shutil.disk_usage(self.directory.path).free < _MIN_FREE_BYTES:
+                    await self._wait_for_space()
+                await self.database.run_until_available(Mode.WRITE, _record_batch, table, batch)
+        later_counts = await asyncio.to_thread(self._count_confirmed_records)
+        required |= {i: n for i, n in later_counts.items() if n != earlier_counts.get(i)}
+        covered = {segment.id: segment.record_count for segment in state.segments.values()}
+        self._set_copy(StoreCopy(time.time(), covered, required))
+        await self.synchronize()
+        _LOGGER.info("copied the store into the acknowledgement log")
+
+    async def _wait_for_space(self) -> None:
+        while shutil.disk_usage(self.directory.path).free < _MIN_FREE_BYTES:
+            _LOGGER.warning("the copy of the store waits for space in %s", self.directory.path)
+            await asyncio.sleep(_MIN_SCRUB_PAUSE_SECONDS)
+
+    def _set_copy(self, copy: StoreCopy) -> None:
+        self.checkpoint = msgspec.structs.replace(self.checkpoint, copy=copy)
+
+
+def _record_blobs(transaction: Transaction, digests: Sequence[bytes]) -> None:
+    record_rows("blobs", rows.read_rows(transaction, "blobs", digests).values())
+
+
+def _record_batch(_: Transaction, table: str, batch: list[Columns]) -> None:
+    record_rows(table, batch)

@@ -1,0 +1,175 @@
+"""Merges segments and backups into the store, in transactions of a bounded size."""
+
+import asyncio
+import logging
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import IO
+
+from retrycheck.service.storage import backup
+from retrycheck.service.storage.acknowledgements import counts, rows, segments
+from retrycheck.service.storage.acknowledgements.counts import Segment, StoreState
+from retrycheck.service.storage.acknowledgements.directory import LogDirectory, StoreCopy
+from retrycheck.service.storage.acknowledgements.recording import Columns, TableRows
+from retrycheck.service.storage.database import Database
+from retrycheck.service.storage.table_repairs import is_damaged_read, rebuild_table
+from retrycheck.service.storage.transactions import (
+    Mode,
+    StoreError,
+    StoreUnavailableError,
+    Transaction,
+)
+
+_BATCH_ROW_COUNT = 500
+_LOGGER = logging.getLogger(__name__)
+
+
+def read_segment(
+    directory: LogDirectory, segment_id: str, numbers: range
+) -> tuple[TableRows, list[int]]:
+    """Return the rows of the records `numbers`, and the numbers that are damaged or absent."""
+    records = segments.read_records(directory.get_segment_path(segment_id))
+    decoded = (segments.decode_record(records[number]) for number in numbers if number in records)
+    return rows.combine_rows(decoded), [number for number in numbers if number not in records]
+
+
+async def merge_missing_records(
+    database: Database, directory: LogDirectory, state: StoreState, copy: StoreCopy
+) -> int:
+    """Supply the expected records from local files. Return the number of restored rows."""
+    row_count, segments_by_id = 0, dict(state.segments)
+
+    def list_incomplete_segments() -> list[Segment]:
+        return [s for s in segments_by_id.values() if s.expected_count > s.record_count]
+
+    async def raise_count(segment: Segment, count: int) -> None:
+        if count > segment.record_count:
+            raised = segments_by_id[segment.id] = segment._replace(record_count=count)
+            await database.run_unguarded(Mode.WRITE, _raise_count, state.timeline, raised)
+
+    async def merge_local_files() -> None:
+        nonlocal row_count
+        for segment in list_incomplete_segments():
+            numbers = range(segment.record_count + 1, segment.expected_count + 1)
+            logged, absent = await asyncio.to_thread(read_segment, directory, segment.id, numbers)
+            for batch in _iter_batches(logged):
+                row_count += await database.run_unguarded(Mode.WRITE, rows.merge_rows, batch)
+            await raise_count(segment, min(absent, default=numbers.stop) - 1)
+        empty = Segment("", "", "", 0)
+        if all(segments_by_id.get(i, empty).record_count >= n for i, n in copy.required.items()):
+            for segment in list_incomplete_segments():
+                await raise_count(segment, copy.covered.get(segment.id, 0))
+
+    await merge_local_files()
+    uncovered = [s for s in list_incomplete_segments() if s.backed_up_count > s.record_count]
+    row_count += await merge_recorded_backups(database, state, uncovered, set())
+    if uncovered:
+        segments_by_id = (await database.run_unguarded(Mode.READ, counts.read_state)).segments
+        await merge_local_files()
+    if row_count:
+        _LOGGER.error("the store had lost commits", extra={"restored_row_count": row_count})
+    return row_count
+
+
+async def merge_recorded_backups(
+    database: Database, state: StoreState, covered: Iterable[Segment], rebuilt_tables: set[str]
+) -> int:
+    """Merge the backups of `covered` that are still where `admin backup` wrote them."""
+    row_count = 0
+    for name in {segment.backup_path for segment in covered}:
+        try:
+            if name is not None and Path(name).is_file():
+                with Path(name).open("rb") as file:
+                    row_count += await merge_backup(database, state, file, rebuilt_tables)
+        except StoreUnavailableError:
+            raise
+        except (OSError, StoreError) as error:
+            _LOGGER.warning("cannot repair the store from the backup %s: %s", name, error)
+    return row_count
+
+
+def can_merge_backup(state: StoreState, identities: set[str]) -> bool:
+    """A backup of an earlier release has no identity. It can supply that release's lost rows."""
+    if not identities:
+        return bool(_list_lost_unlogged(state))
+    return any(identity.id in identities for identity in state.identities)
+
+
+def _list_lost_unlogged(state: StoreState) -> list[Segment]:
+    unlogged = (s for s in state.segments.values() if s.directory_id == counts.UNLOGGED_DIRECTORY)
+    return [segment for segment in unlogged if segment.expected_count > segment.record_count]
+
+
+async def merge_backup(
+    database: Database, state: StoreState, file: IO[bytes], rebuilt_tables: set[str]
+) -> int:
+    """Restore what a store with the identity of the backup lacks. Return the number of rows."""
+    identities = await asyncio.to_thread(backup.read_identities, file)
+    if not can_merge_backup(state, identities):
+        raise StoreError("the backup is of another store")
+    row_count = 0
+    deferred: TableRows = {"projects": [], "components": [], "log_segments": []}
+    batches = backup.iter_tables(file)
+    while batch := await asyncio.to_thread(next, batches, None):
+        table, table_rows = batch
+        if table in deferred:
+            deferred[table] += table_rows
+        elif table in rows.TABLE_KEYS:
+            row_count += await repair_rows(database, {table: table_rows}, rebuilt_tables)
+    for project in deferred["projects"]:
+        components = (row for row in deferred["components"] if row["project"] == project["name"])
+        project["components"] = sorted(components, key=lambda row: str(row["name"]))
+    if projects := deferred["projects"]:
+        row_count += await repair_rows(database, {"projects": projects}, rebuilt_tables)
+    backed_up = list(map(backup.convert_segment, deferred["log_segments"]))
+    if not identities:
+        backed_up = [s._replace(record_count=s.expected_count) for s in _list_lost_unlogged(state)]
+    await database.run_unguarded(Mode.WRITE, _raise_count, state.timeline, *backed_up)
+    return row_count
+
+
+async def repair_rows(database: Database, logged: TableRows, rebuilt_tables: set[str]) -> int:
+    """Merge rows that the store should have, and return the number of those that it had lost.
+
+    `rebuilt_tables` has the tables whose indexes are known to match their rows.
+    """
+    row_count = 0
+    for batch in _iter_batches(logged):
+        try:
+            if not await database.run_unguarded(Mode.READ, rows.find_lost_rows, batch):
+                continue
+        except StoreError as error:
+            if not is_damaged_read(error):
+                raise
+        await rebuild_tables(database, batch, rebuilt_tables)
+        row_count += await database.run_unguarded(Mode.WRITE, _repair_batch, batch)
+    if row_count:
+        _LOGGER.error("the store had damaged rows", extra={"restored_row_count": row_count})
+    return row_count
+
+
+async def rebuild_tables(
+    database: Database, tables: Iterable[str], rebuilt_tables: set[str]
+) -> None:
+    for table in sorted(set(tables) - rebuilt_tables):
+        for name in [table, *["components"] * (table == "projects")]:
+            await database.run_unguarded(Mode.WRITE, rebuild_table, name)
+        rebuilt_tables.add(table)
+
+
+def _repair_batch(transaction: Transaction, batch: TableRows) -> int:
+    if row_count := rows.merge_rows(transaction, batch):
+        counts.revoke_backups(transaction)
+    return row_count
+
+
+def _raise_count(transaction: Transaction, timeline: str, *merged: Segment) -> None:
+    if counts.read_summary(transaction).timeline != timeline:
+        raise StoreUnavailableError("the store has failed over during its repair")
+    counts.raise_counts(transaction, merged)
+
+
+def _iter_batches(logged: TableRows) -> Iterator[dict[str, list[Columns]]]:
+    for table, table_rows in logged.items():
+        for start in range(0, len(table_rows), _BATCH_ROW_COUNT):
+            yield {table: table_rows[start : start + _BATCH_ROW_COUNT]}
