@@ -23,6 +23,7 @@ from tests.support.replicated_store import (
     ReplicatedStore,
     connect_to_node,
     find_file,
+    flush_all_nodes,
     query_node,
     run_query_until_available,
 )
@@ -68,15 +69,7 @@ def store():
             f"INSERT INTO numbers SELECT generate_series(1, {ROW_COUNT})",
         ):
             run_query_until_available(store.url, statement)
-        leader = store.wait_until_caught_up()
-        wait_until(lambda: query_node(store, leader, "SELECT count(*) FROM pg_extension") == 3)
-        query_node(store, leader, "ANALYZE")
-        query_node(store, leader, "CHECKPOINT")
-        position = query_node(store, leader, "SELECT pg_current_wal_lsn()::text")
-        has_replayed = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
-        for index in set(INDEXES) - {leader}:
-            wait_until(lambda index=index: query_node(store, index, has_replayed))
-            query_node(store, index, "CHECKPOINT")
+        flush_all_nodes(store, "ANALYZE")
         yield store
 
 

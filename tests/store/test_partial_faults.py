@@ -181,7 +181,6 @@ def test_status_counts_only_the_standbys_that_follow_the_leader():
         assert store.run_action("switchover", store.get_nodes_option()).returncode == 4
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="both other nodes keep their fences")
 def test_store_gets_a_leader_if_the_candidate_dies_after_it_has_closed_the_timeline():
     with create_store_with_stalling_candidate() as store:
         leader = store.wait_until_caught_up()
@@ -189,6 +188,34 @@ def test_store_gets_a_leader_if_the_candidate_dies_after_it_has_closed_the_timel
         store.resume(leader)
         store.wait_for_statuses(lambda nodes: leader in nodes and not nodes[leader].is_primary)
         store.wait_for_statuses(lambda nodes: any(s.is_primary for s in nodes.values()), 40)
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_candidate_with_an_unseen_timeline_follows_its_successor(fault):
+    with create_store_with_stalling_candidate() as store, Writer(store.url) as writer:
+        leader = store.wait_until_caught_up()
+        writer.wait_for_commits()
+        candidate = depose_leader(store, leader)
+        (voter,) = set(INDEXES) - {leader, candidate}
+        store.pause(voter)
+        query_node(store, candidate, "SELECT pg_promote(wait_seconds => 300)")
+        statement = "SET synchronous_commit = local; INSERT INTO numbers VALUES (-1); CHECKPOINT"
+        query_node(store, candidate, statement)
+        timeline_query = "SELECT timeline_id FROM pg_control_checkpoint()"
+        abandoned_timeline = query_node(store, candidate, timeline_query)
+        getattr(store, fault)(candidate)
+        store.resume(leader, voter)
+        writer.wait_for_commits()
+
+        (store.start if fault == "kill" else store.resume)(candidate)
+        successor = store.wait_until_caught_up()
+        statuses = store.wait_for_statuses(lambda nodes: successor in nodes)
+        assert statuses[successor].database.position.timeline > abandoned_timeline
+        assert writer.find_lost_numbers() == set()
+        assert query_node(store, candidate, "SELECT min(number) FROM numbers") >= 0
+        store.kill(successor)
+        writer.wait_for_commits()
+        assert writer.find_lost_numbers() == set()
 
 
 def create_status(timeline=1, is_primary=False, **fields):

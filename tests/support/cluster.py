@@ -7,7 +7,6 @@ with LocalCluster(tmp_path / "cluster", servers=2, workers=2) as cluster:
 import contextlib
 import json
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -48,12 +47,15 @@ def kill_process_tree(pid):
     processes = []
     with contextlib.suppress(psutil.NoSuchProcess):
         root = psutil.Process(pid)
-        root.suspend()
-        processes = [root, *root.children(recursive=True)]
-    for signal_number in (signal.SIGSTOP, signal.SIGKILL):
-        for process in processes:
-            with contextlib.suppress(psutil.NoSuchProcess):
-                process.send_signal(signal_number)
+        # A process can start a child between a listing and its own pause.
+        while found := [p for p in (root, *root.children(recursive=True)) if p not in processes]:
+            processes += found
+            for process in found:
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    process.suspend()
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.kill()
     wait_until(lambda: not any(map(is_running, processes)))
 
 

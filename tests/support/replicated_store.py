@@ -263,6 +263,19 @@ def find_file(store, index, name):
     return store.get_path(index) / "state/postgres" / (relation_path or name)
 
 
+def flush_all_nodes(store, last_statement):
+    """Run `last_statement`, and leave all changes in the files, and in no WAL that is replayed."""
+    leader = store.wait_until_caught_up()
+    wait_until(lambda: query_node(store, leader, "SELECT count(*) FROM pg_extension") == 3)
+    query_node(store, leader, last_statement)
+    query_node(store, leader, "CHECKPOINT")
+    position = query_node(store, leader, "SELECT pg_current_wal_lsn()::text")
+    has_replayed = f"SELECT pg_last_wal_replay_lsn() >= '{position}'"
+    for index in set(INDEXES) - {leader}:
+        wait_until(lambda index=index: query_node(store, index, has_replayed))
+        query_node(store, index, "CHECKPOINT")
+
+
 def pause_wal_sender(store, leader, standby):
     """Pause it while it waits, so that it holds no lock in shared memory."""
     source = f"FROM pg_stat_activity WHERE application_name = '{store.members[standby].name}'"

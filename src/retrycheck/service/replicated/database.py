@@ -153,8 +153,11 @@ class DatabaseMonitor(_ThreadedConnection):
         )
         super().__init__(conninfo, directory if is_local else None)
         self._verification_connections: dict[str, Connection] = {}
+        # The limit for the next verification.
+        self.max_table_bytes: int | None = None
         # From the last `Verification` that finished.
         self.repairable_tables: dict[str, int] = {}
+        self.is_partial = False
 
     async def read_state(self) -> DatabaseState | None:
         return await self._run_in_thread(_read_state)
@@ -165,10 +168,11 @@ class DatabaseMonitor(_ThreadedConnection):
 
     async def verify_data(self) -> bool | None:
         """Return whether the data is intact. This has its own thread and connections."""
-        connections = self._verification_connections
-        is_intact, tables = await asyncio.to_thread(verify_data, self._conninfo, connections)
+        is_intact, tables, is_partial = await asyncio.to_thread(
+            verify_data, self._conninfo, self._verification_connections, self.max_table_bytes
+        )
         if is_intact is not None:
-            self.repairable_tables = tables
+            self.repairable_tables, self.is_partial = tables, is_partial
         return is_intact
 
     async def disconnect(self) -> None:
@@ -193,8 +197,10 @@ class TableRepairer(_ThreadedConnection):
     async def has_uncopied_table(self) -> bool | None:
         return await self._run_in_thread(repairs.has_uncopied_table)
 
-    async def find_tables_to_repair(self) -> set[str] | None:
-        return await self._run_in_thread(repairs.find_tables_to_repair)
+    async def find_tables_to_repair(self, max_table_bytes: int | None = None) -> set[str] | None:
+        return await self._run_in_thread(
+            lambda connection: repairs.find_tables_to_repair(connection, max_table_bytes)
+        )
 
     async def repair_tables(
         self, names: Collection[str], copy_oids: Collection[int], is_bootstrap: bool

@@ -24,6 +24,9 @@ _LOCK_TIMEOUT_SECONDS = 5.0
 _LOCK_POLL_SECONDS = 0.05
 # The databases `template1` and `postgres` have copies of the version file.
 _VERSION_FILES = ("base/1/PG_VERSION", "base/5/PG_VERSION", "PG_VERSION")
+# No standby follows a timeline that forks before its position, but a promotion skips its number.
+_SKIPPED_HISTORY = "1\t0/1\tabandoned\n"
+_WRITE_FILE_SCRIPT = 'printf %s "$1" > "$0.new" && sync "$0.new" && mv "$0.new" "$0"'
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -36,6 +39,8 @@ class NodeDirectory:
         self.sole_copy_marker = self.path / "sole-copy"
         # The data is damaged in a way that an inspection may not find.
         self.damage_marker = self.path / "damaged"
+        # A pass has found damage or a difference, so a start reads all data until one finds none.
+        self.suspect_marker = self.path / "suspect"
         self.lineage_path = self.path / "lineage.json"
         self.epoch_path = self.path / "epoch"
         self.history_path = self.path / "history"
@@ -98,9 +103,10 @@ class NodeDirectory:
 
         That file has no checksum and never changes, and a promotion copies it to every node.
         """
-        name, content, copy = f"{timeline:08X}.history", b"", b""
+        path = self._get_history_path(timeline)
+        name, content, copy = path.name, b"", b""
         try:
-            content = (self.data_path / "pg_wal" / name).read_bytes()
+            content = path.read_bytes()
         except OSError as error:
             if error.errno not in (errno.ENOENT, errno.EIO):
                 # A lack of descriptors or memory says nothing about the file.
@@ -118,11 +124,27 @@ class NodeDirectory:
             return False
         return True
 
+    def has_history(self, timeline: int) -> bool:
+        """Return whether PostgreSQL knows `timeline` as one that it can follow."""
+        try:
+            return self._get_history_path(timeline).read_bytes() != _SKIPPED_HISTORY.encode()
+        except OSError as error:
+            return error.errno != errno.ENOENT
+
+    def skip_timelines(self, timelines: range) -> bool:
+        """Make the next promotion take a number after `timelines`. Return False on failure."""
+        paths = list(map(self._get_history_path, timelines))
+        for path in paths:
+            if not path.exists():
+                self.programs.run_program("sh", "-c", _WRITE_FILE_SCRIPT, path, _SKIPPED_HISTORY)
+        return all(path.exists() for path in paths) and not any(map(self.has_history, timelines))
+
     def discard_data(self) -> None:
         create_marker(self.incomplete_marker)
         self.programs.transfer_ownership(self.incomplete_marker)
         self.sole_copy_marker.unlink(missing_ok=True)
         self.damage_marker.unlink(missing_ok=True)
+        self.suspect_marker.unlink(missing_ok=True)
         self.history_path.unlink(missing_ok=True)
         self.lineage_path.unlink(missing_ok=True)
         remove_directory(self.data_path)
@@ -134,6 +156,9 @@ class NodeDirectory:
             os.fchmod(file.fileno(), mode)
         self.programs.transfer_ownership(path)
         return path
+
+    def _get_history_path(self, timeline: int) -> Path:
+        return self.data_path / "pg_wal" / f"{timeline:08X}.history"
 
     def _read_data_version(self) -> str | None:
         """The files have no checksum, so their majority decides."""

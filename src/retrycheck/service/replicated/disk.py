@@ -23,6 +23,7 @@ from retrycheck.service.replicated.database import (
 from retrycheck.service.replicated.directory import NodeDirectory, create_marker, remove_directory
 from retrycheck.service.replicated.gate import DatabaseState
 from retrycheck.service.replicated.identity import SUPERUSER
+from retrycheck.service.replicated.integrity import MAX_START_TABLE_BYTES
 from retrycheck.service.replicated.postgres_log import PostgresLog
 from retrycheck.service.replicated.processes import is_stalled, kill_descendants, kill_processes
 from retrycheck.service.replicated.settings import NodeSettings
@@ -41,11 +42,15 @@ _LOGGER = logging.getLogger(__name__)
 
 
 class Inspection(NamedTuple):
-    """`state` is None without usable data, and `is_intact` if PostgreSQL did not start."""
+    """`state` is None without usable data, and `is_intact` if PostgreSQL did not start.
+
+    `is_partial` is true if the verification skipped the large tables.
+    """
 
     state: DatabaseState | None = None
     is_intact: bool | None = None
     repairable_tables: Mapping[str, int] = {}
+    is_partial: bool = False
 
 
 def initialize_store(directory: NodeDirectory) -> None:
@@ -106,8 +111,13 @@ def has_free_space(directory: NodeDirectory) -> bool:
     return result.returncode == 0
 
 
+def select_start_limit(directory: NodeDirectory) -> int | None:
+    """Return the size of the largest table that a node verifies before it catches up or leads."""
+    return None if directory.suspect_marker.exists() else MAX_START_TABLE_BYTES
+
+
 async def inspect_disk(settings: NodeSettings) -> Inspection:
-    """Replay all local WAL, and verify the data.
+    """Replay all local WAL, and verify the data up to `select_start_limit`.
 
     PostgreSQL runs as a standby without a primary. Ordinary crash recovery would append to the
     timeline, and an old copy of a primary would then diverge without a new timeline to show it.
@@ -122,12 +132,14 @@ async def inspect_disk(settings: NodeSettings) -> Inspection:
     directory.pid_path.unlink(missing_ok=True)
     if _needs_wal_of_primary(directory):
         return Inspection()
-    state, is_intact, repairable_tables = await _repeat_inspection(settings)
+    inspection = await _repeat_inspection(settings)
     directory.pid_path.unlink(missing_ok=True)
-    if state is not None:
-        _remove_later_histories(directory, state.position.timeline)
-        is_intact = is_intact and directory.verify_history(state.position.timeline)
-    return Inspection(state, is_intact, repairable_tables)
+    if inspection.state is None:
+        return inspection
+    _remove_later_histories(directory, timeline := inspection.state.position.timeline)
+    return inspection._replace(
+        is_intact=inspection.is_intact and directory.verify_history(timeline)
+    )
 
 
 async def _repeat_inspection(settings: NodeSettings) -> Inspection:
@@ -212,13 +224,15 @@ async def _replay_wal(settings: NodeSettings, timeline: str, log: PostgresLog) -
     result, idle_count, segments = Inspection(), 0, list[str | None]()
     state = None
     with contextlib.closing(DatabaseMonitor(local, directory, is_local=True)) as monitor:
+        monitor.max_table_bytes = select_start_limit(directory)
         while process.poll() is None:
             if not result.state and (state := await monitor.read_state()) and state.is_replay_idle:
                 is_intact = await _verify_idle_data(monitor)
-                result = Inspection(state, is_intact, monitor.repairable_tables)
+                result = Inspection(state, is_intact, monitor.repairable_tables, monitor.is_partial)
                 await monitor.disconnect()
-                # Unlike a fast shutdown, this waits for the session to end.
-                process.send_signal(signal.SIGTERM)
+                # Unlike a fast shutdown, SIGTERM waits for the session to end. Damage may have
+                # crashed PostgreSQL, and SIGQUIT does not wait for its next replay.
+                process.send_signal(signal.SIGQUIT if is_intact is False else signal.SIGTERM)
             idle_count = 0 if result.state else idle_count + 1
             if idle_count * _POLL_SECONDS > _REPLAY_SAMPLE_SECONDS:
                 idle_count = 0

@@ -5,7 +5,7 @@ import json
 import re
 import subprocess
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, NamedTuple
 
 import aiohttp
 
@@ -15,6 +15,15 @@ from retrycheck.service.replicated.gate import Generation, Position
 from retrycheck.service.replicated.members import Member, Members, Port
 from retrycheck.service.replicated.programs import Programs
 from retrycheck.service.replicated.settings import NodeSettings
+
+_ABANDONED_KEY = "abandoned-timeline"
+
+
+class Fence(NamedTuple):
+    """It holds until its node has a timeline after `timeline`."""
+
+    timeline: int
+    revision: str
 
 
 def start_etcd(
@@ -101,7 +110,27 @@ class EtcdClient:
         entries = [_build_entry("history", history)]
         entries += [_build_fence(peer, end.timeline) for peer in peers]
         condition = _select_key("leader") | {"target": "CREATE", "create_revision": leader_revision}
-        return await self._run_transaction(condition, *({"request_put": each} for each in entries))
+        return await self._run_transaction([condition], *({"request_put": e} for e in entries))
+
+    async def get_fence(self, member: Member) -> Fence | None:
+        entries = (await self._post("kv/range", _select_fence(member))).get("kvs")
+        return Fence(_decode_timeline(entries[0]), entries[0]["mod_revision"]) if entries else None
+
+    async def abandon_timeline(self, fence: Fence, fenced: Members, candidate: Member) -> bool:
+        """Fence `candidate` in place of `fenced`, unless a node has the key or `fence` is gone."""
+        fences, timeline = [_select_fence(member) for member in fenced], fence.timeline + 1
+        conditions = [key | {"target": "MOD", "mod_revision": fence.revision} for key in fences]
+        return await self._run_transaction(
+            [*conditions, _select_key("leader") | {"target": "CREATE", "create_revision": "0"}],
+            *({"request_delete_range": key} for key in (*fences, _select_key("history"))),
+            {"request_put": _build_fence(candidate, timeline)},
+            {"request_put": _build_entry(_ABANDONED_KEY, str(timeline))},
+        )
+
+    async def get_abandoned_timeline(self) -> int:
+        """Return the highest one of this generation, or 0."""
+        entries = (await self._post("kv/range", _select_key(_ABANDONED_KEY))).get("kvs")
+        return _decode_timeline(entries[0]) if entries else 0
 
     async def delete_fence(self, member: Member, timeline: int) -> None:
         """Delete the fence of `member` if it is for a timeline before `timeline`."""
@@ -109,12 +138,12 @@ class EtcdClient:
         selection = {"key": fence["key"]}
         if (await self._post("kv/range", {**selection, "serializable": True})).get("kvs"):
             condition = fence | {"target": "VALUE", "result": "LESS"}
-            await self._run_transaction(condition, {"request_delete_range": selection})
+            await self._run_transaction([condition], {"request_delete_range": selection})
 
     async def release_leader_key(self, leader_name: str) -> bool:
         operation = {"request_delete_range": _select_key("leader")}
         condition = _build_entry("leader", leader_name) | {"target": "VALUE"}
-        return await self._run_transaction(condition, operation)
+        return await self._run_transaction([condition], operation)
 
     async def replace_member(self, member: Member) -> None:
         """Remove the previous member at the address of `member`, and add a new one there."""
@@ -135,8 +164,8 @@ class EtcdClient:
             if entry["peerURLs"] == [member.get_url(Port.ETCD_PEER)]:
                 await self._post("maintenance/transfer-leadership", {"targetID": entry["ID"]})
 
-    async def _run_transaction(self, condition: Mapping[str, str], *operations: object) -> bool:
-        reply = await self._post("kv/txn", {"compare": [condition], "success": operations})
+    async def _run_transaction(self, conditions: list[dict[str, str]], *operations: object) -> bool:
+        reply = await self._post("kv/txn", {"compare": conditions, "success": operations})
         return bool(reply.get("succeeded"))
 
     async def _post(self, route: str, body: Mapping[str, object]) -> dict[str, Any]:
@@ -153,6 +182,14 @@ class EtcdClient:
 
 def _select_key(key: str) -> dict[str, str]:
     return {"key": encode_key(key)}
+
+
+def _select_fence(member: Member) -> dict[str, str]:
+    return _select_key(FENCE_PREFIX + member.name)
+
+
+def _decode_timeline(entry: Mapping[str, str]) -> int:
+    return int(base64.b64decode(entry["value"]))
 
 
 def _build_fence(member: Member, timeline: int) -> dict[str, str]:

@@ -5,6 +5,10 @@ vanished. After a stall, a deposed primary could therefore lead again. So each p
 *fence* in etcd for both other nodes, and a node's Patroni writes the key only in a transaction that
 requires the absence of its fence. The supervisor deletes the fence once it has a later timeline.
 
+If the candidate dies before another node sees its timeline, the two fenced nodes *abandon* that
+timeline: they replace their fences with one for the candidate, and the next promotion skips the
+number. The vote keeps every confirmed commit, as in any promotion.
+
 Patroni's process loads this module, so it imports only the standard library.
 """
 

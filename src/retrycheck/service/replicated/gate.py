@@ -81,6 +81,8 @@ class NodeStatus(msgspec.Struct):
     `known_positions` is what this node last saw of each node; see `positions`.
     `epoch` is that of the last generation that the node entered; see `compute_epoch`.
     `refused_nonce` is that of the leader whose WAL would remove rows of this node; see `wal_relay`.
+    `is_partly_verified` is true until a pass after the start has read the large tables too.
+    `can_skip_timeline` is true if the node has seen no timeline after its own; see `fences`.
     A node whose WAL reaches `refused_end_lsn` has accepted that record.
     """
 
@@ -103,6 +105,8 @@ class NodeStatus(msgspec.Struct):
     known_positions: dict[int, Position | None] = {}
     refused_nonce: str | None = None
     refused_end_lsn: int = 0
+    is_partly_verified: bool = False
+    can_skip_timeline: bool = False
 
     @property
     def is_primary(self) -> bool:
@@ -171,6 +175,20 @@ def is_vote_granted(candidate: NodeStatus, candidate_address: str, voter: NodeSt
 def can_vote(peer: NodeStatus, own: NodeStatus) -> bool:
     """Return whether `peer` can take part in an election in the generation of `own`."""
     return peer.is_caught_up and peer.database is not None and peer.generation == own.generation
+
+
+def is_promotion_unseen(own: NodeStatus, other: NodeStatus, closed_timeline: int) -> bool:
+    """Return whether two fenced nodes can vote, and have nothing of the third node's promotion."""
+    return all(
+        status.database is not None
+        and own.database is not None
+        and can_vote(status, own)
+        and status.can_skip_timeline
+        and status.database.is_replay_idle
+        and not (status.database.is_primary or status.database.upstreams)
+        and status.database.position.timeline == own.database.position.timeline <= closed_timeline
+        for status in (own, other)
+    )
 
 
 def is_following(standby: NodeStatus, leader: NodeStatus, leader_address: str) -> bool:

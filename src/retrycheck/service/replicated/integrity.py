@@ -2,6 +2,8 @@
 
 Page checksums pass a page of zeros and a truncated file, so each table is also compared with its
 indexes in both directions. That needs the extensions `amcheck` and `pageinspect`.
+
+A start skips the tables that grow with the runs, so that its duration does not.
 """
 
 import contextlib
@@ -16,6 +18,9 @@ from retrycheck.service.replicated import lost_rows
 from retrycheck.service.replicated.row_copies import COMPARE_COPY, Connection, Table
 from retrycheck.service.storage.postgres import COPY_SCHEMA
 
+# A start reads the catalogs, and each other table up to this size with its indexes.
+MAX_START_TABLE_BYTES = 4 * 2**20
+
 # Each extension with one of its functions.
 _EXTENSIONS = {"amcheck": "bt_index_check", "pageinspect": "page_header"}
 # A damaged catalog can cause any error. Only these classes of SQLSTATE are no sign of damage: a
@@ -27,9 +32,12 @@ _DAMAGED_CATALOG = re.compile(
     r"(block|page|index|catalog|cache lookup|tuple|relation|checksum|not exist|data directory"
     r"|incompatible)"
 )
+# This ends all processes of PostgreSQL, so a second attempt would not connect.
+_DAMAGED_CRITICAL_INDEX = re.compile(r"PANIC: +could not open critical system index")
 # Without a primary, a standby keeps the locks of an unfinished transaction for ever.
 _RELATIONS_QUERY = """
-    SELECT oid::regclass::text, indrelid::regclass::text, relfilenode
+    SELECT oid::regclass::text, indrelid::regclass::text, relfilenode,
+        relnamespace <> 'pg_catalog'::regnamespace
     FROM pg_class LEFT JOIN pg_index ON indexrelid = oid
     WHERE relpersistence = 'p' AND (relkind IN ('r', 't')
         OR relkind = 'i' AND indisvalid AND relam = (SELECT oid FROM pg_am WHERE amname = 'btree'))
@@ -121,18 +129,39 @@ class Verification(NamedTuple):
 
     `repairable_tables` has the OID of the copy of each table whose pages are valid, but differ from
     an index or that copy. That can come from the leader's WAL, so `is_intact` ignores it.
+    `is_partial` is true if a table was skipped for its size.
     """
 
     is_intact: bool | None
     repairable_tables: dict[str, int]
+    is_partial: bool = False
 
 
 class _DamageError(Exception):
     pass
 
 
-def verify_data(conninfo: str, connections: dict[str, Connection]) -> Verification:
-    """Read all databases.
+class SizeLimit:
+    """Tells which tables a pass skips. Without `max_bytes`, it skips none."""
+
+    def __init__(self, max_bytes: int | None) -> None:
+        self._max_bytes = max_bytes
+        self.has_skipped = False
+
+    def skips_table(self, connection: Connection, name: str, has_long_values: bool = False) -> bool:
+        if self._max_bytes is None:
+            return False
+        function = "pg_table_size" if has_long_values else "pg_relation_size"
+        query = f"SELECT {function}(%s::text::regclass) > %s"
+        is_skipped = connection.execute(query, [name, self._max_bytes]).fetchone() == (True,)
+        self.has_skipped |= is_skipped
+        return is_skipped
+
+
+def verify_data(
+    conninfo: str, connections: dict[str, Connection], max_table_bytes: int | None
+) -> Verification:
+    """Read all databases, except the tables above `max_table_bytes` that are no catalogs.
 
     `connections` keeps one connection to each database between calls, because a standby takes a
     new session for a server that looks for the leader. The caller closes them.
@@ -140,12 +169,15 @@ def verify_data(conninfo: str, connections: dict[str, Connection]) -> Verificati
     # A concurrent write or truncation can fail one attempt.
     for _ in range(2):
         try:
-            return Verification(True, _verify_databases(conninfo, connections))
+            limit = SizeLimit(max_table_bytes)
+            repairable_tables = _verify_databases(conninfo, connections, limit)
+            return Verification(True, repairable_tables, limit.has_skipped)
         except (_DamageError, psycopg.Error) as error:
             if isinstance(error, psycopg.Error) and not is_damage(error):
                 _LOGGER.info("cannot verify the data: %s", error)
                 return Verification(None, {})
-            reason = str(error)
+            if _DAMAGED_CRITICAL_INDEX.search(reason := str(error)):
+                break
     _LOGGER.error("the data is damaged: %s", reason)
     return Verification(False, {})
 
@@ -156,7 +188,9 @@ def is_damage(error: psycopg.Error) -> bool:
     return not error.sqlstate.startswith(_TRANSIENT_STATE_CLASSES)
 
 
-def _verify_databases(conninfo: str, connections: dict[str, Connection]) -> dict[str, int]:
+def _verify_databases(
+    conninfo: str, connections: dict[str, Connection], limit: SizeLimit
+) -> dict[str, int]:
     def connect(name: str, replication: str = "false") -> Connection:
         options = "-c synchronous_commit=local -c search_path=pg_catalog -c jit=off"
         return psycopg.connect(
@@ -178,7 +212,7 @@ def _verify_databases(conninfo: str, connections: dict[str, Connection]) -> dict
         kept = connections.pop(name, None)
         connection = kept if kept is not None and _is_open(kept) else connect(name)
         connections[name] = connection
-        repairable_tables |= _verify_relations(connection)
+        repairable_tables |= _verify_relations(connection, limit)
     return repairable_tables
 
 
@@ -189,7 +223,7 @@ def _is_open(connection: Connection) -> bool:
     return not connection.closed
 
 
-def _verify_relations(connection: Connection) -> dict[str, int]:
+def _verify_relations(connection: Connection, limit: SizeLimit) -> dict[str, int]:
     _disable_catalog_truncation(connection)
     has_extensions = _create_extensions(connection)
     if has_extensions:
@@ -211,22 +245,28 @@ def _verify_relations(connection: Connection) -> dict[str, int]:
 
     relations = connection.execute(_RELATIONS_QUERY).fetchall()
     for relation in relations:
+        name, table, _, can_grow = relation
         try:
-            verify_relation(*relation[:2])
+            if not (can_grow and limit.skips_table(connection, table or name)):
+                verify_relation(name, table)
         except (_DamageError, psycopg.Error) as error:
             if isinstance(error, psycopg.Error) and not is_damage(error):
                 raise
             # A repair, a migration or `VACUUM FULL` may have dropped or replaced its file.
             if relation in connection.execute(_RELATIONS_QUERY).fetchall():
                 raise
-    return repairable_tables | _compare_copies(connection, {name for name, *_ in relations})
+    return repairable_tables | _compare_copies(connection, {name for name, *_ in relations}, limit)
 
 
-def _compare_copies(connection: Connection, readable_names: set[str]) -> dict[str, int]:
+def _compare_copies(
+    connection: Connection, readable_names: set[str], limit: SizeLimit
+) -> dict[str, int]:
     """A lost write leaves a valid page, and an update of its rows may need no index entry."""
     repairable_tables = {}
     for name, copy_oid, names, columns in connection.execute(_COPIES_QUERY).fetchall():
         if not readable_names.issuperset(names):
+            continue
+        if any(limit.skips_table(connection, either, has_long_values=True) for either in names):
             continue
         query = Table(name, columns, [], [], copy_oid, columns).build_statement(COMPARE_COPY)
         # A leader finds a lost long value itself, and a repair can leave one to the next repair.

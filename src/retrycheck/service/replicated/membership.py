@@ -17,7 +17,7 @@ from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.replicated import gate, positions, resignation
 from retrycheck.service.replicated.database import DatabaseMonitor, TableRepairer
 from retrycheck.service.replicated.directory import create_marker
-from retrycheck.service.replicated.disk import DiskProbe, Inspection
+from retrycheck.service.replicated.disk import DiskProbe, Inspection, select_start_limit
 from retrycheck.service.replicated.etcd import EtcdClient, EtcdUnavailableError, start_etcd
 from retrycheck.service.replicated.fitness import LeaderAssessment, is_much_slower
 from retrycheck.service.replicated.gate import DatabaseState, NodeStatus, Position
@@ -30,7 +30,7 @@ from retrycheck.service.replicated.patroni import (
 )
 from retrycheck.service.replicated.peers import REQUEST_TIMEOUT_SECONDS, StatusClient
 from retrycheck.service.replicated.postgres_log import PostgresLog
-from retrycheck.service.replicated.processes import is_stalled
+from retrycheck.service.replicated.processes import is_busy, is_stalled
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.replicated.wal_relay import WalRelay
 
@@ -80,11 +80,12 @@ class _ConditionTimer:
         self._seconds = 0.0
         self._update_time: float | None = None
 
-    def measure_seconds(self, is_true: bool) -> float:
+    def measure_seconds(self, is_true: bool, is_excused: bool = False) -> float:
+        """With `is_excused`, the time since the previous call does not count."""
         now = time.monotonic()
         if not is_true or self._update_time is None:
             self._seconds = 0.0
-        else:
+        elif not is_excused:
             self._seconds += min(now - self._update_time, REQUEST_TIMEOUT_SECONDS + _POLL_SECONDS)
         self._update_time = now if is_true else None
         return self._seconds
@@ -133,8 +134,12 @@ class Membership:
             is_damaged=inspection.is_intact is False,
             repairable_tables=dict(inspection.repairable_tables),
             is_sole_copy=settings.directory.sole_copy_marker.exists(),
+            is_partly_verified=inspection.is_partial or inspection.is_intact is None,
         )
         self._is_verified = inspection.is_intact is True and not inspection.repairable_tables
+        # A clone has had no inspection, so its first pass takes the place of one.
+        is_inspected = inspection.is_intact is not None
+        monitor.max_table_bytes = None if is_inspected else select_start_limit(settings.directory)
         self._base_timeline = self._status.lineage.base_timeline if inspection.state else None
         self._latest_status = self._status
         self._last_leader_name: str | None = None
@@ -215,8 +220,22 @@ class Membership:
         is_intact &= all(previous.get(name, oid) == oid for name, oid in tables.items())
         is_intact &= not self._status.is_damaged
         self._is_verified = is_intact and not tables
-        self._status.is_damaged, self._status.repairable_tables = not is_intact, tables
+        self._monitor.max_table_bytes = None
+        await asyncio.to_thread(self._record_verification)
+        self._status.is_partly_verified = self._monitor.is_partial
+        self._status.is_damaged |= not is_intact
+        self._status.repairable_tables = tables
         return is_intact
+
+    def _record_verification(self) -> None:
+        """A restart must not make this node forget what it has found in a large table."""
+        marker = self._settings.directory.suspect_marker
+        # On a full disk, the next pass tries again.
+        with contextlib.suppress(OSError):
+            if not self._is_verified:
+                create_marker(marker)
+            elif not self._monitor.is_partial:
+                marker.unlink(missing_ok=True)
 
     async def _repair_tables(self, names: set[str] | None) -> bool:
         """Return False if no table needed a repair."""
@@ -264,11 +283,26 @@ class Membership:
 
     async def read_status(self) -> NodeStatus:
         database = await self._relay.read_state(self._monitor.read_state) if self.patroni else None
-        sync_seconds = self._probe.get_sync_seconds()
+        directory = self._settings.directory
         self._latest_status = msgspec.structs.replace(
-            self._status, database=database, sync_seconds=sync_seconds
+            self._status,
+            database=database,
+            sync_seconds=self._probe.get_sync_seconds(),
+            can_skip_timeline=database is not None
+            and not directory.has_history(database.position.timeline + 1),
         )
+        if database and self._follows_successor(database):
+            # The suspect is deposed, and would only lose its vote by a restart.
+            self._latest_status.suspected_leader = None
+            self._latest_status.is_suspicion_shared = False
         return self._latest_status
+
+    def _follows_successor(self, database: DatabaseState) -> bool:
+        return any(
+            peer.get_address() in database.upstreams
+            for peer in self._settings.peers
+            if self._status.suspected_leader not in (None, peer.name)
+        )
 
     async def start_switchover(self) -> bool:
         """Give up the leadership, if this node has it and the others can elect a successor."""
@@ -329,8 +363,31 @@ class Membership:
         The old primary could otherwise lead again, or another standby could reuse the number of the
         new timeline. `revision` is that of this node's leader key before the vote.
         """
-        peers = self._settings.peers
-        return await _retry_request(lambda: self._etcd.close_timeline(revision, position, peers))
+        last_timeline = max(
+            position.timeline, await _retry_request(self._etcd.get_abandoned_timeline)
+        )
+        end, peers = Position(last_timeline, position.lsn), self._settings.peers
+        if not await _retry_request(lambda: self._etcd.close_timeline(revision, end, peers)):
+            return False
+        skipped_timelines = range(position.timeline + 1, last_timeline + 1)
+        return await asyncio.to_thread(self._settings.directory.skip_timelines, skipped_timelines)
+
+    async def _abandon_promotion(self, own: NodeStatus, peers: list[NodeStatus]) -> None:
+        """Lift the fences of a candidate that no longer takes part. No node has the leader key."""
+        voters = [self._settings.members[peer.index] for peer in peers if gate.can_vote(peer, own)]
+        if not own.is_caught_up or len(voters) != 1:
+            return
+        (candidate,) = set(self._settings.peers) - set(voters)
+        fenced = (self._settings.member, *voters)
+        with contextlib.suppress(EtcdUnavailableError):
+            # The statuses are read after the fence, so neither is from before the promotion.
+            if (
+                (fence := await self._etcd.get_fence(self._settings.member))
+                and (other := await self._peers.fetch_status(voters[0]))
+                and gate.is_promotion_unseen(await self.read_status(), other, fence.timeline)
+                and await self._etcd.abandon_timeline(fence, fenced, candidate)
+            ):
+                _LOGGER.warning("abandoned the promotion of %s", candidate.name)
 
     async def _delete_fence(self, own: NodeStatus) -> None:
         if own.database is not None and self._has_etcd_quorum:
@@ -421,6 +478,8 @@ class Membership:
         self._collect_repair_requests(own, peers)
         self._record_positions(own, leader, peers)
         await self._delete_fence(own)
+        if self._has_etcd_quorum and leader_name is None:
+            await self._abandon_promotion(own, peers)
         await self._confirm_timeline(own, peers)
         await self._verify_history(own)
         self._detect_logged_failures(own)
@@ -463,7 +522,8 @@ class Membership:
     async def _finish_bootstrap(self) -> None:
         if await self._monitor.set_up_application(derive_password(self._settings.secret)):
             # No standby follows yet, so nothing is confirmed before this repair.
-            await self._repair_tables(await self._repairer.find_tables_to_repair())
+            max_table_bytes = select_start_limit(self._settings.directory)
+            await self._repair_tables(await self._repairer.find_tables_to_repair(max_table_bytes))
             self._status.is_bootstrapping, self._status.is_caught_up = False, True
             _LOGGER.info("this node is the leader of a new generation")
 
@@ -551,12 +611,22 @@ class Membership:
             # A copy that counts is given up only while the other standby keeps up.
             and (not own.is_caught_up or all(_is_ahead(peer, position) for peer in peers))
         )
-        if self._stall_timer.measure_seconds(is_stalled) > self._stall_timeout_seconds and leader:
+        is_excused = is_stalled and own.disk is not None and self._is_slow_start()
+        seconds = self._stall_timer.measure_seconds(is_stalled, is_excused)
+        if seconds > self._stall_timeout_seconds and leader:
             await self._request_clone(leader, f"replication has stalled at {position}")
 
+    def _is_slow_start(self) -> bool:
+        """On a busy machine, Patroni can need longer for its start than a stall may last."""
+        if self.patroni is None or self._has_started or self._log.crash_count:
+            return False
+        return is_busy(self.patroni.pid)
+
     async def _request_clone(self, leader: NodeStatus, reason: str) -> None:
-        """Raise `ReplicationStalledError` if this node reaches the PostgreSQL of `leader`."""
-        if await self._can_connect(self._settings.members[leader.index]):
+        """Raise `ReplicationStalledError` if `leader` has verified its data, and can be reached."""
+        if leader.is_partly_verified:
+            self._report_waiting(f"{reason}, and node {leader.index} still verifies its own data")
+        elif await self._can_connect(self._settings.members[leader.index]):
             raise ReplicationStalledError(reason)
 
     async def _can_connect(self, member: Member) -> bool:
@@ -582,7 +652,8 @@ class Membership:
         is_expected = own.is_bootstrapping and self._has_etcd_quorum
         is_down = is_expected and not self._settings.directory.pid_path.exists()
         is_down = is_down and self.patroni is not None and not is_stalled(self.patroni.pid)
-        if self._start_timer.measure_seconds(is_down) > _START_SECONDS:
+        seconds = self._start_timer.measure_seconds(is_down, is_down and self._is_slow_start())
+        if seconds > _START_SECONDS:
             raise StartFailedError(f"PostgreSQL has not started in {_START_SECONDS:.0f} s")
 
     def _assess_leader(

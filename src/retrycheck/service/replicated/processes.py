@@ -55,11 +55,19 @@ def fork_supervisor(parent_pid: int | None) -> int | None:
 
 def is_stalled(pid: int) -> bool:
     """Return whether the process or one of its descendants is paused, or waits for a disk."""
+    return bool(_read_statuses(pid) & _STALLED_STATUSES)
+
+
+def is_busy(pid: int) -> bool:
+    """Return whether the process or one of its descendants runs, or waits for a core or a disk."""
+    return bool(_read_statuses(pid) & {psutil.STATUS_RUNNING, psutil.STATUS_DISK_SLEEP})
+
+
+def _read_statuses(pid: int) -> set[str]:
     with contextlib.suppress(psutil.NoSuchProcess):
         root = psutil.Process(pid)
-        statuses = {process.status() for process in (root, *root.children(recursive=True))}
-        return bool(statuses & _STALLED_STATUSES)
-    return False
+        return {process.status() for process in (root, *root.children(recursive=True))}
+    return set()
 
 
 def kill_descendants() -> None:

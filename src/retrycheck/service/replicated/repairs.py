@@ -13,7 +13,7 @@ from collections.abc import Collection
 import psycopg
 from psycopg import sql
 
-from retrycheck.service.replicated.integrity import is_damage
+from retrycheck.service.replicated.integrity import SizeLimit, is_damage
 from retrycheck.service.replicated.row_copies import (
     COMPARE_COPY,
     Connection,
@@ -100,9 +100,15 @@ def has_uncopied_table(connection: Connection) -> bool:
     return any(table.copied_columns != table.columns for table in list_tables(connection))
 
 
-def find_tables_to_repair(connection: Connection) -> set[str]:
+def find_tables_to_repair(connection: Connection, max_table_bytes: int | None) -> set[str]:
     """Return the tables that have no complete copy, or differ from it or from an index."""
-    return {table.name for table in list_tables(connection) if _needs_repair(connection, table)}
+    limit, names = SizeLimit(max_table_bytes), set()
+    for table in list_tables(connection):
+        name = table.build_statement("{table}").as_string(connection)
+        is_skipped = limit.skips_table(connection, name, has_long_values=True)
+        if not is_skipped and _needs_repair(connection, table):
+            names.add(table.name)
+    return names
 
 
 def repair_tables(
