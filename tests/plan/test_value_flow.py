@@ -131,6 +131,16 @@ def test_edit_repeats_only_the_analysis_of_the_channels_downstream(edge_counts):
     assert edge_counts == [3]
 
 
+def test_edit_that_keeps_the_sends_repeats_no_fixpoint(edge_counts):
+    document, loader = generate_forwarding_model(200, 20, has_cycles=True), ModelLoader()
+    base = ModelIndex(load_model(document, loader))
+    edge_counts.clear()
+    steps = document["services"]["service_0"]["operations"]["handle"]["steps"]
+    steps.append({"read": "loads", "key": "input.load_id", "as": "load"})
+    ModelIndex(load_model(document, loader), previous=base)
+    assert edge_counts == []
+
+
 def test_routes_that_permute_an_identity_end_at_the_limit(monkeypatch):
     monkeypatch.setattr(value_flow, "MAX_EDGE_COUNT", 2000)
     names = [f"part_{index}" for index in range(12)]

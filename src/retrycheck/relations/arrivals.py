@@ -17,6 +17,7 @@ from retrycheck.analysis.key_patterns import is_scoped_field
 from retrycheck.analysis.terms import Guard, LocalValue, Term, can_all_hold
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.relations.routes import Route, RouteFinder
+from retrycheck.schema.identity_memo import memoize_by_identity
 
 # A literal, or in a value also a local one, that a step further downstream supplies.
 FIXED = Constant("\0fixed")
@@ -37,18 +38,19 @@ class ConflictKind(NamedTuple):
 Conflicts = dict[ConflictKind, int]
 
 
-@dataclass(eq=False, slots=True)
+@dataclass(slots=True)
 class Arrival:
     """`route` has at most one value, and is in terms of an input on `channel`.
 
     Without a value, any equal key is a conflict. It `is_root` if it can meet another outside input.
-    `received_key` is the key in terms of the receiver of its first step.
+    `received_key` is the key in terms of the receiver of its first step, and `alternatives` has the
+    indexes of the steps that no attempt runs together with that step.
     """
 
     route: Route
     received_key: tuple[Term, ...]
     channel: Channel
-    data_flow: DataFlow
+    alternatives: frozenset[int]
     has_whole_identity: bool
     is_root: bool
 
@@ -63,8 +65,14 @@ def create_arrival(finder: RouteFinder, route: Route, received_key: tuple[Term, 
         and not any(is_scoped_field(field, identity) for field in fields)
     )
     channel, has_whole_identity = finder.get_input_channel(name), {*identity} <= {*fields}
-    data_flow = profile.get_data_flow(name)
-    return Arrival(route, received_key, channel, data_flow, has_whole_identity, is_root)
+    alternatives = _collect_alternatives(profile.get_data_flow(name), route.step_index)
+    return Arrival(route, received_key, channel, alternatives, has_whole_identity, is_root)
+
+
+@memoize_by_identity(max_entry_count=2**12)
+def _collect_alternatives(flow: DataFlow, step_index: int) -> frozenset[int]:
+    step = flow.steps[step_index]
+    return frozenset(each.index for each in flow.steps if not flow.can_both_run(step, each))
 
 
 def iter_positions(route: Route) -> Iterator[tuple[int, Term]]:
@@ -78,7 +86,7 @@ def _join_bits(bit_sets: Iterable[int]) -> int:
 
 def _list_aliases(route: Route) -> list[Hashable]:
     """Return the terms, and the indexes of the key's parts, that equal the value of `route`."""
-    if not route.values or (value := route.values[0]) is FIXED:
+    if not route.values or (value := route.values[0]) == FIXED:
         return []
     literals = {
         guard.term: Constant(*guard.literals)
@@ -125,7 +133,7 @@ class _Group:
         for position, term in iter_positions(route):
             yield position, term
             yield position, cast(Hashable, type(term))
-            if type(term) is Constant and term is not FIXED:
+            if type(term) is Constant and term != FIXED:
                 self._literals[position].add(term)
         for guard in route.guards:
             self._guards[guard.term].add(guard)
@@ -143,11 +151,9 @@ class _Group:
             exclusions = _join_bits(map(self._find_excluded, route.guards))
             bits &= ~(exclusions & self._find_exclusive_scope(arrival))
             conflicts = self._conflicts[name] = self._split_conflicts(route, bits, False)
-        flow = arrival.data_flow
         alternatives = _join_bits(
             self.get_mask("step", route.operation, index)
-            for index in self._steps[route.operation]
-            if not flow.can_both_run(flow.steps[route.step_index], flow.steps[index])
+            for index in self._steps[route.operation] & arrival.alternatives
         )
         # Two routes that begin with one step are compared where they part, unless that step gives
         # two different fields one value.
@@ -189,7 +195,7 @@ class _Group:
                     for literal in self._literals[position]
                     if not guard.admits_value(literal.value)
                 )
-            elif term is FIXED:
+            elif term == FIXED:
                 equal |= self.get_mask(position, InputField) | self.get_mask(position, Constant)
             elif type(term) is Constant:
                 guards = [guard for guard in route.guards if not guard.admits_value(term.value)]
@@ -216,7 +222,7 @@ class _Group:
         """Fields of different inputs can hold one value if they have one name."""
         if type(term) is InputField:
             return self.get_mask(position, term)
-        if term is FIXED:
+        if term == FIXED:
             return self.get_mask(position, Constant)
         return self.get_mask(position, term) | self.get_mask(position, FIXED)
 
@@ -228,7 +234,7 @@ class _Group:
         ]
         for position, term in iter_positions(route):
             undecided = 0 if type(term) is InputField else self.get_mask(position, FIXED)
-            if term is FIXED:
+            if term == FIXED:
                 undecided = self.get_mask(position, Constant) | self.get_mask(position, LocalValue)
             parts = [(kind, each & ~undecided) for kind, each in parts] + [
                 (kind._replace(positions=kind.positions | {position}), each & undecided)
@@ -253,14 +259,14 @@ class ArrivalIndex:
             by_channel[arrival.channel].append(arrival)
         with_roots = {c: v for c, v in by_channel.items() if any(each.is_root for each in v)}
         self._groups: dict[Channel, _Group] = {}
-        self._indexes: dict[Arrival, int] = {}
+        self._indexes: dict[int, int] = {}  # By `id`, as equal arrivals are different edges.
         for channel, members in (with_roots | by_channel).items():
             self._groups[channel] = _Group(members, offset := len(self._indexes))
-            self._indexes.update((each, offset + index) for index, each in enumerate(members))
+            self._indexes.update((id(each), offset + index) for index, each in enumerate(members))
         self._outside = _Group([each for members in with_roots.values() for each in members], 0)
 
     def collect_bits(self, arrivals: Iterable[Arrival]) -> int:
-        return _join_bits(1 << self._indexes[arrival] for arrival in arrivals)
+        return _join_bits(1 << self._indexes[id(arrival)] for arrival in arrivals)
 
     def collect_conflicts(self, arrivals: Iterable[Arrival]) -> Conflicts:
         by_group = defaultdict[tuple[_Group, ConflictKind], int](int)

@@ -5,10 +5,13 @@ from collections.abc import Callable, Iterable
 from typing import Any
 
 from retrycheck.relations.route_collisions import IdentityComparison, KeyComparison
-from retrycheck.relations.routes import RouteFinder
-from retrycheck.relations.value_flow import Finders, Target, iter_value_flows
+from retrycheck.relations.routes import Senders
+from retrycheck.relations.value_flow import Target, TargetViews, iter_value_flows
 from retrycheck.relations.views import DerivedRelations, Subject
 from retrycheck.relations.work_limit import WorkLimitError, limit_work
+
+# Of pairs of steps, for one target. Each takes a few microseconds.
+_MAX_COMPARISON_COUNT = 1_000_000
 
 Comparison = IdentityComparison | KeyComparison
 
@@ -30,9 +33,9 @@ class RouteDependencies:
             affected |= added
         return affected
 
-    def add_reads(self, finders: Finders) -> None:
-        for target, subjects in finders.subjects.items():
-            for source in subjects.union(finders.channels[target]):
+    def add_reads(self, views: TargetViews) -> None:
+        for target, subjects in views.subjects.items():
+            for source in subjects.union(views.channels[target]):
                 self._dependents.setdefault(source, set()).add(target)
 
 
@@ -40,21 +43,21 @@ def find_route_collisions(
     derived: DerivedRelations,
     dependencies: RouteDependencies,
     targets: Iterable[Target],
-    create_comparison: Callable[[RouteFinder, Target], Comparison | None],
+    create_comparison: Callable[[Senders, Target], Comparison | None],
 ) -> dict[Target, Any]:
     """Return the collisions of each of `targets` that has a comparison."""
-    finders = Finders(derived)
+    views = TargetViews(derived)
     comparisons = {
         target: comparison
         for target in sorted(targets, key=repr)
-        if (comparison := create_comparison(finders.get_finder(target), target))
+        if (comparison := create_comparison(views.get_view(target), target))
     }
     starts = {target: comparison.starts for target, comparison in comparisons.items()}
     collisions: dict[Target, Any] = {}
-    for target, flow in iter_value_flows(finders, starts):
+    for target, flow in iter_value_flows(views, starts):
         collisions[target] = comparisons[target].assume_collisions()
-        with contextlib.suppress(WorkLimitError), limit_work():
+        with contextlib.suppress(WorkLimitError), limit_work(_MAX_COMPARISON_COUNT):
             if flow is not None:
                 collisions[target] = comparisons[target].find_collisions(flow)
-    dependencies.add_reads(finders)
+    dependencies.add_reads(views)
     return collisions

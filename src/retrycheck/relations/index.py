@@ -22,7 +22,7 @@ from retrycheck.relations.contributions import NO_CONTRIBUTIONS, Contributions, 
 from retrycheck.relations.feeders import Feeder
 from retrycheck.relations.profiles import ServiceProfile as ServiceProfile
 from retrycheck.relations.route_collisions import IdentityComparison, KeyComparison, SharedKey
-from retrycheck.relations.routes import RouteFinder
+from retrycheck.relations.routes import Senders
 from retrycheck.relations.value_flow import Target
 from retrycheck.relations.views import DerivedRelations, find_projection_changes
 from retrycheck.schema.facts import FactPath, FactValue
@@ -203,13 +203,13 @@ class ModelIndex:
         (message,) = self._parts.requests[channel].values()
         return message
 
-    def _create_comparison(self, finder: RouteFinder, target: Target) -> Comparison | None:
+    def _create_comparison(self, view: Senders, target: Target) -> Comparison | None:
         if isinstance(target, Channel):
             if sends := _join_values(self._parts.sends, target):
-                return IdentityComparison(finder, target, self._get_message(target), sends)
+                return IdentityComparison(view, target, self._get_message(target), sends)
         elif len(keys := _join_values(self._parts.external_keys, target)) > 1:
             external = self.model.externals[target]
-            return KeyComparison(finder, external, keys) if is_key_stored(external) else None
+            return KeyComparison(view, external, keys) if is_key_stored(external) else None
         return None
 
     def _add_local_collisions(

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.key_patterns import KeyPattern, Origin, can_name_one_entity, relate_keys
 from retrycheck.model.declarations import External, Message
-from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import Call
 from retrycheck.relations.arrivals import ConflictKind
 from retrycheck.relations.collisions import (
@@ -22,8 +22,9 @@ from retrycheck.relations.collisions import (
     list_comparable_sends,
     list_partners,
 )
-from retrycheck.relations.routes import Route, RouteFinder
+from retrycheck.relations.routes import Route, RouteFinder, Senders
 from retrycheck.relations.value_flow import Origins, ValueFlow, join_origins
+from retrycheck.relations.views import derive_relation
 from retrycheck.relations.work_limit import spend_work
 from retrycheck.schema.requirements import get_service_name
 
@@ -51,14 +52,14 @@ class IdentityComparison:
     """Finds what `find_identity_collisions` does, for identities that senders have passed on."""
 
     def __init__(
-        self, finder: RouteFinder, channel: Channel, message: Message, sends: Sequence[SentMessage]
+        self, senders: Senders, channel: Channel, message: Message, sends: Sequence[SentMessage]
     ) -> None:
         self._channel = channel
         self._fields: list[_Field] = []
         for unique_field, identity, fields in iter_determined_fields(message):
             comparable = list_comparable_sends(sends, identity)
             for field in fields if comparable else ():
-                starts = [_create_start(finder, send, identity, field) for send in comparable]
+                starts = [_get_send_start(senders, send, identity, field) for send in comparable]
                 received = Route("", 0, tuple(map(InputField, identity)), (InputField(field),))
                 self._fields.append(_Field(field, unique_field, starts, received))
         self.starts = {start: each.received.key for each in self._fields for start in each.starts}
@@ -101,11 +102,24 @@ def _is_derived(kind: ConflictKind) -> bool:
     return not kind.is_root
 
 
+@derive_relation()
 def _create_start(
-    finder: RouteFinder, send: SentMessage, identity: tuple[str, ...], field: str
+    senders: Senders,
+    operation: str,
+    step_index: int,
+    key: tuple[Expression, ...],
+    values: tuple[Expression, ...],
+) -> Mapping[None, Route]:
+    finder = RouteFinder(senders.profiles, senders.sending_services)
+    key_terms, value_terms = (finder.create_terms(operation, each) for each in (key, values))
+    return {None: Route(operation, step_index, key_terms, value_terms)}
+
+
+def _get_send_start(
+    senders: Senders, send: SentMessage, identity: tuple[str, ...], field: str
 ) -> Route:
-    *key, value = finder.create_terms(send.operation, (send.values[n] for n in (*identity, field)))
-    return Route(send.operation, send.step_index, tuple(key), (value,))
+    key = tuple(send.values[name] for name in identity)
+    return _create_start(senders, send.operation, send.step_index, key, (send.values[field],))[None]
 
 
 class KeyComparison:
@@ -115,14 +129,14 @@ class KeyComparison:
     A later call replaces what an `overwrite` external holds, so there any two inputs count.
     """
 
-    def __init__(
-        self, finder: RouteFinder, external: External, keys: Sequence[ProviderKey]
-    ) -> None:
-        self._finder, self._external, self._keys = finder, external, keys
+    def __init__(self, senders: Senders, external: External, keys: Sequence[ProviderKey]) -> None:
+        self._senders, self._external, self._keys = senders, external, keys
         patterns = [_erase_sources(key.pattern) for key in keys]
         self._partners = list_partners(patterns, range(len(keys)))
         indexes = (i for i in range(len(keys)) if next(self._iter_partners(i), None) is not None)
-        self._calls = {index: _get_call(finder, keys[index]) for index in indexes}
+        self._calls = {
+            i: _get_call(senders, keys[i].operation, keys[i].step_index)[None] for i in indexes
+        }
         self._starts = {index: self._map_starts(index) for index in self._calls}
         self.starts = {
             start: start.key for each in self._starts.values() for start in each.values()
@@ -137,10 +151,12 @@ class KeyComparison:
     def _map_starts(self, index: int) -> dict[str | None, Route]:
         """Return a start for each name in `values`, and for `None` one of the key alone."""
         name, call = self._keys[index].operation, self._calls[index]
-        start = Route(name, call.index, self._finder.create_terms(name, call.key))
-        terms = self._finder.create_terms(name, call.values.values())
-        starts = (start._replace(values=(term,)) for term in terms)
-        return {None: start, **dict(zip(call.values, starts, strict=True))}
+        values: dict[str | None, tuple[Expression, ...]] = {None: ()}
+        values.update((field, (value,)) for field, value in call.values.items())
+        return {
+            field: _create_start(self._senders, name, call.index, call.key, each)[None]
+            for field, each in values.items()
+        }
 
     def find_collisions(self, flow: ValueFlow) -> list[SharedKey]:
         """Return the first other operation for each call and each value of `is_derived`."""
@@ -159,8 +175,9 @@ class KeyComparison:
             for index in origins
         ]
         if self._external.idempotency == "overwrite":
+            finder = RouteFinder(self._senders.profiles, self._senders.sending_services)
             patterns = {
-                index: _add_sent_origins(self._finder, self._keys[index], starts[None])
+                index: _add_sent_origins(finder, self._keys[index], starts[None])
                 for index, starts in self._starts.items()
             }
             partners += (
@@ -225,10 +242,11 @@ def _add_sent_origins(finder: RouteFinder, key: ProviderKey, start: Route) -> Ke
     return tuple(map(frozenset, parts))
 
 
-def _get_call(finder: RouteFinder, key: ProviderKey) -> Call:
-    call = finder.get_profile(key.operation).footprints[key.operation].steps[key.step_index]
+@derive_relation()
+def _get_call(senders: Senders, operation: str, step_index: int) -> Mapping[None, Call]:
+    call = senders.profiles[get_service_name(operation)].footprints[operation].steps[step_index]
     assert isinstance(call, Call)
-    return call
+    return {None: call}
 
 
 def _erase_sources(pattern: KeyPattern) -> KeyPattern:

@@ -65,7 +65,7 @@ class CalledStep(NamedTuple):
     fields: Mapping[str, Term]
 
 
-class _Senders(NamedTuple):
+class Senders(NamedTuple):
     """The members of `Relations` that routes read."""
 
     profiles: Mapping[str, ServiceProfile]
@@ -73,9 +73,7 @@ class _Senders(NamedTuple):
 
 
 @derive_relation()
-def _find_senders(
-    senders: _Senders, channel: Channel, fields: tuple[str, ...]
-) -> Mapping[str, Any]:
+def _find_senders(senders: Senders, channel: Channel, fields: tuple[str, ...]) -> Mapping[str, Any]:
     """Return the operations with a send on `channel` that has no `fresh()` in `fields`."""
     profiles = [
         senders.profiles[each] for each in sorted(senders.sending_services.get(channel, ()))
@@ -94,7 +92,7 @@ def _find_senders(
 
 
 @derive_relation(level=1)
-def _find_upstream_flows(senders: _Senders, flow: Flow) -> Mapping[None, frozenset[Flow]]:
+def _find_upstream_flows(senders: Senders, flow: Flow) -> Mapping[None, frozenset[Flow]]:
     """Return the flows that lead to `flow` by one send, and that have a sender in turn."""
     finder = RouteFinder(senders.profiles, senders.sending_services)
     routes = (route for route in finder.list_sources(flow) if finder.has_sender(route.operation))
@@ -102,7 +100,7 @@ def _find_upstream_flows(senders: _Senders, flow: Flow) -> Mapping[None, frozens
 
 
 @derive_relation(level=2)
-def _map_upstream_flows(senders: _Senders, first: Flow) -> Mapping[Channel, set[Flow]]:
+def _map_upstream_flows(senders: Senders, first: Flow) -> Mapping[Channel, set[Flow]]:
     """Return those flows for any number of sends, by channel."""
     pending, flows = [first], dict[Channel, set[Flow]]()
     for flow in pending:
@@ -120,7 +118,7 @@ class RouteFinder:
         sending_services: Mapping[Channel, Collection[str]],
     ) -> None:
         self._profiles = profiles
-        self._senders = _Senders(profiles, sending_services)
+        self._senders = Senders(profiles, sending_services)
         self._sends: dict[tuple[Channel, tuple[str, ...], str], list[Send]] = {}
 
     def get_profile(self, operation: str) -> ServiceProfile:

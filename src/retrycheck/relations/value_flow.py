@@ -24,8 +24,8 @@ from retrycheck.relations.arrivals import (
     create_arrival,
     iter_positions,
 )
-from retrycheck.relations.routes import Flow, Route, RouteFinder, create_flow
-from retrycheck.relations.views import DerivedRelations, Subject, create_view
+from retrycheck.relations.routes import Flow, Route, RouteFinder, Senders, create_flow
+from retrycheck.relations.views import DerivedRelations, Subject, create_view, derive_relation
 from retrycheck.relations.work_limit import WorkLimitError
 
 # The most edges that may lie upstream of the steps of one target. About three CPU-seconds.
@@ -55,27 +55,42 @@ class Origins(NamedTuple):
     fixed_terms: int
 
 
-class Finders:
-    """A finder for each target, with the subjects and the upstream channels that it has read."""
+class TargetViews:
+    """A view for each target, with the subjects and the upstream channels that it has read."""
 
     def __init__(self, derived: DerivedRelations) -> None:
         self._derived = derived
-        self._finders: dict[Target, RouteFinder] = {}
+        self._views: dict[Target, Senders] = {}
         self.subjects = defaultdict[Target, set[Subject]](set)
         self.channels = defaultdict[Target, set[Channel]](set)
 
-    def get_finder(self, target: Target) -> RouteFinder:
-        if target not in self._finders:
+    def get_view(self, target: Target) -> Senders:
+        if target not in self._views:
             view = create_view(self._derived, self.subjects[target])
-            self._finders[target] = RouteFinder(view.profiles, view.sending_services)
-        return self._finders[target]
+            self._views[target] = Senders(view.profiles, view.sending_services)
+        return self._views[target]
+
+
+@derive_relation(level=1)
+def _list_edges(
+    senders: Senders, node: Flow | Route, received_key: tuple[Term, ...]
+) -> Mapping[None, list[_Edge]]:
+    """Return the edges into a flow or a start. An edit that keeps them repeats no fixpoint."""
+    finder = RouteFinder(senders.profiles, senders.sending_services)
+    routes = finder.list_sources(node) if isinstance(node, Flow) else finder.list_local_routes(node)
+    return {
+        None: [
+            _Edge(create_arrival(finder, route, received_key), _abstract_flow(finder, route))
+            for route in routes
+        ]
+    }
 
 
 class _FlowGraph:
     """The flows upstream of some steps. No result for one step depends on the others."""
 
-    def __init__(self, finders: Finders) -> None:
-        self._finders = finders
+    def __init__(self, views: TargetViews) -> None:
+        self._views = views
         # Upstream nodes come first, as far as cycles allow.
         self.nodes: dict[Flow, list[_Edge]] = {}
         self.starts: dict[Route, list[_Edge]] = {}
@@ -84,11 +99,7 @@ class _FlowGraph:
 
     def add_starts(self, target: Target, starts: Starts) -> None:
         """Add all that is upstream of `starts`, or raise `WorkLimitError` and add nothing."""
-        list_routes = self._finders.get_finder(target).list_local_routes
-        edges = {
-            start: self._list_edges(target, key, list_routes(start))
-            for start, key in starts.items()
-        }
+        edges = {start: self._get_edges(target, start, key) for start, key in starts.items()}
         nodes: dict[Flow, list[_Edge]] = {}
         edge_count = 0
         for flow in _iter_upstream(edge for each in edges.values() for edge in each):
@@ -99,12 +110,9 @@ class _FlowGraph:
         self.starts |= edges
         self.edge_count += edge_count
 
-    def _list_edges(
-        self, target: Target, key: tuple[Term, ...], routes: Iterable[Route]
-    ) -> list[_Edge]:
-        finder = self._finders.get_finder(target)
-        edges = [_Edge(create_arrival(finder, r, key), _abstract_flow(finder, r)) for r in routes]
-        self._finders.channels[target].update(flow.channel for flow in _iter_upstream(edges))
+    def _get_edges(self, target: Target, node: Flow | Route, key: tuple[Term, ...]) -> list[_Edge]:
+        edges = _list_edges(self._views.get_view(target), node, key)[None]
+        self._views.channels[target].update(flow.channel for flow in _iter_upstream(edges))
         return edges
 
     def _explore_flow(self, root: Flow, nodes: dict[Flow, list[_Edge]]) -> int:
@@ -118,8 +126,7 @@ class _FlowGraph:
                 if (finished := stack.pop()[0]) in open_nodes:
                     nodes[finished] = open_nodes.pop(finished)
             elif flow not in self.nodes and flow not in nodes and flow not in open_nodes:
-                sources = self._finders.get_finder(flow.channel).list_sources(flow)
-                edges = open_nodes[flow] = self._list_edges(flow.channel, flow.key, sources)
+                edges = open_nodes[flow] = self._get_edges(flow.channel, flow, flow.key)
                 edge_count += len(edges)
                 if edge_count > MAX_EDGE_COUNT or flow in self._overflowed_flows:
                     self._overflowed_flows.add(root)
@@ -161,7 +168,7 @@ class ValueFlow:
         fixed_terms = 0
         for arrival in arrivals:
             for position, term in iter_positions(arrival.route):
-                if type(term) is not InputField and term is not FIXED:
+                if type(term) is not InputField and term != FIXED:
                     index = self._term_indexes.setdefault((position, term), len(self._terms))
                     if index == len(self._terms):
                         self._terms.append(term)
@@ -209,7 +216,7 @@ class ValueFlow:
         """Return a receiver on `channel` that leads to the key of `received` with another value."""
 
         def resolve_term(position: int, term: Term) -> Term:
-            bits = origins.fixed_terms & self._position_masks[position] if term is FIXED else 0
+            bits = origins.fixed_terms & self._position_masks[position] if term == FIXED else 0
             return self._terms[bits.bit_length() - 1] if bits.bit_count() == 1 else term
 
         def resolve_route(route: Route) -> Route:
@@ -221,12 +228,12 @@ class ValueFlow:
 
 
 def iter_value_flows(
-    finders: Finders, starts: Mapping[Target, Starts]
+    views: TargetViews, starts: Mapping[Target, Starts]
 ) -> Iterator[tuple[Target, ValueFlow | None]]:
     """Yield each target with an analysis of its `starts`, or with `None` beyond the limit."""
     pending = list(starts)[::-1]
     while pending:
-        graph, targets = _FlowGraph(finders), []
+        graph, targets = _FlowGraph(views), []
         while pending and graph.edge_count <= MAX_EDGE_COUNT:
             try:
                 graph.add_starts(target := pending.pop(), starts[target])

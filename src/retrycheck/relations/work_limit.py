@@ -10,8 +10,8 @@ from contextvars import ContextVar
 
 from retrycheck.slices.values import Hazard
 
-# About one CPU-second.
-MAX_WORK = 300_000
+# A few CPU-seconds. No analysis of the generated companies needs a tenth of it.
+MAX_WORK = 100_000
 WORK_LIMIT_REASON = (
     "Its values reach too many steps of other operations, and the planner stopped following them "
     "at its limit on work. Send a `fresh()` identifier where one is only passed on."
@@ -23,19 +23,19 @@ class WorkLimitError(Exception):
 
 
 class WorkCounter:
-    __slots__ = ("count",)
+    __slots__ = ("count", "limit")
 
-    def __init__(self) -> None:
-        self.count = 0
+    def __init__(self, limit: int) -> None:
+        self.count, self.limit = 0, limit
 
 
 _COUNTER = ContextVar[WorkCounter | None]("work_counter", default=None)
 
 
 @contextmanager
-def limit_work() -> Iterator[WorkCounter]:
+def limit_work(limit: int = MAX_WORK) -> Iterator[WorkCounter]:
     """Count the work of one analysis. That of a nested one is not added, as it may be memoized."""
-    token = _COUNTER.set(counter := WorkCounter())
+    token = _COUNTER.set(counter := WorkCounter(limit))
     try:
         yield counter
     finally:
@@ -43,10 +43,10 @@ def limit_work() -> Iterator[WorkCounter]:
 
 
 def spend_work(count: int = 1) -> None:
-    """Raise `WorkLimitError` once the current analysis has spent more than `MAX_WORK`."""
+    """Raise `WorkLimitError` once the current analysis has spent more than its limit."""
     if (counter := _COUNTER.get()) is not None:
         counter.count += count
-        if counter.count > MAX_WORK:
+        if counter.count > counter.limit:
             raise WorkLimitError
 
 
