@@ -6,7 +6,7 @@ The runs of equally named phases are merged, so give it the files of all shards 
 import argparse
 import math
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 
@@ -15,10 +15,12 @@ import msgspec
 # The kinds of run that have a row of their own in the summary. All others are ordinary edits.
 EXTRAORDINARY_KINDS = ("base", "busiest_topic", "wide_handler")
 MAX_PRINTED_ERROR_COUNT = 20
+MAX_PRINTED_MISS_COUNT = 8
+PROMISED_SECONDS = 120
 
 
 class Run(msgspec.Struct):
-    """One `submit` process. `miss_count` counts the unknowns that a limit or a fault caused.
+    """One `submit` process. `misses` has the checks that a limit, a deadline or a fault ended.
 
     `compared_count` is the number of its verdicts that were compared with `check --no-cache`.
     """
@@ -29,7 +31,7 @@ class Run(msgspec.Struct):
     start_offset_seconds: float = 0
     launch_delay_seconds: float = 0
     seconds: float = 0
-    miss_count: int = 0
+    misses: list[str] = []
     compared_count: int = 0
     errors: list[str] = []
 
@@ -66,7 +68,8 @@ def summarize_runs(runs: Sequence[Run]) -> dict[str, float]:
         "p50_s": get_percentile(seconds, 50),
         "p99_s": get_percentile(seconds, 99),
         "max_s": max(seconds),
-        "missed": sum(run.miss_count > 0 for run in runs),
+        "late": sum(each > PROMISED_SECONDS for each in seconds),
+        "missed": sum(bool(run.misses) for run in runs),
         "failed": sum(bool(run.errors) for run in runs),
     }
 
@@ -106,7 +109,11 @@ def format_summary(phases: Sequence[Phase]) -> str:
             kind = run.kind if run.kind in EXTRAORDINARY_KINDS else "ordinary"
             groups[f"{phase.name} {kind}"].append(run)
     runs = [run for phase in phases for run in phase.runs]
+    misses = Counter(miss for run in runs for miss in run.misses)
+    causes = Counter(miss.rpartition(" ")[2].strip("()") for miss in misses)
     return "\n".join([
+        *(f"{n} runs missed {miss}" for miss, n in misses.most_common(MAX_PRINTED_MISS_COUNT)),
+        f"checks that ended early: {dict(causes)}",
         format_table(groups),
         *map(format_cost, phases),
         f"longest launch delay: {max(run.launch_delay_seconds for run in runs):.2f} s",
@@ -119,7 +126,8 @@ def report_results(phases: Sequence[Phase]) -> int:
     runs = [run for phase in phases for run in phase.runs]
     errors = [f"{run.name}: {error}" for run in runs for error in run.errors]
     print(*errors[:MAX_PRINTED_ERROR_COUNT], format_summary(phases), sep="\n")
-    return 1 if errors else 3 if any(run.miss_count for run in runs) else 0
+    has_miss = any(run.misses or run.seconds > PROMISED_SECONDS for run in runs)
+    return 1 if errors else 3 if has_miss else 0
 
 
 def main() -> int:

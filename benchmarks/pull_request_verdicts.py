@@ -18,15 +18,37 @@ MAX_AFFECTED_SAMPLE_SIZE = 30
 UNAFFECTED_SAMPLE_SIZE = 10
 
 
+class Blocker(msgspec.Struct):
+    goal: str
+    cause: str | None = None
+
+
+class Finding(msgspec.Struct):
+    """Only its presence matters."""
+
+
 class Obligation(msgspec.Struct):
     id: str
     verdict: str
     cause: str | None = None
     check_cause: str | None = None
+    findings: list[Finding] = []
+    blockers: list[Blocker] = []
+
+    def list_misses(self) -> list[str]:
+        """Return each check, its own or a blocker's, that ended early, with the cause."""
+        causes = [(self.id, self.cause), (self.id, self.check_cause)]
+        causes += ((blocker.goal, blocker.cause) for blocker in self.blockers)
+        return [f"{goal} ({cause})" for goal, cause in causes if cause in MISS_CAUSES]
 
     @property
     def is_miss(self) -> bool:
         return not MISS_CAUSES.isdisjoint((self.cause, self.check_cause))
+
+    @property
+    def is_only_blocked(self) -> bool:
+        """Whether its own check has found nothing, so that it would be proven but for others."""
+        return self.cause == "dependency" and not (self.findings or self.check_cause)
 
 
 class Report(msgspec.Struct):
@@ -38,13 +60,17 @@ def read_obligations(path: Path) -> dict[str, Obligation]:
     return {obligation.id: obligation for obligation in report.obligations}
 
 
-def check_seeded_bugs(report_path: Path, seeded_bugs: Mapping[str, str]) -> tuple[int, list[str]]:
-    """Return the number of misses, and an error for each seeded bug that is absent or proven."""
+def check_seeded_bugs(
+    report_path: Path, seeded_bugs: Mapping[str, str]
+) -> tuple[list[str], list[str]]:
+    """Return the misses, and an error for each seeded bug that is not caught."""
     obligations = read_obligations(report_path)
-    return sum(o.is_miss for o in obligations.values()), [
-        f"{obligation_id} has the bug {bug}, but is proven or absent"
+    return sorted({miss for o in obligations.values() for miss in o.list_misses()}), [
+        f"{obligation_id} has the bug {bug}, but is absent, proven or only blocked"
         for obligation_id, bug in seeded_bugs.items()
-        if obligation_id not in obligations or obligations[obligation_id].verdict == "proven"
+        if (obligation := obligations.get(obligation_id)) is None
+        or obligation.verdict == "proven"
+        or obligation.is_only_blocked
     ]
 
 

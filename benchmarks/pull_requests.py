@@ -2,8 +2,8 @@
 
 It submits a generated company to an empty cache, and then runs each phase. A phase replays edits in
 an open loop: each `submit` process starts on schedule, whether or not earlier ones have finished.
-The exit code is 1 if a run failed or gave a wrong verdict, 3 if a limit or a deadline caused an
-unknown, and 0 otherwise.
+The exit code is 1 if a run failed or gave a wrong verdict, 3 if a run took over two minutes or a
+limit or a deadline caused an unknown, and 0 otherwise.
 """
 
 import argparse
@@ -18,6 +18,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
 from multiprocessing import get_context
@@ -53,7 +54,7 @@ REPORT_READER_COUNT = 8
 BASE_SUBMISSION_LEAD_SECONDS = 20
 
 
-def parse_arguments() -> argparse.Namespace:
+def parse_arguments(options: Sequence[str] | None) -> argparse.Namespace:
     parser = argparse.ArgumentParser(
         prog="python -m benchmarks.pull_requests",
         description=__doc__,
@@ -79,7 +80,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--cluster-options", default="", help="for `cluster up`: --cluster-options='--workers 8'")
     add("--work-directory", type=Path, help="a new directory that keeps the models and logs")
     add("--output", type=Path, help="a JSON file for each run's figures, written after each phase")
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(options)
     if min(arguments.rate, arguments.burst_rate, arguments.burst_period) <= 0:
         parser.error("--rate, --burst-rate and --burst-period must be positive")
     has_burst = arguments.duration > arguments.burst_period / 2
@@ -227,7 +228,7 @@ class Benchmark:
         with ProcessPoolExecutor(REPORT_READER_COUNT, get_context("fork")) as readers:
             outcomes = readers.map(check_seeded_bugs, paths, bugs)
             for (_, run), outcome in zip(finished, outcomes, strict=True):
-                run.miss_count, run.errors = outcome
+                run.misses, run.errors = outcome
         correct = [(planned, run) for planned, run in finished if not run.errors]
         random.Random(self._arguments.seed).shuffle(correct)
         self._sample += correct[: self._arguments.sample]
@@ -266,8 +267,8 @@ def run_benchmark(arguments: argparse.Namespace, directory: Path) -> list[Phase]
     return benchmark.phases
 
 
-def main() -> int:
-    arguments = parse_arguments()
+def main(options: Sequence[str] | None = None) -> int:
+    arguments = parse_arguments(options)
     with tempfile.TemporaryDirectory(prefix="retrycheck-benchmark-") as temporary_directory:
         directory = arguments.work_directory or Path(temporary_directory) / "work"
         directory.mkdir(parents=True)

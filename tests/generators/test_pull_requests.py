@@ -58,23 +58,39 @@ def test_checkouts_have_only_their_own_edit_and_leave_the_base_unchanged(tmp_pat
 
 def test_proven_bugs_are_errors_and_limits_are_misses(tmp_path):
     bugs = dict.fromkeys(["a.proven/ordering", "a.absent/ordering", "a.late/ordering"], "bug")
+    bugs |= dict.fromkeys(["a.blocked/ordering", "a.found/ordering"], "bug")
     obligations = [
         {"id": "a.proven/ordering", "verdict": "proven", "cause": None},
         {"id": "a.late/ordering", "verdict": "unknown", "cause": "deadline"},
         {"id": "a.other/ordering", "verdict": "unknown", "cause": "absent_facts"},
+        {
+            "id": "a.blocked/ordering",
+            "verdict": "unknown",
+            "cause": "dependency",
+            "blockers": [{"goal": "b.c/is_analyzed", "cause": "limit"}],
+        },
+        {"id": "a.found/ordering", "verdict": "unknown", "cause": "dependency", "findings": [{}]},
     ]
     (tmp_path / "report.json").write_text(json.dumps({"obligations": obligations}))
-    miss_count, errors = check_seeded_bugs(tmp_path / "report.json", bugs)
-    assert miss_count == 1
-    assert [error.split()[0] for error in errors] == ["a.proven/ordering", "a.absent/ordering"]
+    misses, errors = check_seeded_bugs(tmp_path / "report.json", bugs)
+    assert misses == ["a.late/ordering (deadline)", "b.c/is_analyzed (limit)"]
+    assert [error.split()[0] for error in errors] == [
+        "a.proven/ordering",
+        "a.absent/ordering",
+        "a.blocked/ordering",
+    ]
 
 
 def test_merged_shards_give_one_summary_and_the_worst_exit_code():
-    correct, missed = Run("0", "table", seconds=1), Run("1", "table", seconds=9, miss_count=4)
+    correct, missed = (
+        Run("0", "table", seconds=1),
+        Run("1", "table", seconds=9, misses=["a.b/ordering (limit)"]),
+    )
     failed = Run("2", "table", seconds=2, errors=["wrong verdict"])
     shards = [Phase("load", [run], client_cpu_seconds=2) for run in (correct, missed, failed)]
     (phase,) = merge_phases(shards)
     assert phase.client_cpu_seconds == 6
-    expected = {"runs": 3, "p50_s": 2, "p99_s": 9, "max_s": 9, "missed": 1, "failed": 1}
+    expected = {"runs": 3, "p50_s": 2, "p99_s": 9, "max_s": 9, "late": 0, "missed": 1, "failed": 1}
     assert summarize_runs(phase.runs) == expected
     assert [report_results(merge_phases(shards[:count])) for count in (1, 2, 3)] == [0, 3, 1]
+    assert report_results([Phase("load", [Run("3", "table", seconds=121)])]) == 3
