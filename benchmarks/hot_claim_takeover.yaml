@@ -7,7 +7,7 @@ topics:
     fields: {event_id: string, broker_id: string}
     identity: event_id
 externals:
-  authority: {idempotency: by_key}
+  authority: {idempotency: by_key, once_per: step}
 services:
   customs:
     tables:

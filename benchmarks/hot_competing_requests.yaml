@@ -5,7 +5,7 @@
 # expect booking.reserve/recoverability: proven
 # expect booking.reserve/race_freedom: proven
 externals:
-  psp: {idempotency: by_key}
+  psp: {idempotency: by_key, once_per: step}
 services:
   booking:
     tables:

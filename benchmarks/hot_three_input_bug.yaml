@@ -9,7 +9,7 @@ topics:
     fields: {event_id: string, depot_id: string}
     identity: event_id
 externals:
-  crane: {idempotency: by_key}
+  crane: {idempotency: by_key, once_per: step}
 services:
   depot:
     tables:

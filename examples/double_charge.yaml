@@ -12,7 +12,7 @@ topics:
     identity: order_id
 
 externals:
-  card_processor: {idempotency: by_key}
+  card_processor: {idempotency: by_key, once_per: step}
 
 services:
   billing:

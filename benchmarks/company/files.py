@@ -63,6 +63,8 @@ def _render_external(external: dict[str, Any]) -> dict[str, Any]:
         **external,
         **({"failed_outcomes": ["declined"]} if "outcomes" in external else {}),
         **({"on_mismatch": "fail"} if external["idempotency"] == "by_key" else {}),
+        # The generator gives each call step an effect of its own.
+        **({} if external["idempotency"] == "read_only" else {"once_per": "step"}),
     }
 
 

@@ -3,8 +3,8 @@
 # expect payouts.pay/recoverability: proven
 # expect payouts.pay/race_freedom: proven
 externals:
-  bank: {idempotency: by_key}
-  general_ledger: {idempotency: by_key}
+  bank: {idempotency: by_key, once_per: step}
+  general_ledger: {idempotency: by_key, once_per: step}
 services:
   payouts:
     tables:

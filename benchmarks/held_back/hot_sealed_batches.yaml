@@ -8,7 +8,7 @@ topics:
     identity: parcel_id
   sealed_cages: {fields: {cage_id: string}, identity: cage_id}
 externals:
-  label_printer: {idempotency: by_key}
+  label_printer: {idempotency: by_key, once_per: step}
 services:
   sorting:
     tables:

@@ -11,7 +11,7 @@ services:
             steps:
               - call: label_printer
                 key: [input.order_id, parcel.barcode]
-                values: {weight: parcel.weight}
+                values: {barcode: parcel.barcode, weight: parcel.weight}
 
 runtime:
   operations:

@@ -30,11 +30,12 @@ topics:
 externals:
   card_processor:
     idempotency: by_key # It applies the first call for a key, and repeats its answer afterwards.
+    once_per: order_id # One charge for an order, whichever service calls.
     outcomes: [ok, declined]
     failed_outcomes: [declined]
     retention: 7d
-  carrier: {idempotency: by_key, transient_outcomes: [unavailable]}
-  label_printer: {idempotency: by_key, on_mismatch: fail}
+  carrier: {idempotency: by_key, once_per: order_id, transient_outcomes: [unavailable]}
+  label_printer: {idempotency: by_key, once_per: [order_id, barcode], on_mismatch: fail}
 
 runtime:
   topics:

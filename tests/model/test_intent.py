@@ -117,7 +117,7 @@ INVALID_EDITS = [
     ("once_per: order_id", "once_per: []", "invalid-value", "one name"),
     ("once_per: order_id", "once_per: input.order_id", "invalid-name", "write `order_id`"),
     ("once_per: order_id", "once_per: [order_id, leg]", "key-arity", "order_id, leg"),
-    ("read_only}", "read_only, once_per: step}", "conflicting-keys", "remove"),
+    ("read_only}", "read_only, once_per: id}", "conflicting-keys", "remove"),
     ("inputs: 3", "retries: 3", "unknown-key", "`faults`"),
     ("requirement: once_per", "requirement: idempotency", "invalid-value", ""),
     ("covers: psp", "covers: pspp", "unknown-name", "`psp`"),

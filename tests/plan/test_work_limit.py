@@ -33,7 +33,7 @@ def test_analysis_that_reaches_the_limit_makes_its_operation_unknown(monkeypatch
     paths = (REPOSITORY_ROOT / "examples" / "freight").glob("*.yaml")
     files = {path.name: path.read_bytes() for path in paths}
     monkeypatch.setattr(queries, "ANALYSES", [lambda *_: work_limit.spend_work(10**9)])
-    obligations = get_obligations(run_model(ModelLoader().load(files))).values()
+    obligations = get_obligations(run_model(ModelLoader().load(files), select=("*.*",))).values()
     assert {obligation.verdict for obligation in obligations} == {"unknown"}
     assert all("limit" in {b.cause for b in obligation.blockers} for obligation in obligations)
 

@@ -171,7 +171,10 @@ class _ReportChecker:
             yield Promise.REPORT_MATCHES_ITS_MODEL, f"it has {hashes} and {report.options}"
             return
         expectations = self._reference.obligations
-        all_ids = expectations if report.options.select else iter_obligation_ids(self._model)
+        all_ids = {
+            *expectations,
+            *(() if report.options.select else iter_obligation_ids(self._model)),
+        }
         ids, expected_ids = [obligation.id for obligation in report.obligations], sorted(all_ids)
         totals = collections.Counter(obligation.verdict for obligation in report.obligations)
         if ids != expected_ids or totals != collections.Counter(report.summary):

@@ -32,7 +32,7 @@ TOPIC_EDITS = (
     (b"    identity: scan_id", b"    identity: location"),
 )
 BUGS = (
-    (b"carrier: {idempotency: by_key}", b"carrier: {idempotency: none}"),
+    (b"carrier: {idempotency: by_key", b"carrier: {idempotency: none"),
     (b"isolation: serializable", b"isolation: read_committed"),
     (b"where: row.version == depot.version", b"where: row.version >= depot.version"),
     (b"values: {order_id: order.order_id}", b"values: {order_id: new_order_id}"),

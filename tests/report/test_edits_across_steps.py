@@ -10,9 +10,9 @@ topics:
   shipments: {fields: {order_id: string, event_id: string}, identity: event_id}
   invoices: {fields: {invoice_id: string}, identity: invoice_id}
 externals:
-  psp: {idempotency: by_key}
-  carrier: {idempotency: by_key}
-  mailer: {idempotency: none}
+  psp: {idempotency: by_key, once_per: step}
+  carrier: {idempotency: by_key, once_per: step}
+  mailer: {idempotency: none, once_per: step}
 services:
   shop:
     operations:

@@ -35,8 +35,8 @@ topics:
   orders: &message {fields: {order_id: string}, identity: order_id}
   receipts: *message
 externals:
-  psp: {idempotency: none}
-  mailer: {idempotency: none}
+  psp: {idempotency: none, once_per: step}
+  mailer: {idempotency: none, once_per: step}
 services:
   billing:
     operations:

@@ -76,7 +76,7 @@ def gate_view():
     requires = "services/billing/operations/charge/requires"
     edits = {f"{requires}/result_replay": None, f"{requires}/idempotency": True}
     base_edits = {f"{requires}/idempotency": {"key": "order_id"}, f"{requires}/race_freedom": False}
-    base = reports.edit_document(base, base_edits)
+    base = reports.edit_document(base, base_edits | {"externals/psp/once_per": "step"})
     return create_view(render_document(reports.edit_document(base, edits)), render_document(base))
 
 

@@ -22,7 +22,7 @@ services:
 """,
     "mail": TOPIC
     + """
-externals: {mailer: {idempotency: none}}
+externals: {mailer: {idempotency: none, once_per: step}}
 services:
   mail:
     operations:
@@ -31,7 +31,7 @@ runtime: {operations: {mail.notify: {delivery: at_least_once}}}
 """,
     "dispatch": TOPIC
     + """
-externals: {carrier: {idempotency: by_key}}
+externals: {carrier: {idempotency: by_key, once_per: step}}
 services:
   dispatch:
     operations:

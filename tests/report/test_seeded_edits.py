@@ -29,7 +29,9 @@ topics:
   orders: {fields: {order_id: string, customer: string, amount: int}, identity: order_id}
   shipments: {fields: {shipment_id: string}, identity: shipment_id}
   receipts: {fields: {receipt_id: string}, identity: receipt_id}
-externals: {psp: {idempotency: by_key}, mailer: {idempotency: by_key}}
+externals:
+  psp: {idempotency: by_key, once_per: step}
+  mailer: {idempotency: by_key, once_per: step}
 services:
   billing:
     tables:

@@ -13,7 +13,9 @@ TEXT = """
 topics:
   orders: {fields: {id: string}, identity: id}
   receipts: {fields: {id: string}, identity: id}
-externals: {psp: {idempotency: by_key}, mailer: {idempotency: by_key}}
+externals:
+  psp: {idempotency: by_key, once_per: step}
+  mailer: {idempotency: by_key, once_per: step}
 services:
   slow:
     operations:
@@ -52,7 +54,11 @@ def render_text(text):
         ("mailer, key: input.id", "mailer, key: [input.id, receipt]", 0),
         ("mailer, key: input.id", "mailer", 3),
         ("psp, key: input.id", "psp", 4),
-        ("psp: {idempotency: by_key}", "psp: {idempotency: by_key, retention: 1h}", 4),
+        (
+            "psp: {idempotency: by_key, once_per: step}",
+            "psp: {idempotency: by_key, retention: 1h}",
+            4,
+        ),
         ("at_least_once", "best_effort", 4),
     ],
 )

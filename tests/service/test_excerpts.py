@@ -32,7 +32,7 @@ MODEL = yaml.safe_load("""
 topics:
   orders: {fields: {event_id: string, order_id: string}, identity: event_id}
 externals:
-  psp: {idempotency: by_key}
+  psp: {idempotency: by_key, once_per: step}
 services:
   audit: &charging
     operations:
@@ -177,7 +177,7 @@ def test_cause_that_cites_an_unchanged_service_is_fetched(runs):
     document = read_corpus_document("cascade_consumer_duplicates")
     document["services"]["accounts"] = create_charge_document(["proven"])["services"]["service0000"]
     document["topics"]["events"] = {"fields": {"id": "string"}, "identity": "id"}
-    document["externals"]["psp"] = {"idempotency": "none"}
+    document["externals"]["psp"] = {"idempotency": "none", "once_per": "step"}
     # The check of `dispatch` blocks this publisher in both reports, so its service is unchanged.
     document["services"]["returns"] = json.loads(json.dumps(document["services"]["orders"]))
     ship = "services/orders/operations/ship"

@@ -389,3 +389,25 @@ def test_copy_of_an_external_does_not_block_its_first_declarer(cluster):
     dispatch.publish("dispatch", text)
     mail.publish("mail", "externals: {carrier: {idempotency: by_key}}")
     assert "error" not in dispatch.publish("dispatch", text.replace("by_key", "none"))
+
+
+SALE = "flows: {sale: {key: id, counters: paid, invariant: row.paid <= 1}}"
+PSP_COPY = "externals: {psp: {idempotency: by_key, %s}}"
+
+
+@pytest.mark.parametrize(
+    ("text", "is_expected"),
+    [
+        ("flows: {sale: {assume: {invariant: row.paid == 0}}}", True),
+        ("flows: {sale: {accept: {reason: r}}}", True),
+        (PSP_COPY % "accept: {reason: r}", True),
+        (PSP_COPY % "bounds: {faults: 0}", True),
+        ("bounds: {faults: 1}", True),
+        (PSP_COPY % "once_per: id", False),
+        (SALE.replace("sale", "own"), False),
+        (MAIL.replace("steps:", "counts: {sale.paid: input.id}, steps:"), False),
+    ],
+)
+def test_component_can_count_but_not_change_the_intent_of_another(text, is_expected):
+    others = [ORDERS, BILLING, SALE, PSP_COPY % "once_per: id"]
+    assert is_refused([], [text], others) == is_expected

@@ -26,7 +26,7 @@ services:
         requires: {idempotency: true}
 """
 SUBSCRIBER = """
-externals: {carrier: {idempotency: by_key}}
+externals: {carrier: {idempotency: by_key, once_per: step}}
 services:
   dispatch:
     operations:
@@ -203,7 +203,7 @@ def create_linked_component(name, *needed_names):
     operations = {f"on_{n}": {"subscribe": n, "steps": [{"call": name}]} for n in needed_names}
     model = {
         "topics": {name: {"fields": {"id": "string"}, "identity": "id"}},
-        "externals": {name: {"idempotency": "by_key"}},
+        "externals": {name: {"idempotency": "by_key", "once_per": "step"}},
         "services": {name: {"operations": operations}},
     }
     return json.dumps(model)

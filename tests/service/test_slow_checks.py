@@ -23,7 +23,7 @@ from retrycheck.checker import layers
 layers._DISPROVEN_LIMITS = layers.FULL_LIMITS
 """
 DUPLICATING_TEXT = """
-externals: {mailer: {idempotency: none}}
+externals: {mailer: {idempotency: none, once_per: step}}
 services:
   mail:
     operations:
@@ -61,7 +61,8 @@ def test_gate_decides_an_edit_while_the_base_runs_a_slow_check(submit):
     exit_code, report = submit([HOT_TEXT], [HOT_TEXT, DUPLICATING_TEXT])
     assert exit_code == 1
     assert {change["id"].partition("/")[0] for change in report["comparison"]["changes"]} == {
-        "mail.send"
+        "mail.send",
+        "mailer",
     }
     assert {"did not wait" in reason for reason in list_reasons(report)} == {True}
     stand_in, _, base = submit.client.iter_runs(limit=3)

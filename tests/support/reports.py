@@ -101,7 +101,7 @@ def create_hostile_document():
         operation.update(steps=[call], requires=requires)
     return {
         "topics": {"events": {"fields": {"id": "string"}, "identity": "id"}},
-        "externals": {HOSTILE_EXTERNAL: {"idempotency": "none"}},
+        "externals": {HOSTILE_EXTERNAL: {"idempotency": "none", "once_per": "step"}},
         "services": {HOSTILE_SERVICE: {"operations": operations}},
     }
 
@@ -122,7 +122,7 @@ def create_charge_document(verdicts):
             facts[f"service{index:04}.charge"] = {"delivery": deliveries[verdict]}
     return {
         "topics": {"events": {"fields": {"id": "string"}, "identity": "id"}},
-        "externals": {"psp": {"idempotency": "none"}},
+        "externals": {"psp": {"idempotency": "none", "once_per": "step"}},
         "services": services,
         "runtime": {"operations": facts},
     }
@@ -149,7 +149,10 @@ def create_findings_document():
     tables = {"receipts": {"key": "order_id", "unique": False}}
     return {
         "topics": {"orders": {"fields": {"order_id": "string"}, "identity": "order_id"}},
-        "externals": {"psp": {"idempotency": "none"}, "mailer": {"idempotency": "none"}},
+        "externals": {
+            "psp": {"idempotency": "none", "once_per": "step"},
+            "mailer": {"idempotency": "none", "once_per": "step"},
+        },
         "services": {"billing": {"tables": tables, "operations": {"charge": operation}}},
         "runtime": {"operations": {"billing.charge": {"delivery": "at_least_once"}}},
     }

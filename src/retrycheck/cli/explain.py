@@ -8,10 +8,13 @@ from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.model.error_catalog import ERROR_CATALOG
 from retrycheck.model.properties import PROPERTIES
 from retrycheck.rules.catalog import RULE_EXPLANATIONS
+from retrycheck.schema.intent import EFFECT_REQUIREMENT
 from retrycheck.slices.assumptions import ASSUMPTIONS
+from retrycheck.slices.questions import QUESTION_TEXTS
 from retrycheck.slices.violations import VIOLATION_KINDS
 
 _TEXT_WIDTH = 88
+_EFFECT_DESCRIPTION = "No two calls of an external with equal values for its names both do work."
 _REQUIREMENT_REFERENCE = "See docs/cookbook.md for patterns, and docs/semantics.md for the rules."
 
 
@@ -48,10 +51,14 @@ def _build_catalogs() -> dict[str, dict[str, tuple[str, ...]]]:
             code: (f"{kind.title}. {kind.explanation}", f"Fix: {kind.fix}")
             for code, kind in VIOLATION_KINDS.items()
         },
+        "question": {
+            code: (text.explanation, f"Fix: {text.advice}") for code, text in QUESTION_TEXTS.items()
+        },
         "requirement": {
             name: (definition.description, _REQUIREMENT_REFERENCE)
             for name, definition in PROPERTIES.items()
-        },
+        }
+        | {EFFECT_REQUIREMENT: (_EFFECT_DESCRIPTION, "See docs/intent.md.")},
         "assumption": {
             code: (f"A proof that lists this is void unless {assumption.text}.",)
             for code, assumption in ASSUMPTIONS.items()

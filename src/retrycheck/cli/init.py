@@ -30,6 +30,7 @@ externals:
   psp:
     description: The payment provider. It applies only the first call for each key.
     idempotency: by_key           # none | by_key | overwrite | read_only
+    once_per: order_id            # one charge for an order, whoever calls
     outcomes: [ok, declined]
     failed_outcomes: [declined]   # these change nothing
 

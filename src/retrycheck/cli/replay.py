@@ -10,8 +10,7 @@ from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.model.escaping import escape_controls
 from retrycheck.model.loader import LoadedModel
 from retrycheck.relations.index import ModelIndex
-from retrycheck.report.reading import list_findings
-from retrycheck.report.verification import check_verdict, replay_finding
+from retrycheck.report.verification import check_verdict, list_executed_findings, replay_finding
 from retrycheck.rollout.replay import iter_replays
 from retrycheck.schema.findings import FindingReport
 from retrycheck.schema.report import ObligationReport, Report
@@ -37,7 +36,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     index = ModelIndex(loaded.model)
     replays: list[bool] = []
     for obligation in report.obligations:
-        findings = list_findings(obligation)
+        findings = list_executed_findings(obligation)
         try:
             check_verdict(obligation)
         except ReplayError as error:

@@ -15,6 +15,7 @@ from retrycheck.pipeline.run import Pipeline
 from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import LazyReport
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.values import compute_digest
@@ -53,19 +54,36 @@ async def audit_proofs(
         use_reductions=stored.use_reductions,
     )
     rendered = await Pipeline().run(loaded, options, MemoryCache(), executor)
-    unproven = LazyReport(rendered.join_chunks()).unproven_obligations
+    obligations = LazyReport(rendered.join_chunks()).obligations
     return [
-        AuditFinding(False, f"with its dependencies it is {actual.verdict}: {actual.reason}")
-        if finding.is_confirmed and (actual := unproven.get(proof.id))
+        _compare_with_run(report, proof, obligations.get(proof.id)) or finding
+        if finding.is_confirmed
         else finding
         for proof, finding in zip(proofs, findings, strict=True)
     ]
+
+
+def _compare_with_run(
+    report: Report, proof: ObligationReport, actual: ObligationReport | None
+) -> AuditFinding | None:
+    """Return why `actual`, which a whole run gave, refutes `proof`."""
+    if actual is None:
+        return AuditFinding(False, "the model has no such requirement")
+    if actual.verdict != "proven":
+        return AuditFinding(False, f"with its dependencies it is {actual.verdict}: {actual.reason}")
+    if is_intent_id(proof.id) and report.checker_version == get_checker_version():
+        basis = {*actual.consumed_facts, *actual.assumptions}
+        if not basis <= {*proof.consumed_facts, *proof.assumptions}:
+            return AuditFinding(False, "the report omits a fact or an assumption that it needs")
+    return None
 
 
 async def audit_proof(
     index: ModelIndex, report: Report, obligation: ObligationReport, executor: StreamExecutor
 ) -> AuditFinding:
     """Check `obligation` again with only the facts that it consumed, and compare its coverage."""
+    if is_intent_id(obligation.id):
+        return AuditFinding(True, "proven again by rule, in a run of the whole model")
     try:
         slice_ = build_requirement_slice(index, obligation.id, report.options.bounds)
     except (KeyError, TypeError):

@@ -69,7 +69,7 @@ class StaticPremises:
         if goal.property == "recoverability":
             premises.update(p for p in self._context.merged_sends if p.subject == goal.operation)
         for name in (goal.operation, *goal.joined) if self._uses_callee_values else ():
-            premises.update(map(_get_result_premise, self._analyze_values(name).key_results[name]))
+            premises.update(map(get_result_premise, self._analyze_values(name).key_results[name]))
         for name in (goal.operation, *goal.joined):
             source = self._profile.footprints[name].input_channel
             premises.update(
@@ -131,7 +131,7 @@ class StaticPremises:
         elif premise.kind in ("sends_value", "returns_value"):
             values = self._get_values(premise, operation)
             yield from (get_premise("sends_value", *field) for field in values.fields)
-            yield from map(_get_result_premise, values.results)
+            yield from map(get_result_premise, values.results)
         elif premise.kind == "avoids_lock":
             for channel in self._profile.footprints[operation].sends:
                 if not channel.is_topic:
@@ -344,7 +344,7 @@ class StaticPremises:
         return None
 
 
-def _get_result_premise(result: ResultField) -> Premise:
+def get_result_premise(result: ResultField) -> Premise:
     channel = Channel(result.operation, is_topic=False)
     return get_premise("returns_value", channel, result.name, result.status)
 

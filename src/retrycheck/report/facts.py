@@ -1,11 +1,9 @@
 """Words runtime facts as a model declares them."""
 
-import re
 from collections.abc import Collection, Iterable, Iterator
 from typing import NamedTuple
 
-import msgspec
-
+from retrycheck.model.escaping import quote_name
 from retrycheck.model.facts import FACTS, FactDefinition, format_fact_value
 from retrycheck.schema.facts import Fact, FactPath, format_fact_path
 from retrycheck.schema.goals import FindingKey
@@ -27,7 +25,6 @@ _ARGUMENT_EXAMPLES = {
     "count": "a number such as 1",
     "duration": "a duration such as 14d",
 }
-_PLAIN_NAME = re.compile(r"(?!(true|false|null|yes|no|on|off)\Z)[a-z_][\w.-]*", re.IGNORECASE)
 
 
 def format_fact(fact: Fact) -> str:
@@ -46,14 +43,14 @@ def iter_declaration_lines(paths: Collection[FactPath]) -> Iterator[str]:
         if section != previous_section:
             yield f"  {section}:"
         if (section, name) != (previous_section, previous_name):
-            yield f"    {_quote_name(name)}:"
+            yield f"    {quote_name(name)}:"
         yield f"      {attribute}: {suggestion.value}  # {suggestion.comment}"
         previous_section, previous_name = section, name
 
 
 def list_accept_lines(requirement: str, key: FindingKey) -> list[str]:
     """Return the lines of an `accept` of one finding."""
-    target = _quote_name(key.qualified_target)
+    target = quote_name(key.qualified_target)
     entry = f"requirement: {requirement}, target: {target}, kind: {key.kind}"
     return ["accept:", f"  - {{{entry}, reason: WHY}}"]
 
@@ -67,7 +64,7 @@ def _iter_suggestions(paths: Collection[FactPath]) -> Iterator[tuple[FactPath, _
         if attribute == "pool":
             pool = f"{get_service_name(name)}_pool"
             declarable |= {("pools", pool, key) for part, key in FACTS if part == "pools"}
-            yield path, _Suggestion(_quote_name(pool), "or a pool that is already declared")
+            yield path, _Suggestion(quote_name(pool), "or a pool that is already declared")
         elif attribute == "preset":
             yield path, _PRESET_SUGGESTION
         elif definition is not None:
@@ -79,7 +76,3 @@ def _suggest_value(definition: FactDefinition) -> _Suggestion:
     others = [choice for choice in definition.choices if choice != definition.may_value]
     others += filter(None, [_ARGUMENT_EXAMPLES.get(definition.argument or "")])
     return _Suggestion(str(definition.may_value), f"or {', '.join(others)}")
-
-
-def _quote_name(name: str) -> str:
-    return name if _PLAIN_NAME.fullmatch(name) else msgspec.json.encode(name).decode()

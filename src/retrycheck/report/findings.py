@@ -49,7 +49,7 @@ def build_findings(
     for premise, premise_status in status.premises.items():
         for blocker in premise_status.blockers:
             blockers[blocker] = blockers.get(blocker, True) and premise in accepted_premises
-    reports = {_build_blocker(item, matcher, is_accepted) for item, is_accepted in blockers.items()}
+    reports = {build_blocker(item, matcher, is_accepted) for item, is_accepted in blockers.items()}
     reports.update(_iter_unfinished_segments(status.chains))
     return tuple(sorted(findings, key=lambda f: f.key)), tuple(sorted(reports, key=repr))
 
@@ -139,7 +139,7 @@ def _build_chain_finding(
     acceptance = matcher.find_entry(status.outcome.check.goal_id, key)
     if acceptance is None and premise in status.premises:
         disproven = (b for b in status.premises[premise].blockers if b.verdict == "disproven")
-        if not any(_build_blocker(blocker, matcher, False).findings for blocker in disproven):
+        if not any(build_blocker(blocker, matcher, False).findings for blocker in disproven):
             last_key = segments[-1].violation.finding_key
             acceptance = matcher.find_entry(chain[-1].check.goal_id, last_key)
     finding = FindingReport(
@@ -165,9 +165,7 @@ def _replace_accepted_segment(
     return replace(finding, reason=f"{finding.reason} {suffix}")
 
 
-def _build_blocker(
-    blocker: Blocker, matcher: AcceptanceMatcher, is_accepted: bool
-) -> BlockerReport:
+def build_blocker(blocker: Blocker, matcher: AcceptanceMatcher, is_accepted: bool) -> BlockerReport:
     keys = blocker.finding_keys
     accepted = [key for key in keys if matcher.find_entry(blocker.goal_id, key) or is_accepted]
     return BlockerReport(

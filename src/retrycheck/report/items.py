@@ -23,6 +23,7 @@ LABELS = (
     "unmatched",
     "unreachable",
     "accepted",
+    "declared",
     "renamed",
     "proven",
 )
@@ -53,7 +54,9 @@ class Item(msgspec.Struct, frozen=True):
     @property
     def code(self) -> str:
         """The code of the violation that the item ends in, and otherwise the label."""
-        return self.segments[-1].violation.code if self.segments else self.label
+        if self.segments:
+            return self.segments[-1].violation.code
+        return self.finding.kind if self.finding else self.label
 
     @property
     def key(self) -> str:
@@ -75,7 +78,7 @@ def list_obligation_items(obligation: ObligationReport, change: Change | None) -
         Item(
             obligation.id,
             item.effective_verdict,
-            obligation.location,
+            item.question.location if item.question else obligation.location,
             item.reason,
             obligation,
             item,

@@ -13,6 +13,7 @@ import msgspec
 from retrycheck.report.header import START_OF_ROLLOUT, ReportHeader
 from retrycheck.report.header import InvalidReportError as InvalidReportError
 from retrycheck.schema.findings import AcceptEntry, ExposedSteps, FindingReport
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import (
     REPORT_FORMAT,
     AssumptionSummary,
@@ -193,13 +194,15 @@ def list_findings(obligation: ObligationReport) -> tuple[FindingReport, ...]:
 
 def iter_cited_operations(obligation: ObligationReport) -> Iterator[str]:
     """Yield the operation of `obligation`, and those that block or disprove it."""
-    yield get_operation_name(obligation.id)
+    if not is_intent_id(obligation.id):
+        yield get_operation_name(obligation.id)
     yield from (get_operation_name(blocker.goal) for blocker in obligation.blockers)
     for dependency in obligation.dependencies:
         if dependency.blocking_goal is not None:
             yield get_operation_name(dependency.blocking_goal)
     for finding in list_findings(obligation):
         yield from (segment.goal.operation for segment in finding.segments)
+        yield from [finding.target] if finding.question else ()
 
 
 def check_selection(globs: Iterable[str], list_ids: Callable[[], Iterable[str]]) -> None:
@@ -208,7 +211,8 @@ def check_selection(globs: Iterable[str], list_ids: Callable[[], Iterable[str]])
         if not any(fnmatchcase(item, glob) for item in list_ids()):
             raise SelectionError(
                 f"--select {glob!r} matches no obligation\n  hint: an identifier is "
-                "SERVICE.OPERATION/REQUIREMENT, so select a service with 'SERVICE.*'"
+                "SERVICE.OPERATION/REQUIREMENT, EXTERNAL/once_per or FLOW/invariants, so select a "
+                "service with 'SERVICE.*'"
             )
 
 

@@ -14,6 +14,7 @@ from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import list_findings
 from retrycheck.schema.findings import CHAIN_KIND, FindingReport
 from retrycheck.schema.goals import FindingKey, Goal
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.traces import Segment, Semantics
 from retrycheck.semantics.traces.replay import ReplayError, replay_trace
@@ -26,8 +27,16 @@ from retrycheck.slices.trace_extension import extend_trace
 def replay_counterexample(index: ModelIndex, report: Report, obligation: ObligationReport) -> None:
     """Raise `ReplayError` unless every finding replays, and the verdict is that of the findings."""
     check_verdict(obligation)
-    for finding in list_findings(obligation):
+    for finding in list_executed_findings(obligation):
         replay_finding(index, report, obligation, finding)
+
+
+def list_executed_findings(obligation: ObligationReport) -> list[FindingReport]:
+    """Omit the questions of an external or a flow, which claim no execution."""
+    findings = list_findings(obligation)
+    if not is_intent_id(obligation.id):
+        return list(findings)
+    return [item for item in findings if item.question is None or item.semantics == "must"]
 
 
 def check_verdict(obligation: ObligationReport) -> None:

@@ -6,6 +6,7 @@ from functools import cached_property
 
 import msgspec
 
+from retrycheck.model.intent import ONCE_PER_STEP
 from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.comparison.rollouts import get_rollout
 from retrycheck.report.comparison.weakening import is_mark_applicable
@@ -27,6 +28,7 @@ from retrycheck.report.reading import (
 )
 from retrycheck.report.settings import ViewSettings
 from retrycheck.schema.changes import CHANGE_KINDS, Change, Comparison
+from retrycheck.schema.intent import get_effect_key
 from retrycheck.schema.report import ObligationReport, Rollout
 from retrycheck.schema.summaries import Mark, OperationSummary
 
@@ -103,6 +105,10 @@ class ReportView(msgspec.Struct, dict=True):
         if obligation.id.endswith("/recoverability"):
             callees = self._list_callees(operation)
             marks += [m for callee in callees for m in callee.marks if m.kind == "abandoned"]
+        for key in (key for key in operation.targets if key.startswith("external ")):
+            effect = self.report.get_declaration(get_effect_key(key.partition(" ")[2]))
+            if effect is not None and effect.members.get("once_per") == ONCE_PER_STEP:
+                marks.append(Mark(f"once_per: {ONCE_PER_STEP}", key, effect.location))
         return list(dict.fromkeys(marks))
 
     def _list_callees(self, operation: OperationSummary) -> list[OperationSummary]:

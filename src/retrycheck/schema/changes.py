@@ -8,7 +8,9 @@ from retrycheck.schema.locations import Location
 from retrycheck.schema.values import Record
 from retrycheck.schema.verdicts import Verdict
 
-ChangeKind = Literal["worse", "removed", "weakened", "new", "incomplete", "better", "renamed"]
+ChangeKind = Literal[
+    "worse", "removed", "weakened", "new", "incomplete", "better", "declared", "renamed"
+]
 CHANGE_KINDS: tuple[ChangeKind, ...] = get_args(ChangeKind)
 WEAKENING_KINDS: tuple[ChangeKind, ...] = ("removed", "weakened")
 

@@ -4,6 +4,7 @@ from typing import Literal
 
 from retrycheck.schema.facts import FactPath
 from retrycheck.schema.goals import FindingKey
+from retrycheck.schema.intent import Question
 from retrycheck.schema.locations import Location
 from retrycheck.schema.steps import NamedDigest, StepSignature
 from retrycheck.schema.traces import Segment, Semantics
@@ -73,7 +74,8 @@ class FindingReport(Record, frozen=True):
 
     `semantics` is `may` if the violation needs one of `missing_facts` to be weak. Each of
     `segments` but the last repeats the input of the next. `step_signatures` covers the steps of the
-    operation that are of the same kinds as those on the target.
+    operation that are of the same kinds as those on the target. A finding with `question` has no
+    segments.
     """
 
     kind: str
@@ -85,9 +87,12 @@ class FindingReport(Record, frozen=True):
     acceptance: AcceptEntry | None = None
     steps: tuple[FindingStep, ...] = ()
     step_signatures: tuple[StepSignature, ...] = ()
+    question: Question | None = None
 
     @property
     def key(self) -> FindingKey:
+        if self.question is not None:
+            return FindingKey(self.kind, self.target, part=str(self.question.index))
         if len(self.segments) != 1:
             return FindingKey(self.kind, self.target)
         violation = self.segments[0].violation

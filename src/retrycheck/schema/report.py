@@ -13,6 +13,7 @@ from retrycheck.schema.findings import (
     FindingReport,
     MissingFact,
 )
+from retrycheck.schema.intent import IntentSummary
 from retrycheck.schema.locations import Location
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.requirements import Bounds, Requirement
@@ -58,6 +59,7 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     input of that check, and is empty for a proof. If the check takes values for granted that a
     failed dependency puts in doubt, `assuming_steps` identifies the steps that rest on them.
     `named_digest` is `check_digest` in a form to which a comparison can apply its renames.
+    `intent` is set for the obligation of an external or a flow.
     """
 
     id: str
@@ -84,6 +86,7 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     check_digest: str = ""
     named_digest: NamedDigest | None = None
     assuming_steps: tuple[NamedDigest, ...] | None = None
+    intent: IntentSummary | None = None
 
     @property
     def effective_verdict(self) -> EffectiveVerdict:

@@ -14,6 +14,7 @@ UnknownCause = Literal[
     "low_bounds",
     "unkeyed_peer",
     "no_return",
+    "undeclared_intent",
     "unsupported_feature",
     "limit",
     "deadline",

@@ -21,8 +21,9 @@ topics:
 externals:
   card_processor:
     idempotency: by_key # It applies the first call for a key, and repeats its answer afterwards.
+    once_per: step
     outcomes: [ok, declined]
-  carrier: {idempotency: by_key}
+  carrier: {idempotency: by_key, once_per: step}
 
 runtime:
   topics:

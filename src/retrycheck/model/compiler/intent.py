@@ -20,10 +20,10 @@ def compile_effect(
     if entries.keys().isdisjoint(EFFECT_KEYS):
         return None
     once_per = entries.get("once_per")
-    if once_per and external and external.idempotency == "read_only":
+    is_per_step = isinstance(once_per, ScalarNode) and once_per.text == ONCE_PER_STEP
+    if once_per and not is_per_step and external and external.idempotency == "read_only":
         message = "a call of a `read_only` external does no work, so `once_per` has no meaning"
         reader.report(once_per.get_key_location(), "conflicting-keys", message, "remove `once_per`")
-    is_per_step = isinstance(once_per, ScalarNode) and once_per.text == ONCE_PER_STEP
     names = {} if is_per_step else reader.read_names(once_per)
     for field, item in names.items():
         if field.startswith("input."):

@@ -13,8 +13,10 @@ from retrycheck.report.formats.wording import (
     list_rollout_notes,
 )
 from retrycheck.report.items import Item
+from retrycheck.report.reading import get_operation_name
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import ReportView
+from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.requirements import get_service_name
 
 _XML_DECLARATION = "<?xml version='1.0' encoding='utf-8'?>"
@@ -49,6 +51,8 @@ def render_errors(errors: ModelErrors, settings: ViewSettings) -> bytes:
 
 def _get_suite_name(item: Item) -> str:
     is_shared = item.id.startswith(("topic ", "external ")) or not item.location.file
+    if is_intent_id(item.id) and not is_shared:
+        return get_operation_name(item.id)
     name = item.id.removeprefix("table ").removeprefix("request ")
     return _SUITE_OF_DECLARATIONS if is_shared and not item.obligation else get_service_name(name)
 

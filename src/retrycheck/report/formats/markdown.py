@@ -27,7 +27,7 @@ _TABLE_BYTES = 20_000
 _DETAILS_BYTES = 30_000
 _NOTES_BYTES = 4_000
 _MAX_DETAILS_COUNT = 10
-_ICONS = {"disproven": "❌", "proven": "✅", "accepted": "☑️", "renamed": "➡️"}
+_ICONS = {"disproven": "❌", "proven": "✅", "accepted": "☑️", "declared": "☑️", "renamed": "➡️"}
 _WARNING_ICON = "⚠️"
 _TABLE_HEADING = "| Result | Requirement | Why |\n|---|---|---|"
 

@@ -15,6 +15,7 @@ _SGR_CODES = {
     "unmatched": "1;33",
     "unreachable": "1;33",
     "accepted": "1;36",
+    "declared": "1;36",
     "renamed": "1;36",
     "proven": "1;32",
     "strong": "1",

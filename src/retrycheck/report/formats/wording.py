@@ -148,6 +148,8 @@ def describe_change(change: Change) -> str:
             )
         case "incomplete":
             return "not comparable with the base"
+        case "declared":
+            return "no weakening, but check that it is true"
         case "renamed":
             return "compared with its former self"
         case "new":
@@ -209,6 +211,9 @@ def _iter_finding_notes(view: ReportView, item: Item, finding: FindingReport) ->
     if (entry := finding.acceptance) is not None:
         position = view.settings.format_location(entry.location)
         yield Note("accepted", f"{entry.reason} ({position})")
+        return
+    if (question := finding.question) is not None:
+        yield Note("help", question.advice, question.yaml_lines)
         return
     if finding.missing_facts:
         yield _create_declaration_note(finding.missing_facts)

@@ -54,21 +54,28 @@ function listCallees(name) {
   return [...names].slice(1).flatMap((callee) => operations.get(callee) ?? []);
 }
 
+function listEffectMarks(subject) {
+  const effect = report.declarations?.[subject.replace(/^external /, "effect ")];
+  if (effect?.members.once_per !== "step") return [];
+  return [{ kind: "once_per: step", subject, location: effect.location }];
+}
+
 function listTrustedMarks({ id, requirement }) {
-  const { marks, peers } = operations.get(getOperationName(id));
+  const { marks = [], peers = [], targets = [] } = operations.get(getOperationName(id)) ?? {};
   const peerMarks = [...peers, ...(requirement.joined ?? [])].flatMap((x) => operations.get(x).marks);
   const callees = id.endsWith("/recoverability") ? listCallees(getOperationName(id)) : [];
   const applicable = [
     ...marks.filter(({ kind, subject }) => kind !== "with: []" || id.endsWith(`/${subject}`)),
     ...peerMarks.filter(({ kind }) => kind !== "with: []"),
     ...callees.flatMap((callee) => callee.marks).filter(({ kind }) => kind === "abandoned"),
+    ...targets.flatMap(listEffectMarks),
   ];
   return [...new Map(applicable.map((mark) => [JSON.stringify(mark), mark])).values()];
 }
 
 function listProofSections(obligation) {
   const bounds = Object.entries(obligation.bounds).map((entry) => entry.join("="));
-  const itemCount = operations.get(getOperationName(obligation.id)).item_count;
+  const itemCount = operations.get(getOperationName(obligation.id))?.item_count;
   const scope = `, for all bounds${itemCount ? ` except items=${itemCount}` : ""}.`;
   const proof =
     obligation.method === "rule"

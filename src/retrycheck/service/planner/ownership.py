@@ -16,8 +16,11 @@ from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime
 from retrycheck.model.errors import Diagnostic
 from retrycheck.model.facts import get_definition
+from retrycheck.model.grammar import MODEL_BOUNDS
+from retrycheck.model.intent import DEFAULT_FAULT_BOUND, NO_EFFECT, Effect
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT, MAX_ITEM_COUNT
 from retrycheck.model.linking.interfaces import (
+    Export,
     ServiceInterface,
     get_export_key,
     get_text,
@@ -39,6 +42,7 @@ from retrycheck.service.planner.quotas import exceeds_quota
 _OWNING_LEAVES = {
     "topics": ["identity"],
     "externals": ["idempotency"],
+    "flows": ["key"],
     "tables": ["key"],
     "operations": ["subscribe", "request.identity", "poll.table"],
 }
@@ -71,6 +75,7 @@ def list_foreign_edits(
             own, {*map(_get_subject, others)} - _collect_kept_splits(own, head_parts)
         ),
         *_iter_partial_copies(own, others, head_usage),
+        *_iter_foreign_exemptions(own, others, head_parts),
         *_iter_foreign_fields(usage, other_usage, head_usage),
         *_iter_raised_item_counts(usage, other_usage, head_usage),
         *_iter_foreign_services(usage, other_usage, head_usage),
@@ -191,7 +196,7 @@ class _Usage:
                 self.topics.setdefault(part.fragment.name, []).append(part)
         elif part.fragment.section == "bounds":
             node = decode_fragment(part.fragment)
-            values, item_count = compile_bounds(NodeReader(), node)
+            values, item_count = compile_bounds(NodeReader(), node, MODEL_BOUNDS)
             values |= {} if item_count is None else {"items": item_count}
             self.bounds |= {n: (value, get_entries(node)[n]) for n, value in values.items()}
 
@@ -236,6 +241,31 @@ def _iter_partial_copies(
             message = f"`externals.{name}` has further members in {other.fragment.file}"
             hint = "use it without a copy, or let that component declare all of it in one file"
             yield Diagnostic("duplicate-key", message, hint, parts[name].location)
+
+
+def _iter_foreign_exemptions(
+    own: Sequence[Part], others: Sequence[Part], head_parts: Sequence[Part]
+) -> Iterator[Diagnostic]:
+    """The `accept` or `bounds` of one copy of an external can undo the `once_per` of another."""
+
+    def iter_effects(parts: Sequence[Part]) -> Iterator[tuple[Part, Effect]]:
+        exports = ((p, p.compiled) for p in parts if isinstance(p.compiled, Export))
+        return ((part, export.effect) for part, export in exports if export.effect)
+
+    declarers = {p.fragment.name: p for p, effect in iter_effects(others) if effect.once_per}
+    for part, effect in iter_effects(own):
+        name = part.fragment.name
+        known = [e for p, e in iter_effects((*others, *head_parts)) if p.fragment.name == name]
+        if name in declarers and not all(
+            getattr(effect, member) in (getattr(item, member) for item in (NO_EFFECT, *known))
+            for member in ("acceptances", "bounds")
+        ):
+            message = (
+                f"{declarers[name].fragment.file} declares the `once_per` of `{name}`, and this "
+                "token may not give it `accept` or `bounds`"
+            )
+            hint = f"let that component declare them, {_SCOPE_HINT}"
+            yield Diagnostic("invalid-value", message, hint, part.location)
 
 
 def _iter_foreign_fields(own: _Usage, others: _Usage, head: _Usage) -> Iterator[Diagnostic]:
@@ -434,7 +464,7 @@ def _iter_deleted_demands(
 def _iter_declarations(part: Part) -> Iterator[tuple[str, str, Node]]:
     """Yield the section, the path and the node of each declaration in `part`."""
     section, name = part.fragment.section, part.fragment.name
-    if section in ("topics", "externals"):
+    if section in ("topics", "externals", "flows"):
         yield section, f"{section}.{name}", decode_fragment(part.fragment)
     elif section == "services":
         entries = get_entries(decode_fragment(part.fragment))
@@ -480,7 +510,7 @@ def _iter_changed_bounds(own: _Usage, others: _Usage, head: _Usage) -> Iterator[
 
 
 def _get_default_bound(name: str) -> int:
-    return getattr(Bounds(), name, DEFAULT_ITEM_COUNT)
+    return DEFAULT_FAULT_BOUND if name == "faults" else getattr(Bounds(), name, DEFAULT_ITEM_COUNT)
 
 
 def _describe_bound(action: str, name: str, node: Node) -> Diagnostic:

@@ -1,7 +1,7 @@
 externals:
   crm: {idempotency: read_only}
-  mailer: {idempotency: none}
-  psp: {idempotency: none}
+  mailer: {idempotency: none, once_per: step}
+  psp: {idempotency: none, once_per: step}
 services:
   accounts:
     operations:

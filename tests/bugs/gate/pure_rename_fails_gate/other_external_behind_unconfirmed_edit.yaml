@@ -1,8 +1,8 @@
 # expect exit: 3
 externals:
   crm: {idempotency: read_only}
-  mailer: {idempotency: none}
-  psp: {idempotency: none}
+  mailer: {idempotency: none, once_per: step}
+  psp: {idempotency: none, once_per: step}
 services:
   accounts:
     operations:

@@ -3,7 +3,7 @@
 # without rollout: 3
 topics:
   orders: {fields: {order_id: string}, identity: order_id}
-externals: {psp: {idempotency: by_key}}
+externals: {psp: {idempotency: by_key, once_per: step}}
 services:
   billing:
     tables:

@@ -1,0 +1,1 @@
+"""The obligations of externals and flows, which span services."""

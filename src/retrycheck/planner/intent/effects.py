@@ -1,0 +1,121 @@
+"""Decides `<external>/once_per`."""
+
+from collections.abc import Sequence
+
+from msgspec.structs import replace
+
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.model.escaping import quote_name
+from retrycheck.model.expressions import BindingMember, Expression, Fresh, InputField
+from retrycheck.model.lists import get_scalar_fields
+from retrycheck.model.steps import Call
+from retrycheck.planner.intent.key_rule import NamedCall, prove_by_one_key
+from retrycheck.planner.intent.searches import decide_by_search
+from retrycheck.planner.intent.static_premises import collect_value_premises
+from retrycheck.planner.intent.steps import ExternalCall, digest_expressions
+from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict, OpenQuestion
+from retrycheck.planner.intent.views import RunView
+
+
+def ask_for_declaration(view: RunView, goal: IntentGoal) -> IntentVerdict | None:
+    """Return `None` if no call of the external is work."""
+    calls = [c for c in view.list_calls(goal.name) if c.is_written and not c.step.bookkeeping]
+    if not calls:
+        return None
+    lines = _suggest_declaration(view, goal.name, calls)
+    questions = (
+        OpenQuestion(
+            "undeclared-effect",
+            call.description,
+            f"{call.operation} calls {goal.name}, which does not say what must happen only once.",
+            lines,
+        )
+        for call in calls
+    )
+    return IntentVerdict(goal, tuple(call.description for call in calls), tuple(questions))
+
+
+def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
+    steps, named_calls, questions = [], [], []
+    for call in view.list_calls(goal.name):
+        flow = view.get_profile(call.operation).get_data_flow(call.operation)
+        values = _find_values(view, call, goal.key)
+        if call.is_written:
+            digests = (digest_expressions(flow, filter(None, values)),)
+            steps.append(replace(call.description, counts=digests))
+        if isinstance(named := _name_call(view, call, goal.key, values), NamedCall):
+            named_calls.append(named)
+        elif call.is_written:
+            key = ", ".join(f"input.{name.upper()}" for name in goal.key)
+            lines = (f"counts: {{{quote_name(goal.name)}: [{key}]}}",)
+            reason = f"The call of {goal.name} in {call.operation} {named}."
+            questions.append(OpenQuestion("unnamed-effect", call.description, reason, lines))
+    verdict = IntentVerdict(goal, tuple(steps), tuple(questions))
+    proof = prove_by_one_key(view, verdict, named_calls)
+    return proof if isinstance(proof, IntentVerdict) else decide_by_search(view, verdict, proof)
+
+
+def _find_values(
+    view: RunView, call: ExternalCall, names: Sequence[str]
+) -> Sequence[Expression | None]:
+    if call.effect_key is not None:
+        return call.effect_key
+    fields = view.get_profile(call.operation).service.operations[call.operation].input.fields
+    return [call.step.values.get(n, InputField(n) if n in fields else None) for n in names]
+
+
+def _name_call(
+    view: RunView, call: ExternalCall, names: Sequence[str], values: Sequence[Expression | None]
+) -> NamedCall | str:
+    """Return the call with its values, or else a clause that says why it has none."""
+    plan = view.get_plan(call.operation)
+    flow = plan.profile.get_data_flow(call.operation)
+    premises = set()
+    for name, value in zip(names, values, strict=True):
+        if value is None:
+            return f"has no {name}, neither in its `values` nor in its input"
+        if _is_generated(view, call.operation, flow, value):
+            return f"has a {name} that each attempt generates anew"
+        needed = collect_value_premises(plan, call, value)
+        if needed is None:
+            return f"has a {name} that can be null"
+        premises |= needed
+    return NamedCall(call, tuple(filter(None, values)), frozenset(premises))
+
+
+def _is_generated(view: RunView, operation: str, flow: DataFlow, value: Expression) -> bool:
+    """Tell whether `value` has `fresh()`, or a result that no external stores."""
+    externals = view.get_plan(operation).context.externals
+    for node in flow.iter_nodes([value]):
+        if isinstance(node, Fresh):
+            return True
+        is_result = isinstance(node, BindingMember) and node.member != "outcome"
+        for use in flow.collect_uses([node]) if is_result else ():
+            step = flow.steps[use.step_index]
+            if isinstance(step, Call) and not step.calls_operation:
+                idempotency = externals[step.target].idempotency
+                if idempotency == "none" or (idempotency == "by_key" and not step.key):
+                    return True
+    return False
+
+
+def _suggest_declaration(
+    view: RunView, external: str, calls: list[ExternalCall]
+) -> tuple[str, ...]:
+    """Suggest a field that every call has. One outside the identity is more likely an entity."""
+    ranks: dict[str, int] | None = None
+    for call in calls:
+        profile = view.get_profile(call.operation)
+        message = profile.service.operations[call.operation].input
+        flow = profile.get_data_flow(call.operation)
+        sent, keyed = map(flow.collect_fields, (call.step.values.values(), call.step.key))
+        own = {
+            name: (name in sent) + 2 * (name in keyed) + 2 * (name not in message.identity)
+            for name, type_ in get_scalar_fields(message).items()
+            if type_.kind in ("string", "unique") and not type_.optional
+        }
+        ranks = own if ranks is None else {n: r + own[n] for n, r in ranks.items() if n in own}
+    names = sorted(ranks or {}, key=lambda name: (-(ranks or {})[name], name))
+    first, *others = (*(f"[{name}]" if name == "step" else name for name in names[:3]), "step")
+    comment = f"or {', '.join(others)}" if others else "or names, which `counts` gives each call"
+    return "externals:", f"  {quote_name(external)}:", f"    once_per: {first}  # {comment}"

@@ -1,0 +1,97 @@
+"""Decides the obligations of externals and flows, and again only those that an edit reaches."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from retrycheck.model.declarations import Model
+from retrycheck.model.intent import NO_EFFECT, ONCE_PER_STEP
+from retrycheck.planner.intent.effects import ask_for_declaration, decide_once_per
+from retrycheck.planner.intent.flows import decide_flow
+from retrycheck.planner.intent.steps import ServiceSteps
+from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict
+from retrycheck.planner.intent.views import RunView, Subject, list_subjects
+from retrycheck.planner.planner import RunPlan, ServicePlan
+from retrycheck.schema.intent import EFFECT_REQUIREMENT, FLOW_REQUIREMENT
+from retrycheck.schema.options import RunOptions, is_selected
+from retrycheck.schema.values import compute_digest
+
+
+class IntentPlanner:
+    """Follows a sequence of plans. A service's plan is a new object if anything in it differs.
+
+    `_decisions` holds, by the digest of its goal, each verdict of the last run and what it read.
+    """
+
+    def __init__(self) -> None:
+        self._services: dict[str, ServicePlan] = {}
+        self._steps: dict[str, ServiceSteps] = {}
+        self._members: dict[Subject, set[str]] = {}
+        self._decisions: dict[bytes, tuple[IntentVerdict | None, set[Subject]]] = {}
+
+    def decide_obligations(self, plan: RunPlan) -> list[IntentVerdict]:
+        """Return the verdict of each selected obligation."""
+        previous, self._decisions = self._decisions, {}
+        changes, decisions = self._update_services(plan), {}
+        for goal in iter_goals(plan.index.model, plan.options):
+            key = compute_digest(goal)
+            decision = previous.get(key)
+            if decision is None or not changes.isdisjoint(decision[1]):
+                view = RunView(plan, self._steps, self._members)
+                decision = _decide_goal(view, goal), view.reads
+            decisions[key] = decision
+        self._decisions = decisions
+        return [verdict for verdict, _ in decisions.values() if verdict is not None]
+
+    def _update_services(self, plan: RunPlan) -> set[Subject]:
+        """Return the subjects in which a service that differs from the last run takes part."""
+        changes = set[Subject]()
+        for name in {name for name, _ in self._services.items() ^ plan.services.items()}:
+            old, service = self._steps.get(name), plan.index.model.services.get(name)
+            new = None
+            if service is not None:
+                is_current = old is not None and old.digest == service.digest
+                new = old if is_current else ServiceSteps(plan.services[name].profile)
+            for subject in list_subjects(name, self._steps.pop(name)) if old else ():
+                changes.add(subject)
+                self._members[subject].remove(name)
+                if not self._members[subject]:
+                    del self._members[subject]
+            if new is not None:
+                self._steps[name] = new
+                for subject in list_subjects(name, new):
+                    changes.add(subject)
+                    self._members.setdefault(subject, set()).add(name)
+        self._services = plan.services
+        return changes
+
+
+def iter_goals(model: Model, options: RunOptions) -> Iterator[IntentGoal]:
+    """Yield the selected goals. That of an undeclared external needs a call to be an obligation."""
+    intent = model.intent
+
+    def create_goal(name: str, requirement: str, own_bounds: dict[str, int]) -> IntentGoal:
+        bounds = {"inputs": model.bounds.inputs, "faults": intent.fault_bound}
+        bounds |= own_bounds | options.bounds
+        return IntentGoal(
+            f"{name}/{requirement}", name, bounds["inputs"], bounds["faults"], intent.open_topics
+        )
+
+    covered = {external for flow in intent.flows.values() for external in flow.covers}
+    goals = [
+        replace(create_goal(name, FLOW_REQUIREMENT, flow.bounds), flow=flow)
+        for name, flow in intent.flows.items()
+    ]
+    for name, external in model.externals.items():
+        effect = intent.effects.get(name, NO_EFFECT)
+        needs_answer = external.idempotency in ("none", "by_key") and name not in covered
+        if effect.once_per != ONCE_PER_STEP and (effect.once_per or needs_answer):
+            goal = create_goal(name, EFFECT_REQUIREMENT, effect.bounds)
+            goals.append(replace(goal, external=external, effect=effect))
+    return (goal for goal in goals if is_selected(goal.id, options.select))
+
+
+def _decide_goal(view: RunView, goal: IntentGoal) -> IntentVerdict | None:
+    if goal.flow is not None:
+        return decide_flow(view, goal)
+    return decide_once_per(view, goal) if goal.key else ask_for_declaration(view, goal)

@@ -1,0 +1,69 @@
+"""Finds the operations that lead to the counted steps, and which of their inputs are roots."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+from retrycheck.analysis.footprints import Channel
+from retrycheck.planner.intent.verdicts import IntentVerdict, Scope
+from retrycheck.planner.intent.views import RunView
+from retrycheck.schema.values import compute_digest
+
+
+def find_scope(view: RunView, verdict: IntentVerdict) -> Scope:
+    """Visit each sender, and each writer of a table, on the way to the steps once."""
+    names = list(dict.fromkeys(step.operation for step in verdict.steps))
+    visited = set(names)
+    senders: dict[Channel, list[str]] = {}
+    # By operation, those to which it gives an input.
+    receivers = defaultdict[str, list[str]](list)
+    starts, inputs = set[str](), dict[str, Channel]()
+    for name in names:
+        profile = view.get_profile(name)
+        footprint, poll = profile.footprints[name], profile.service.operations[name].poll
+        writers = {
+            table: [writer for writer, _ in profile.table_writers.get(table, ())]
+            for table in sorted(footprint.accessed_tables)
+        }
+        if poll is not None:
+            sources = [writer for writer, _ in profile.table_writers.get(poll.table, ())]
+            is_root = profile.service.tables[poll.table].initial != "absent"
+        else:
+            channel = inputs[name] = footprint.input_channel
+            if channel not in senders:
+                senders[channel] = list(_iter_senders(view, channel))
+            sources = senders[channel]
+            opened = verdict.goal.open_topics if channel.is_topic else profile.service.open_requests
+            is_root = not sources or channel.name in opened
+        if is_root:
+            starts.add(name)
+        for source in sources:
+            receivers[source].append(name)
+        for other in (*sources, *(writer for items in writers.values() for writer in items)):
+            if other not in visited:
+                visited.add(other)
+                names.append(other)
+    queue, reached = list(starts), set(starts)
+    for name in queue:
+        queue += set(receivers[name]) - reached
+        reached.update(receivers[name])
+    roots = {channel for name, channel in inputs.items() if name in starts or name not in reached}
+    return Scope(
+        tuple(sorted(map(_get_declaration_key, roots))),
+        tuple(sorted(map(_get_declaration_key, senders.keys() - roots))),
+        compute_digest([_digest_operation(view, name) for name in sorted(names)]),
+    )
+
+
+def _iter_senders(view: RunView, channel: Channel) -> Iterator[str]:
+    for service in view.list_sending_services(channel):
+        yield from view.get_profile(service).senders[channel]
+
+
+def _get_declaration_key(channel: Channel) -> str:
+    return f"{'topic' if channel.is_topic else 'request'} {channel.name}"
+
+
+def _digest_operation(view: RunView, name: str) -> bytes:
+    profile = view.get_profile(name)
+    _, operation, tables = profile.get_declarations(name)
+    return compute_digest((operation.input, operation.poll, operation.steps, tables))

@@ -1,0 +1,119 @@
+"""The steps of one service that call an external or count for a flow."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import Channel, get_key
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import Binding, Constant, Expression, Fresh, InputField
+from retrycheck.model.intent import NO_COUNTS, Count, OperationCounts
+from retrycheck.model.steps import Call, Step, get_expressions, get_step_target, map_iterations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.intent import IntentStep
+from retrycheck.schema.steps import NamedDigest
+from retrycheck.schema.values import compute_digest
+
+_OPERATION_INDEX = -1
+_DIGEST_BYTE_COUNT = 6
+_NO_EXPRESSIONS = NamedDigest("")
+
+
+class ExternalCall(NamedTuple):
+    """`effect_key` is that of `counts`. A loop's later iterations are not `is_written`."""
+
+    step: Call
+    description: IntentStep
+    effect_key: tuple[Expression, ...] | None
+    counted_flows: frozenset[str]
+    is_written: bool
+
+    @property
+    def operation(self) -> str:
+        return self.description.operation
+
+
+class ServiceSteps:
+    """`calls` is keyed by external and `counted` by flow. `sends` has its output channels."""
+
+    def __init__(self, profile: ServiceProfile) -> None:
+        self.digest = profile.service.digest
+        self.sends: tuple[Channel, ...] = tuple(profile.senders)
+        self.calls: dict[str, list[ExternalCall]] = defaultdict(list)
+        self.counted: dict[str, list[IntentStep]] = defaultdict(list)
+        for name, operation in profile.service.operations.items():
+            counts = profile.service.counts.get(name, NO_COUNTS)
+            if counts.counts or profile.footprints[name].externals:
+                self._add_operation(operation, profile.get_data_flow(name), counts)
+
+    def _add_operation(self, operation: Operation, flow: DataFlow, counts: OperationCounts) -> None:
+        by_index = defaultdict[int | None, list[Count]](list)
+        for count in counts.counts:
+            by_index[count.index].append(count)
+        start = IntentStep(
+            operation.name, _OPERATION_INDEX, "", 0, _NO_EXPRESSIONS, _NO_EXPRESSIONS
+        )
+        self._add_counts(start, by_index[None], flow)
+        effect_keys = {key.index: key.values for key in counts.effect_keys}
+        iterations = map_iterations(operation.steps) if operation.input.lists else {}
+        ordinals = Counter[str]()
+        for step in flow.steps:
+            is_written = not any(item.position for item in iterations.get(step.index, ()))
+            subject = f"{type(step).__name__.lower()}: {get_step_target(step)}"
+            ordinals[subject] += is_written
+            is_call = isinstance(step, Call) and not step.calls_operation
+            if not (is_call or step.index in by_index):
+                continue
+            description = _describe_step(operation.name, step, subject, ordinals[subject], flow)
+            if is_written:
+                self._add_counts(description, by_index[step.index], flow)
+            if isinstance(step, Call):
+                flows = frozenset(count.flow for count in by_index[step.index])
+                self.calls[step.target].append(
+                    ExternalCall(step, description, effect_keys.get(step.index), flows, is_written)
+                )
+
+    def _add_counts(self, step: IntentStep, counts: list[Count], flow: DataFlow) -> None:
+        for name in sorted({count.flow for count in counts}):
+            digests = tuple(_iter_count_digests((c for c in counts if c.flow == name), flow))
+            self.counted[name].append(replace(step, counts=digests))
+
+
+def digest_expressions(
+    flow: DataFlow, expressions: Iterable[Expression], label: str = ""
+) -> NamedDigest:
+    """Return a digest that neither a `let` nor the name of a binding changes."""
+    parts = (flow.iter_nodes([expression]) for expression in expressions)
+    nodes = [node for part in parts for node in part if not isinstance(node, Binding)]
+    shape = [
+        n if isinstance(n, Constant) else getattr(n, "operator", type(n).__name__) for n in nodes
+    ]
+    return NamedDigest(
+        compute_digest((label, shape))[:_DIGEST_BYTE_COUNT].hex(),
+        tuple(("", node.name) for node in nodes if isinstance(node, InputField)),
+    )
+
+
+def _iter_count_digests(counts: Iterable[Count], flow: DataFlow) -> Iterator[NamedDigest]:
+    for count in counts:
+        expressions = (*count.key, count.amount, *filter(None, [count.when]))
+        yield digest_expressions(flow, expressions, count.counter)
+
+
+def _describe_step(
+    operation: str, step: Step, subject: str, ordinal: int, flow: DataFlow
+) -> IntentStep:
+    key = get_key(step)
+    is_generated = any(isinstance(node, Fresh) for node in flow.iter_nodes(key))
+    return IntentStep(
+        operation,
+        step.index,
+        subject,
+        ordinal,
+        digest_expressions(flow, key),
+        digest_expressions(flow, get_expressions(step)[len(key) :]),
+        has_stable_key=not isinstance(step, Call) or (bool(key) and not is_generated),
+    )

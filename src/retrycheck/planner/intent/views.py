@@ -1,0 +1,62 @@
+"""What the decision of one obligation reads of a run."""
+
+from collections.abc import Hashable, Mapping
+
+from retrycheck.analysis.footprints import Channel
+from retrycheck.planner.intent.steps import ExternalCall, ServiceSteps
+from retrycheck.planner.planner import RunPlan, ServicePlan
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.intent import IntentStep
+from retrycheck.schema.requirements import get_service_name
+
+# `("service", name)`, `("senders", channel)`, `("calls", external)` or `("counts", flow)`.
+Subject = tuple[str, Hashable]
+
+
+def list_subjects(name: str, steps: ServiceSteps) -> list[Subject]:
+    """Return each subject whose value the service `name` takes part in."""
+    return [
+        ("service", name),
+        *(("senders", channel) for channel in steps.sends),
+        *(("calls", external) for external in steps.calls),
+        *(("counts", flow) for flow in steps.counted),
+    ]
+
+
+class RunView:
+    """Records each look-up in `reads`. `members` has the services that take part in a subject."""
+
+    def __init__(
+        self,
+        plan: RunPlan,
+        steps: Mapping[str, ServiceSteps],
+        members: Mapping[Subject, set[str]],
+    ) -> None:
+        self._plan = plan
+        self._steps = steps
+        self._members = members
+        self.reads: set[Subject] = set()
+
+    def get_plan(self, name: str) -> ServicePlan:
+        """`name` is a service or one of its operations."""
+        service = get_service_name(name)
+        self.reads.add(("service", service))
+        return self._plan.services[service]
+
+    def get_profile(self, name: str) -> ServiceProfile:
+        return self.get_plan(name).profile
+
+    def list_sending_services(self, channel: Channel) -> list[str]:
+        return self._list_members(("senders", channel))
+
+    def list_calls(self, external: str) -> list[ExternalCall]:
+        services = self._list_members(("calls", external))
+        return [call for name in services for call in self._steps[name].calls[external]]
+
+    def list_counted_steps(self, flow: str) -> list[IntentStep]:
+        services = self._list_members(("counts", flow))
+        return [step for name in services for step in self._steps[name].counted[flow]]
+
+    def _list_members(self, subject: Subject) -> list[str]:
+        self.reads.add(subject)
+        return sorted(self._members.get(subject, ()))

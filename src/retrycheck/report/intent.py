@@ -1,0 +1,126 @@
+"""Words the verdicts of externals and flows."""
+
+from collections.abc import Iterator
+
+import msgspec
+from msgspec.structs import replace
+
+from retrycheck.model.loader import LoadedModel
+from retrycheck.model.locations import IntentLocations
+from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict, OpenQuestion
+from retrycheck.report.acceptances import AcceptanceMatcher
+from retrycheck.report.digests import compute_short_digest
+from retrycheck.report.findings import build_blocker, get_check_cause
+from retrycheck.report.header import format_count
+from retrycheck.report.obligations import apply_premises, iter_dependencies
+from retrycheck.schema.findings import AcceptEntry, FindingReport, MissingFact
+from retrycheck.schema.intent import QUESTION_CAUSE, IntentSummary, Question, get_effect_key
+from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.requirements import Bounds, Requirement
+from retrycheck.schema.summaries import Declaration
+from retrycheck.slices.questions import QUESTION_TEXTS
+from retrycheck.slices.results import create_unknown
+
+
+def locate_goal(goal: IntentGoal, loaded: LoadedModel) -> IntentLocations:
+    key = f"{'flow' if goal.flow else 'external'} {goal.name}"
+    return loaded.intent_locations.get(key) or IntentLocations(loaded.declaration_locations[key])
+
+
+def list_intent_entries(goal: IntentGoal, loaded: LoadedModel) -> list[AcceptEntry]:
+    requirement = goal.id.rpartition("/")[2]
+    pairs = zip(goal.acceptances, locate_goal(goal, loaded).acceptances, strict=True)
+    return [
+        AcceptEntry(goal.name, requirement, item.target, item.kind, item.reason, location)
+        for item, location in pairs
+    ]
+
+
+def describe_effects(loaded: LoadedModel) -> dict[str, Declaration]:
+    return {
+        get_effect_key(name): Declaration(
+            msgspec.to_builtins(effect), loaded.intent_locations[f"external {name}"].declaration
+        )
+        for name, effect in loaded.model.intent.effects.items()
+    }
+
+
+def build_intent_report(
+    verdict: IntentVerdict, loaded: LoadedModel, matcher: AcceptanceMatcher
+) -> ObligationReport:
+    goal, scope = verdict.goal, verdict.scope
+    findings = tuple(_iter_findings(verdict, loaded, matcher))
+    result = verdict.result and apply_premises(verdict.result, verdict.premises)
+    if findings:
+        others = f" {format_count(len(findings), 'call')} in all have such a finding."
+        result = create_unknown(QUESTION_CAUSE, findings[0].reason + others * (len(findings) > 1))
+    assert result is not None
+    blockers = {blocker for status in verdict.premises.values() for blocker in status.blockers}
+    is_proven = result.verdict == "proven"
+    check_cause = get_check_cause(verdict.result) if verdict.result else None
+    return ObligationReport(
+        id=goal.id,
+        verdict=result.verdict,
+        method=result.method,
+        reason=result.reason,
+        rule=result.rule,
+        cause=result.cause,
+        requirement=Requirement(goal.key, is_default=not goal.key),
+        location=locate_goal(goal, loaded).declaration,
+        bounds=Bounds(inputs=goal.input_bound),
+        consumed_facts=result.consumed_facts if is_proven else (),
+        missing_facts=tuple(map(MissingFact, result.missing_facts)),
+        dependencies=tuple(iter_dependencies(verdict.premises)),
+        coverage=None,
+        coverage_facts=(),
+        counterexample=None,
+        possible_execution=None,
+        step_locations={
+            f"{step.operation}#{step.index}": loaded.locations[step.operation].steps[step.index]
+            for step in (question.step for question in verdict.questions)
+        },
+        findings=findings,
+        blockers=tuple(sorted((build_blocker(b, matcher, False) for b in blockers), key=repr)),
+        assumptions=result.assumptions if is_proven else (),
+        check_cause=check_cause,
+        check_digest=_digest_check(verdict) if check_cause else "",
+        intent=IntentSummary(
+            goal.fault_bound,
+            verdict.steps,
+            msgspec.to_builtins(goal.flow),
+            scope.roots,
+            scope.closed_inputs,
+        ),
+    )
+
+
+def _digest_check(verdict: IntentVerdict) -> str:
+    goal, scope = verdict.goal, verdict.scope
+    flow = goal.flow and replace(goal.flow, acceptances=())
+    declared = (flow, goal.external, goal.key, goal.input_bound, goal.fault_bound)
+    return compute_short_digest((declared, [step.counts for step in verdict.steps], scope))
+
+
+def _iter_findings(
+    verdict: IntentVerdict, loaded: LoadedModel, matcher: AcceptanceMatcher
+) -> Iterator[FindingReport]:
+    entries = list_intent_entries(verdict.goal, loaded)
+    for question in verdict.questions:
+        targets = (verdict.goal.name, question.step.operation)
+        covering = [e for e in entries if e.target in targets and e.kind in (None, question.kind)]
+        matcher.matched.update(covering)
+        yield FindingReport(
+            question.kind,
+            question.step.operation,
+            "may",
+            question.reason,
+            segments=(),
+            acceptance=next(iter(covering), None),
+            question=_build_question(question, loaded),
+        )
+
+
+def _build_question(question: OpenQuestion, loaded: LoadedModel) -> Question:
+    step = question.step
+    location = loaded.locations[step.operation].steps[step.index]
+    return Question(step.index, location, QUESTION_TEXTS[question.kind].advice, question.yaml_lines)
