@@ -33,23 +33,8 @@ GROUPS = {
 }
 # The text without which the rewrites of a group leave a model as it is.
 REQUIRED_TEXTS = {"busy_topics": "topics:", "forwarding_hops": "publish:"}
-RETRY_NAME = "Only its name tells a value that numbers the attempts from one that names other work."
-ABSENCE_NAME = "Only its name tells an outcome for an unknown subject from any other."
-BUSY_TOPIC = "The payments and the publishes of the subscribers of a busy topic are not followed."
 HOP = "The pattern needs the operation that publishes to the topic of the subscriber."
-OTHER_PUBLISHER = "Another publisher of the topic is assumed to send the awaited message."
 EXPECTED_FAILURES = {
-    ("busy_topics", "callee_awaits_message/message_after_call_bug"): OTHER_PUBLISHER,
-    ("busy_topics", "callee_awaits_message/relayed_message_bug"): OTHER_PUBLISHER,
-    ("busy_topics", "callee_awaits_message/subscriber_in_between_bug"): OTHER_PUBLISHER,
-    ("neutral_names", "resend_variants/attempt_in_values_bug"): RETRY_NAME,
-    ("neutral_names", "resend_variants/operator_requeues_bug"): RETRY_NAME,
-    ("neutral_names", "resend_variants/requeue_after_timeout_bug"): RETRY_NAME,
-    ("neutral_names", "early_call_at_provider/void_at_other_external_bug"): ABSENCE_NAME,
-    ("neutral_names", "early_call_at_provider/cancellation_abandons_bug"): ABSENCE_NAME,
-    ("busy_topics", "resend_variants/timer_tests_other_table_bug"): BUSY_TOPIC,
-    ("busy_topics", "two_subscribers_pay/key_prefixes_bug"): BUSY_TOPIC,
-    ("busy_topics", "two_subscribers_pay/without_amount_bug"): BUSY_TOPIC,
     ("forwarding_hops", "continuation_foreign_copy/continuation_foreign_copy_bug"): HOP,
     ("forwarding_hops", "early_input_behind_poller/expiry_poller_overtakes_message_bug"): HOP,
     ("forwarding_hops", "erased_value_variants/erased_by_subscriber_bug"): HOP,

@@ -55,7 +55,14 @@ class Case:
         return list(self.document["services"].values())
 
     def list_operations(self):
-        return [o for each in self.list_services() for o in each.get("operations", {}).values()]
+        return list(self.map_operations().values())
+
+    def map_operations(self):
+        return {
+            f"{service_name}.{name}": operation
+            for service_name, service in self.document["services"].items()
+            for name, operation in service.get("operations", {}).items()
+        }
 
     def list_blocks(self):
         """Return each list of steps, inner ones first."""
@@ -328,8 +335,71 @@ def reverse_declarations(case):
     _rename_words(case, names, lambda name: f"n{names.index(name):03}_{name}")
 
 
-def use_neutral_names(case):
-    _rename_words(case, _list_words(case.document), lambda name: case.create_name())
+def use_neutral_names(case, suffix=""):
+    _rename_words(case, _list_words(case.document), lambda name: case.create_name() + suffix)
+
+
+def use_suggestive_names(case):
+    """End each name in words that could make a step look harmless."""
+    use_neutral_names(case, "_refund_token_deleted_version")
+
+
+def use_identifier_names(case):
+    use_neutral_names(case, "_event_id")
+
+
+def _map_messages(case):
+    """Return each topic and request by the name that a send to it has."""
+    requests = {name: o["request"] for name, o in case.map_operations().items() if "request" in o}
+    return case.document.get("topics", {}) | requests
+
+
+def use_distinct_fields(case):
+    """Give each topic and request field names of its own."""
+    prefixes = {name: f"m{index}_" for index, name in enumerate(_map_messages(case))}
+    runtime = case.document.get("runtime", {})
+    for name, message in _map_messages(case).items():
+        message["fields"] = _prefix_names(message["fields"], prefixes[name])
+        message["identity"] = _prefix_names(convert_to_list(message["identity"]), prefixes[name])
+        _prefix_keys(runtime.get("topics", {}).get(name), prefixes[name])
+    for name, operation in case.map_operations().items():
+        prefix = prefixes.get(operation.get("subscribe", name), "")
+        _prefix_keys(operation.get("requires"), prefix)
+        _prefix_keys(runtime.get("operations", {}).get(name), prefix)
+        text = re.sub(r"\binput\.", f"input.{prefix}", json.dumps(operation["steps"]))
+        operation["steps"] = json.loads(text)
+    for step in filter(_is_send, case.list_steps()):
+        step["values"] = _prefix_names(
+            step["values"], prefixes[step.get("publish") or step["call"]]
+        )
+
+
+def _is_send(step):
+    return "publish" in step or "." in step.get("call", "")
+
+
+def _prefix_names(names, prefix):
+    if isinstance(names, dict):
+        return {prefix + name: value for name, value in names.items()}
+    return [prefix + name for name in names]
+
+
+def _prefix_keys(entries, prefix):
+    for entry in (entries or {}).values():
+        if isinstance(entry, dict) and "key" in entry:
+            entry["key"] = _prefix_names(convert_to_list(entry["key"]), prefix)
+
+
+def add_conditions(case):
+    """Run each handler only if four new Boolean fields are true, as every send makes them."""
+    flags = [f"is_enabled_{index}" for index in range(4)]
+    for message in _map_messages(case).values():
+        message["fields"].update(dict.fromkeys(flags, "bool"))
+    for step in filter(_is_send, case.list_steps()):
+        step["values"].update(dict.fromkeys(flags, True))
+    for operation in case.list_operations():
+        for flag in () if "poll" in operation else flags:
+            operation["steps"] = [{"if": f"input.{flag}", "then": operation["steps"]}]
 
 
 def qualify_tables(case):
@@ -360,12 +430,10 @@ def add_columns(case):
 
 def add_fields(case):
     """Give each topic and request a field that no step uses."""
-    requests = [each["request"] for each in case.list_operations() if "request" in each]
-    for message in (*case.document.get("topics", {}).values(), *requests):
+    for message in _map_messages(case).values():
         message["fields"]["trace_label"] = "string"
-    for step in case.list_steps():
-        if "publish" in step or "." in step.get("call", ""):
-            step["values"]["trace_label"] = "'none'"
+    for step in filter(_is_send, case.list_steps()):
+        step["values"]["trace_label"] = "'none'"
 
 
 def add_logging(case):
@@ -463,6 +531,10 @@ REWRITES = {
         use_upper_case,
         reverse_declarations,
         use_neutral_names,
+        use_suggestive_names,
+        use_identifier_names,
+        use_distinct_fields,
+        add_conditions,
         qualify_tables,
         add_columns,
         add_fields,

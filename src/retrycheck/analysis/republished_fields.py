@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import get_key
+from retrycheck.analysis.terms import Guard, StepGuards
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Fresh, InputField
+from retrycheck.model.expressions import Binary, Constant, Fresh, InputField
 from retrycheck.model.steps import If, Insert, Let, Publish, Step, iter_steps
 
 
@@ -14,12 +15,17 @@ class Republication(NamedTuple):
     """A message with a new value in `field` leads to one of `topic` with one in `sent_field`.
 
     An empty field stands for any message. With `is_passed_on`, the two fields hold one value.
+    The publish needs `guards` of the fields, and `other_tests` has the fields that a condition
+    tests in another way. `terms` has the sent values that are a literal or a field.
     """
 
     field: str
     topic: str
     sent_field: str
-    is_passed_on: bool = False
+    is_passed_on: bool
+    guards: frozenset[Guard]
+    other_tests: frozenset[str]
+    terms: tuple[tuple[str, Constant | InputField], ...]
 
 
 def iter_republications(operation: Operation, flow: DataFlow) -> Iterator[Republication]:
@@ -33,12 +39,25 @@ def iter_republications(operation: Operation, flow: DataFlow) -> Iterator[Republ
     for publish in (s for s in flow.steps if isinstance(s, Publish) and s.index not in handled):
         guards = _list_guards(flow, publish)
         values = {name: flow.resolve_binding(value) for name, value in publish.values.items()}
-        for field in ("", *operation.input.fields):
-            if all(_admits_new_value(flow, guard, InputField(field)) for guard in guards):
-                yield Republication(field, publish.topic, "")
-                for name, value in values.items():
-                    if isinstance(value, Fresh) or value == InputField(field):
-                        yield Republication(field, publish.topic, name, type(value) is not Fresh)
+        fields = [
+            field
+            for field in ("", *operation.input.fields)
+            if all(_admits_new_value(flow, guard, InputField(field)) for guard in guards)
+        ]
+        if not fields:
+            continue
+        required = StepGuards(operation, flow).get_guards(publish.index)
+        tested = flow.collect_fields(step.condition for step in guards if isinstance(step, If))
+        tested -= {guard.term.name for guard in required if isinstance(guard.term, InputField)}
+        terms = tuple((n, v) for n, v in values.items() if isinstance(v, Constant | InputField))
+        conditions = required, frozenset(tested), terms
+        for field in fields:
+            yield Republication(field, publish.topic, "", False, *conditions)
+            for name, value in values.items():
+                if isinstance(value, Fresh) or value == InputField(field):
+                    yield Republication(
+                        field, publish.topic, name, type(value) is not Fresh, *conditions
+                    )
 
 
 def list_relay_targets(flow: DataFlow) -> list[str]:
@@ -61,6 +80,10 @@ def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:
 
 
 def _admits_new_value(flow: DataFlow, guard: Step, field: InputField) -> bool:
-    if isinstance(guard, If):
-        return not flow.collect_fields([guard.condition])
+    if isinstance(guard, If):  # A comparison of a field with a row can end the cycle.
+        nodes = flow.iter_nodes([guard.condition])
+        comparisons = (
+            n for n in nodes if isinstance(n, Binary) and n.operator not in ("and", "or")
+        )
+        return not any(flow.collect_fields([n]) and flow.collect_uses([n]) for n in comparisons)
     return isinstance(guard, Let) or field in map(flow.resolve_binding, get_key(guard))

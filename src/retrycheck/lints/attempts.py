@@ -13,7 +13,7 @@ from typing import NamedTuple
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.continuations import collect_polled_columns
 from retrycheck.analysis.data_flows import EXISTENCE, DataFlow
-from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
+from retrycheck.analysis.footprints import get_output_channel, is_send
 from retrycheck.analysis.reachability import (
     collect_reached_steps,
     collect_statuses,
@@ -44,14 +44,8 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.relations.index import Relations
-from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
-
-# A topic with more services than both limits is a broadcast. Following the publishes of its
-# subscribers reads much of a model. Only the subscribers that call or publish count.
-_MAX_SUBSCRIBER_COUNT = 8
-_MAX_PUBLISHER_COUNT = 2
 
 
 class Row(NamedTuple):
@@ -100,10 +94,6 @@ class Site(NamedTuple):
         assert isinstance(self.step, Read | Write)
         service = self.attempt.profile.service.name
         return Row(service, self.step.table, self.resolve_values(self.step.key))
-
-    def is_broadcast(self) -> bool:
-        attempt, step = self
-        return isinstance(step, Publish) and is_broadcast(attempt.relations, step.topic)
 
     def list_path(self) -> list[Site]:
         """Return the sends that lead to this step, and then the step."""
@@ -275,8 +265,10 @@ class Attempt:
             return Constant(True)
         if origin := self.source or self.previous:
             return origin.attempt.get_cell(row, column, origin.step, type(origin.step) is not Call)
-        # A column and a field of one name are taken to have one source.
-        return InputField(column) if column in self.operation.input.fields else cell
+        poll = self.operation.poll
+        polled_key = tuple(map(InputField, key))
+        is_polled = poll is not None and row == (self.profile.service.name, poll.table, polled_key)
+        return InputField(column) if is_polled and column else cell
 
     def _list_writing_steps(self, cell: StoredValue) -> list[Step]:
         """Return the writes of the column of `cell` and the calls of operations, last first."""
@@ -382,11 +374,6 @@ def iter_reached_sites(
         yield site
         if not isinstance(step := site.step, Write | Publish | Call) or not is_followed(site):
             continue
-        # The poller of an outbox table publishes in place of the operation that wrote its row.
-        path = site.list_path()[: -1 if site.attempt.operation.poll else None]
-        is_forwarded = isinstance(step, Publish) and site.attempt.source is not None
-        if is_forwarded and any(each.is_broadcast() for each in path):
-            continue
         if is_send(step):
             values = site.map_values().values()
             fields = (each if isinstance(each, Constant | InputField) else None for each in values)
@@ -396,21 +383,6 @@ def iter_reached_sites(
             messages.add(message)
         for receiver in site.attempt.list_receivers(step):
             pending += receiver.list_sites()
-
-
-@derive_relation()
-def _classify_topic(relations: Relations, topic: str) -> Mapping[str, bool]:
-    has_many = len(relations.acting_subscribers.get(topic, ())) > _MAX_SUBSCRIBER_COUNT
-    publisher_count = len(relations.sending_services.get(Channel(topic, True), ()))
-    return {"many": has_many, "broadcast": has_many and publisher_count > _MAX_PUBLISHER_COUNT}
-
-
-def has_many_subscribers(relations: Relations, topic: str) -> bool:
-    return _classify_topic(relations, topic)["many"]
-
-
-def is_broadcast(relations: Relations, topic: str) -> bool:
-    return _classify_topic(relations, topic)["broadcast"]
 
 
 def iter_called_sites(attempt: Attempt) -> Iterator[Site]:

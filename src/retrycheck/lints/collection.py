@@ -34,6 +34,7 @@ from retrycheck.lints.sibling_payments import SiblingPayments
 from retrycheck.lints.skipped_stages import iter_skipped_stages
 from retrycheck.lints.tombstones import iter_expiring_tombstones
 from retrycheck.lints.uncommitted_rows import UncommittedRows
+from retrycheck.lints.unjoined_senders import iter_unjoined_senders
 from retrycheck.lints.unwritten_rows import iter_unwritten_rows
 from retrycheck.lints.version_guards import iter_version_guards
 from retrycheck.relations.early_requests import iter_early_exclusions
@@ -73,6 +74,7 @@ def _iter_races(relations: Relations, profile: ServiceProfile, name: str) -> Ite
         yield from iter_call_cycles(relations, name)
         yield from iter_lock_cycles(relations, name)
     yield from RemoteReads(relations).iter_hazards(name)
+    yield from iter_unjoined_senders(relations, profile, name)
 
 
 def _iter_early_inputs(

@@ -12,11 +12,7 @@ from retrycheck.slices.values import Hazard
 
 
 def check_delivery_order(
-    relations: Relations,
-    operation: Operation,
-    key: Key,
-    hazard: Hazard,
-    needs_publish_order: bool = True,
+    relations: Relations, operation: Operation, key: Key, hazard: Hazard
 ) -> Hazard:
     """Return `hazard` as holding if the facts order the inputs of the row with `key`."""
     name, facts = operation.name, relations.facts
@@ -36,9 +32,8 @@ def check_delivery_order(
         ("operations", name, "after_failure"): "block",
         ("operations", name, "routing"): "single_member",
         ("operations", name, "pool"): pool,
+        _get_publish_order_path(relations, operation.topic): "preserved",
     }
-    if needs_publish_order:
-        required[_get_publish_order_path(relations, operation.topic)] = "preserved"
     if isinstance(pool, str):
         required["pools", pool, "concurrency"] = 1
     declared = {path: value for path in required if (value := facts.get(path)) is not None}

@@ -6,10 +6,9 @@ from collections.abc import Hashable, Iterable, Iterator, Mapping
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
-from retrycheck.analysis.footprints import Channel, is_send
+from retrycheck.analysis.footprints import is_send
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites
-from retrycheck.lints.payments import is_payment
 from retrycheck.lints.repeated_jobs import list_subscribers, sort_subscribers
 from retrycheck.lints.repeated_work import (
     Work,
@@ -75,15 +74,11 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
         is_alternative = second in after_failure and flow.depends_on(second.step, first.step)
         if is_alternative or (own and other and own.isdisjoint(other)):
             continue
-        # A broadcast costs an attempt of each subscriber, so the other send is followed first.
-        if not all(map(get_work, sorted((first, second), key=Site.is_broadcast))):
+        # A topic costs an attempt of each subscriber, so a call is followed first.
+        if not all(map(get_work, sorted((first, second), key=lambda s: type(s.step) is Publish))):
             continue
         cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
         for repeat in iter_repeats(get_work(first), get_work(second), is_same_work):
-            # Among the many subscribers of a broadcast, two often send a notice alike.
-            is_notice = not (repeat.second.column or is_payment(repeat.second))
-            if is_notice and (first.is_broadcast() or second.is_broadcast()):
-                continue
             if all(_is_acyclic(each.site) for each in (repeat.first, repeat.second)):
                 yield from iter_repeat_hazards(name, cause, repeat)
 
@@ -105,8 +100,6 @@ def _iter_local_routes(
     for send in attempt.list_sites() if originals else ():
         if not is_send(send.step) or send.step.compensates:
             continue
-        if send.is_broadcast() and not _can_return(relations, profile, get_step_target(send.step)):
-            continue
         cause = f"It does its work and also sends its input to {get_step_target(send.step)}"
         for repeat in iter_repeats(originals, map_relayed_work([send]), is_same_work):
             first, second = repeat.first.site, repeat.second.site
@@ -114,15 +107,6 @@ def _iter_local_routes(
             if repeat.first.column and can_repeat:
                 keys = collect_keys(first) & collect_keys(second, {attempt})
                 yield from iter_repeat_hazards(name, cause, repeat._replace(shared_keys=keys))
-
-
-def _can_return(relations: Relations, profile: ServiceProfile, topic: str) -> bool:
-    """Tell whether a message of `topic` reaches the service without a further publish."""
-    channels = [footprint.input_channel for footprint in profile.footprints.values()]
-    for channel in channels:
-        for feeder in () if channel.is_topic else relations.feeders.get(channel, ()):
-            channels += {feeder.input_channel}.difference(channels)
-    return Channel(topic, is_topic=True) in channels
 
 
 def _is_acyclic(site: Site) -> bool:

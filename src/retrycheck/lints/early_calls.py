@@ -1,19 +1,19 @@
 """Calls of an external that can overtake the call which creates their subject."""
 
-import re
 from collections.abc import Iterator
+from itertools import product, starmap
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import Footprint
-from retrycheck.analysis.key_patterns import is_scoped_field
-from retrycheck.analysis.names import convert_to_snake_case
+from retrycheck.analysis.key_patterns import can_hold_one_value
 from retrycheck.analysis.reachability import collect_reached_steps, collect_statuses
 from retrycheck.lints.delivery_order import check_delivery_order
 from retrycheck.lints.overtaken_messages import check_early_inputs
-from retrycheck.lints.repeated_work import have_different_literals, is_other_work_name
+from retrycheck.lints.repeated_work import have_different_literals
+from retrycheck.model.declarations import FieldType
 from retrycheck.model.expressions import BindingMember, Constant, InputField
 from retrycheck.model.steps import Call, Fail, Return, Step, Write
 from retrycheck.relations.early_requests import find_excluding_facts
@@ -21,8 +21,6 @@ from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.values import Hazard
-
-_ABSENCE_NAME = re.compile(r"not_?found|not_?exist|missing|absent|no_?such|^unknown.")
 
 
 class _ExternalCall(NamedTuple):
@@ -38,14 +36,15 @@ class _ExternalCall(NamedTuple):
     def footprint(self) -> Footprint:
         return self.profile.footprints[self.name]
 
-    def collect_fields(self) -> set[str]:
-        return self.flow.collect_fields([*self.step.key, *self.step.values.values()])
+    def list_subject_types(self, has_values: bool) -> list[FieldType]:
+        """Return the types of the fields in the key, and with `has_values` also in `values`."""
+        values = self.step.values.values() if has_values else ()
+        types = self.profile.service.operations[self.name].input.fields
+        return [types[name] for name in self.flow.collect_fields([*self.step.key, *values])]
 
-    def collect_subject(self, has_values: bool) -> set[str]:
-        """Return the fields of the key, and with `has_values` all, but a message's identifier."""
-        identity = self.profile.service.operations[self.name].input.identity
-        fields = self.collect_fields() if has_values else self.flow.collect_fields(self.step.key)
-        return {each for each in fields if not is_scoped_field(each, identity)}
+    def can_share_subject(self, other: "_ExternalCall", has_values: bool) -> bool:
+        pairs = product(self.list_subject_types(has_values), other.list_subject_types(has_values))
+        return any(starmap(can_hold_one_value, pairs))
 
     def collect_literals(self) -> set[str]:
         parts = map(self.flow.resolve_binding, (*self.step.key, *self.step.values.values()))
@@ -82,10 +81,6 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
                     f"input on {outcome}. List that in `transient_outcomes` and `fail` on it, "
                     f"store a tombstone that {other} tests, or declare `early_inputs: excluded`."
                 )
-                if not _names_absence(outcome):
-                    reason += (
-                        f" If the calls are independent, `return` with `abandoned` on {outcome}."
-                    )
                 hazard = Hazard(name, "asks_in_order", target, reason)
                 yield from _check_order(relations, call, creator, hazard)
 
@@ -113,36 +108,32 @@ def _check_order(
         if facts is not None:
             return
     if creator.name == call.name and not call.footprint.is_request:
-        key = tuple(map(InputField, sorted(call.collect_subject(False))))
+        key = tuple(map(InputField, sorted(call.flow.collect_fields(call.step.key))))
         operation = call.profile.service.operations[call.name]
         hazard = check_delivery_order(relations, operation, key, hazard)
     yield check_early_inputs(relations, call.name, hazard)
 
 
-def _names_absence(outcome: str) -> bool:
-    return bool(_ABSENCE_NAME.search(convert_to_snake_case(outcome)))
-
-
 def _list_ignored_outcomes(relations: Relations, call: _ExternalCall) -> list[str]:
-    """A request also handles an outcome by a status of its own."""
+    """Return the failed outcomes to which `call` reacts at most by `abandoned`.
+
+    Any of them can mean an unknown subject, whose later creation then stays in effect. Without
+    `failed_outcomes`, each but the first can. A request also handles one by a status of its own.
+    """
     external = relations.externals[call.step.target]
-    failed = [o for o in external.outcomes if o in external.failed_outcomes or _names_absence(o)]
+    others = (outcome for outcome in external.outcomes[1:] if outcome != "ok")
+    failed = external.failed_outcomes or tuple(others)
 
     def is_reported(outcome: str) -> bool:
         applied = (call.follow_outcome(each) for each in external.outcomes if each not in failed)
         usual = collect_statuses(call.flow, set[int]().union(*applied))
         return usual.isdisjoint(collect_statuses(call.flow, call.follow_outcome(outcome)))
 
-    def is_handled(outcome: str) -> bool:
-        """An input that abandons an absent subject leaves its later creation in effect."""
-        reactions = call.list_reactions(outcome)
-        return any(not (isinstance(s, Return) and _names_absence(outcome)) for s in reactions)
-
     return [
         outcome
         for outcome in failed
         if not (call.footprint.is_request and is_reported(outcome))
-        if not is_handled(outcome)
+        if all(isinstance(step, Return) for step in call.list_reactions(outcome))
     ]
 
 
@@ -164,9 +155,6 @@ def _iter_creators(
 ) -> Iterator[_ExternalCall]:
     """Yield the calls that can create the subject of `call`, and share no tombstone with it."""
     target, service = call.step.target, call.profile.service.name
-    has_literals = Constant in map(type, map(call.flow.resolve_binding, call.step.values.values()))
-    if not (_names_absence(outcome) or call.collect_subject(has_literals)):
-        return
     for profile in (
         relations.profiles[each]
         for each in sorted({service, *relations.calling_services.get(target, ())})
@@ -187,7 +175,7 @@ def _share_state(own: Footprint, other: Footprint) -> bool:
 
 
 def _can_create_subject(call: _ExternalCall, other: _ExternalCall, outcome: str) -> bool:
-    """A call that waits on `outcome`, or handles the absence that it names, is the later one."""
+    """A call that waits on `outcome` is the later one."""
     if other.name == call.name:
         is_alternative = not call.flow.can_both_run(call.step, other.step)
         is_chosen = not any(isinstance(s, Call) for s in call.flow.list_dependencies(call.step))
@@ -195,20 +183,19 @@ def _can_create_subject(call: _ExternalCall, other: _ExternalCall, outcome: str)
             return False
     if other.step.target != call.step.target:
         return (
-            _names_absence(outcome)
+            not call.list_reactions(outcome)
             and other.profile is call.profile
             and not other.step.bookkeeping
-            and bool(call.collect_subject(False) & other.collect_subject(False))
+            and call.can_share_subject(other, False)
             and _can_overtake(call, other)
         )
-    if _names_absence(outcome) and other.name != call.name:
-        shares_field = bool(call.collect_fields() & other.collect_fields())
-        # A creator can abandon its input on any failure, and so on `outcome` too.
-        return shares_field and all(isinstance(s, Return) for s in other.list_reactions(outcome))
     has_action = have_different_literals(call.step.values, other.step.values)
     return (
-        call.collect_literals() != other.collect_literals()
-        and bool(call.collect_subject(has_action) & other.collect_subject(has_action))
+        (
+            call.collect_literals() != other.collect_literals()
+            or call.step.values.keys() != other.step.values.keys()
+        )
+        and call.can_share_subject(other, has_action or not call.step.key)
         and Fail not in map(type, other.list_reactions(outcome))
         and _can_overtake(call, other)
     )
@@ -217,11 +204,7 @@ def _can_create_subject(call: _ExternalCall, other: _ExternalCall, outcome: str)
 def _can_overtake(call: _ExternalCall, other: _ExternalCall) -> bool:
     """Tell whether `other` undoes nothing, and no message fixes the order of the two calls."""
     own, theirs = call.footprint, other.footprint
-    names = {other.step.target, *other.collect_literals()} - {
-        call.step.target,
-        *call.collect_literals(),
-    }
-    if other.step.compensates or any(map(is_other_work_name, names)):
+    if other.step.compensates:
         return False
     later_sends = (s for s in theirs.sends.get(own.input_channel, ()) if s.index > other.step.index)
     return other.name == call.name or not (

@@ -3,7 +3,6 @@
 from collections.abc import Hashable, Iterator
 
 from retrycheck.analysis.amounts import has_amount
-from retrycheck.lints.attempts import map_literals
 from retrycheck.lints.repeated_work import (
     AMOUNT,
     Repeat,
@@ -11,7 +10,7 @@ from retrycheck.lints.repeated_work import (
     can_be_same_work,
     is_same_work,
     iter_repeats,
-    names_other_work,
+    map_words,
 )
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Call, get_step_target
@@ -57,9 +56,7 @@ def _get_external(work: Work) -> str:
 def _can_replace_provider(original: Work, repeat: Work) -> bool:
     """Two calls without an amount need a literal in equal keys, or equal failed outcomes."""
     pair = original, repeat
-    if names_other_work(*pair) or map_literals(original.arguments) != map_literals(
-        repeat.arguments
-    ):
+    if map_words(original.arguments) != map_words(repeat.arguments):
         return False
     if any(map(is_payment, pair)):
         return all(map(is_payment, pair))

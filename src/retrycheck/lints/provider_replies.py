@@ -161,12 +161,16 @@ def _is_second_charge(
 
 def _is_reply(charge: _Charge, cell: Cell, write: StageWrite, writes: list[StageWrite]) -> bool:
     """Tell whether `write` adds a value of `call`, or ends the tested state for good."""
-    first, step, _, call = charge
+    first, step, stage, call = charge
     if write.is_increment and cell.column:
         value = get_assignments(write.step)[cell.column]
         fields = write.stage.analysis.flow.collect_fields([value])
         is_sibling = write.stage.analysis.operation.topic == first.analysis.operation.topic
-        return (is_sibling and not write.has_test(write.cell)) or not fields.isdisjoint(call.values)
+        has_value = not all(
+            type(stage.resolve_term(v).value) is Constant or stage.resolve_term(v).value in cell.key
+            for v in call.values.values()
+        )
+        return (is_sibling and not write.has_test(write.cell)) or (bool(fields) and has_value)
     condition = first.get_condition(step)
     return write.value is not None and all(
         each.value is not None and condition.can_fail_after(cell, each.value) for each in writes

@@ -6,7 +6,7 @@ An amount from a field needs no such pattern: two inputs that differ in it are a
 from collections.abc import Iterator
 from itertools import product
 
-from retrycheck.analysis.amounts import has_amount, is_money_name
+from retrycheck.analysis.amounts import has_amount
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites
@@ -15,6 +15,7 @@ from retrycheck.lints.successors import list_callers
 from retrycheck.lints.unwritten_rows import collect_shareable_fields
 from retrycheck.lints.version_guards import is_column, list_guards
 from retrycheck.model.expressions import Binary, Constant, InputField
+from retrycheck.model.intent import NO_EFFECT
 from retrycheck.model.steps import Call, Publish, Step, Update, Write
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -35,34 +36,26 @@ def iter_recurring_payments(
             key
             and all(type_.kind != "int" for type_ in sent)
             and has_amount(operation, profile.service.tables, flow, call)
-            and not _prepares_other_call(relations, flow, call, set(operation.input.identity))
             and not _is_due_once(relations, flow, key, set(operation.input.identity))
-            and _reaches_keyed_external(Site(Attempt(relations, name), call))
+            and _reaches_undeclared_external(Site(Attempt(relations, name), call))
             and not _forwards_identity(relations, profile, name, key)
         ):
             reason = (
                 f"The key of {call.target} has only {', '.join(sorted(key))}, so a second input "
                 "passes for a duplicate, and its amount is lost. Add the period or the identity to "
-                "that key. If only the first input is meant to pay, give `idempotency` that `key`."
+                "that key. If only the first input is meant to pay, give `idempotency` that `key`, "
+                "or the external a `once_per` with those names."
             )
             yield Hazard(name, "owns_marks", call.target, reason)
 
 
-def _prepares_other_call(
-    relations: Relations, flow: DataFlow, call: Call, identity: set[str]
-) -> bool:
-    """Tell whether `call` can merely ensure an entity, for a later call that each input makes."""
-    later = (step for step in flow.steps[call.index + 1 :] if isinstance(step, Call))
-    return not any(map(is_money_name, call.values)) and any(
-        flow.collect_fields(get_deduplication_key(relations, step)) >= identity for step in later
-    )
-
-
-def _reaches_keyed_external(start: Site) -> bool:
+def _reaches_undeclared_external(start: Site) -> bool:
+    """Tell whether `start` leads to a `by_key` external whose `once_per` has no names."""
     return any(
         isinstance(step, Call)
         and not step.calls_operation
         and attempt.relations.externals[step.target].idempotency == "by_key"
+        and not isinstance(attempt.relations.effects.get(step.target, NO_EFFECT).once_per, tuple)
         for attempt, step in iter_reached_sites([start], lambda site: isinstance(site.step, Call))
     )
 

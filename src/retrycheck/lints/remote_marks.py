@@ -84,17 +84,9 @@ class RemoteMarks:
         statements = [e for e in steps if isinstance(e.step, TableStatement)]
         for mark in (each for each in statements if isinstance(each.step, Insert | Update)):
             row = self._get_row(mark)
-            tests = [
-                each.step
-                for each in statements
-                if each.entry is test and each.operation == test.target
-                if self._get_row(each) == row
-            ]
-            if not tests:
+            tests = [t for t in statements if t.entry is test and self._get_row(t) == row]
+            if not (statuses := self._collect_marked_statuses(test.target, tests, mark.step)):
                 continue
-            callee = self._get_flow(test.target)
-            reached = collect_reached_steps(callee, bind_marked_row(callee, tests, mark.step))
-            statuses = collect_statuses(callee, reached)
             skipped = list_skipped_work(self._relations, name, test, statuses)
             # The totals show the loss after a call that is work, and also its other status.
             for work in skipped if test.bookkeeping else ():
@@ -109,6 +101,22 @@ class RemoteMarks:
             for peer in self._iter_other_writers(name, row) if skipped else ():
                 for work in self._select_unshared(skipped, peer):
                     yield _create_shared_hazard(name, peer, row[1], work)
+
+    def _collect_marked_statuses(
+        self, name: str, tests: list[CalledStep], mark: Step, callers: tuple[str, ...] = ()
+    ) -> set[str]:
+        """Return what `name` answers once `tests`, its own or a callee's, have met `mark`."""
+        flow, reached = self._get_flow(name), set[int]()
+        if own_tests := [test.step for test in tests if test.operation == name]:
+            known = bind_marked_row(flow, own_tests, mark)
+            reached = collect_reached_steps(flow, known, own_tests[0])
+        for call in flow.steps if tests and not own_tests and name not in callers else ():
+            if isinstance(call, Call) and call.calls_operation and call.binding:
+                outcome = BindingMember(call.binding, "outcome")
+                path = (*callers, name)
+                for status in self._collect_marked_statuses(call.target, tests, mark, path):
+                    reached |= collect_reached_steps(flow, {outcome: status}, call)
+        return collect_statuses(flow, reached)
 
     def _iter_other_writers(self, name: str, row: _Row) -> Iterator[str]:
         """Yield the other subscribers of the topic of `name` whose callees write `row`."""

@@ -1,19 +1,13 @@
 """Two operations of one service that each add the amount of one payment to a row."""
 
 from collections.abc import Iterator
+from itertools import product
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.key_patterns import is_scoped_field
-from retrycheck.lints.attempts import Attempt, Site, map_literals
+from retrycheck.analysis.key_patterns import can_hold_one_value
+from retrycheck.lints.attempts import Attempt, Site, TracedValue, map_literals
 from retrycheck.lints.payments import is_payment
-from retrycheck.lints.repeated_work import (
-    Work,
-    collect_keys,
-    is_same_work,
-    iter_repeats,
-    list_marks,
-    map_work,
-)
+from retrycheck.lints.repeated_work import Work, collect_keys, iter_repeats, list_marks, map_work
 from retrycheck.lints.resends import iter_repeat_hazards
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Call, Write
@@ -25,45 +19,79 @@ from retrycheck.slices.values import Hazard
 def iter_repeated_credits(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
-    """Find a subscriber whose message has the identity of an input of `name`, and its amount."""
-    operations, footprint = profile.service.operations, profile.footprints[name]
-    identity = operations[name].input.identity
-    if any(is_scoped_field(each, identity) for each in identity):
+    """Find a subscriber whose message can have the identity of an input of `name`."""
+    footprint = profile.footprints[name]
+    peers = [
+        other
+        for other, peer in profile.footprints.items()
+        if peer.input_channel.is_topic
+        and peer.input_channel != footprint.input_channel
+        and not peer.written_tables.isdisjoint(footprint.written_tables)
+        and peer.input_channel not in footprint.sends
+    ]
+    if not peers:
         return
-    for other, peer in profile.footprints.items():
-        if (
-            peer.input_channel.is_topic
-            and peer.input_channel not in (footprint.input_channel, *footprint.sends)
-            and not peer.written_tables.isdisjoint(footprint.written_tables)
-            and operations[other].input.fields.keys() >= set(identity)
-        ):
-            originals, repeats = (
-                map_work(
-                    s for s in Attempt(relations, each).list_sites() if isinstance(s.step, Write)
-                )
-                for each in (name, other)
+    attempt = Attempt(relations, name)
+    originals = map_work(_list_writes(attempt))
+    if not any(is_payment(work) for group in originals.values() for work in group):
+        return
+    for other in peers:
+        peer = Attempt(relations, other, _map_meeting_fields(attempt, Attempt(relations, other)))
+        for repeat in iter_repeats(originals, map_work(_list_writes(peer)), _reports_same_payment):
+            keys = collect_keys(repeat.first.site) & collect_keys(repeat.second.site)
+            identity = ", ".join(attempt.operation.input.identity)
+            cause = (
+                "Unless their fields have different `namespace` types, it and "
+                f"{other} can each get an input for one {identity}"
             )
-            for repeat in iter_repeats(originals, repeats, _reports_same_payment):
-                keys = collect_keys(repeat.first.site) & collect_keys(repeat.second.site)
-                cause = f"It and {other} can each get an input for one {', '.join(identity)}"
-                yield from iter_repeat_hazards(name, cause, repeat._replace(shared_keys=keys))
+            yield from iter_repeat_hazards(name, cause, repeat._replace(shared_keys=keys))
+
+
+def _list_writes(attempt: Attempt) -> list[Site]:
+    return [site for site in attempt.list_sites() if isinstance(site.step, Write)]
+
+
+def _map_meeting_fields(own: Attempt, peer: Attempt) -> dict[str, TracedValue]:
+    """Map each field of `peer` that names a row to the field by which `own` names that row."""
+    fields: dict[str, TracedValue] = {}
+    for first, second in product(_list_writes(own), _list_writes(peer)):
+        own_row, row = first.get_row(), second.get_row()
+        for value, part in zip(own_row.key, row.key, strict=True) if own_row[:2] == row[:2] else ():
+            if isinstance(value, InputField) and isinstance(part, InputField):
+                types = (
+                    own.operation.input.fields[value.name],
+                    peer.operation.input.fields[part.name],
+                )
+                fields |= {part.name: value} if can_hold_one_value(*types) else {}
+    return fields
 
 
 def _reports_same_payment(original: Work, repeat: Work) -> bool:
     """Tell whether `repeat` sets the status that marks `original`, or answers a provider's call."""
-    if not (is_payment(original) and is_same_work(original, repeat)):
-        return False
     (attempt, step), peer = original.site, repeat.site.attempt
+    if not (
+        is_payment(original)
+        and isinstance(repeat.site.step, Write)
+        and peer.flow.collect_fields([get_assignments(repeat.site.step)[repeat.column]])
+        and original.site.get_row() == repeat.site.get_row()
+    ):
+        return False
     statuses = [_describe_status(Site(attempt, mark)) for mark in list_marks(attempt.flow, step)]
     if any(_describe_status(site) in filter(None, statuses) for site in peer.list_sites()):
         return True
-    identity = set(map(InputField, attempt.operation.input.identity))
-    is_webhook = peer.profile.footprints[peer.name].input_channel not in (
-        attempt.relations.sending_services
-    )
-    return is_webhook and any(
-        isinstance(site.step, Call) and identity.issubset(site.resolve_values(site.step.key))
-        for site in attempt.list_sites()
+    message, channel = attempt.operation.input, peer.profile.footprints[peer.name].input_channel
+    row_fields = peer.flow.collect_fields(repeat.site.step.key)
+    types = [type_ for name, type_ in peer.operation.input.fields.items() if name not in row_fields]
+    return (
+        channel not in attempt.relations.sending_services
+        and all(
+            any(can_hold_one_value(message.fields[n], t) for t in types) for n in message.identity
+        )
+        and any(
+            isinstance(site.step, Call)
+            and set(map(InputField, message.identity)).issubset(site.resolve_values(site.step.key))
+            for site in attempt.list_sites()
+        )
     )
 
 

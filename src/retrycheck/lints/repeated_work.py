@@ -1,6 +1,5 @@
 """Whether two traced steps do the same work, and which keys make the second a duplicate."""
 
-import re
 from collections import defaultdict
 from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping
 from typing import NamedTuple
@@ -8,13 +7,13 @@ from typing import NamedTuple
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import get_output_channel, is_send
-from retrycheck.analysis.key_patterns import is_scoped_field
-from retrycheck.analysis.names import convert_to_snake_case
 from retrycheck.analysis.reachability import KnownValues, collect_reached_steps, decide_condition
 from retrycheck.lints.attempts import (
     Attempt,
+    ComputedValue,
     OpaqueValue,
     Site,
+    StoredValue,
     TracedValue,
     list_tests,
     map_literals,
@@ -29,13 +28,11 @@ from retrycheck.model.expressions import (
     InputField,
     RowColumn,
 )
+from retrycheck.model.intent import NO_EFFECT, ONCE_PER_STEP
 from retrycheck.model.steps import Call, Insert, Lookup, Read, Step, Write, get_step_target
 from retrycheck.relations.collisions import is_key_stored
+from retrycheck.schema.values import Scalar
 
-# A value or a literal with such a word in its name tells attempts apart, and not work.
-_RETRY_NAME = re.compile(r"(^|_)(attempts?|retry|retries|resend|resent|fallback|backup)(_|\d|$)")
-# A literal in the key of the second call that names other work than a repeat of the first.
-_OTHER_WORK_NAME = re.compile("void|cancel|refund|revers|release|undo|expir|remind|alert|capture")
 # Names of the arguments of an increment, which no key column can have.
 AMOUNT, _OPERATOR = "the amount", "the operator"
 
@@ -65,10 +62,6 @@ class Repeat(NamedTuple):
     shared_keys: set[StoredKey]
 
 
-def is_retry_name(name: object) -> bool:
-    return bool(_RETRY_NAME.search(convert_to_snake_case(str(name))))
-
-
 def is_generated(value: TracedValue) -> bool:
     return isinstance(value, OpaqueValue) and isinstance(value.expression, Fresh)
 
@@ -91,9 +84,9 @@ def map_work(sites: Iterable[Site]) -> dict[Hashable, list[Work]]:
             continue
         else:
             is_added = attempt.relations.externals[step.target].idempotency in ("none", "by_key")
-            found, target = [_create_work(site)] * is_added, ""
+            found, target = [Work(site, site.map_values())] * is_added, ""
         for work in found:
-            literals = repr(map_literals(work.arguments))
+            literals = repr((map_literals if work.column else map_words)(work.arguments))
             by_label[target, get_step_target(step), work.column, literals].append(work)
     return by_label
 
@@ -114,10 +107,6 @@ def iter_repeats(
             yield from [each for each in pairs if each.shared_keys] or pairs
 
 
-def _create_work(site: Site) -> Work:
-    return Work(site, {n: value for n, value in site.map_values().items() if not is_retry_name(n)})
-
-
 def _iter_additions(site: Site, write: Write) -> Iterator[Work]:
     """Yield each increment of `write`, and a row that each run adds and no poller selects."""
     flow, table = site.attempt.flow, site.attempt.profile.service.tables[write.table]
@@ -127,12 +116,12 @@ def _iter_additions(site: Site, write: Write) -> Iterator[Work]:
             amount = total.left if is_column(total.right, column) else total.right
             values = site.resolve_values((*write.key, amount, Constant(total.operator)))
             arguments = dict(zip((*table.key, AMOUNT, _OPERATOR), values, strict=True))
-            yield from [] if is_retry_name(column) else [Work(site, arguments, column)]
+            yield Work(site, arguments, column)
     if isinstance(write, Insert) and (
         Fresh in map(type, flow.iter_nodes(write.key)) or not table.unique
     ):
         is_job = bool(site.attempt.list_receivers(write))
-        yield from [] if is_job else [_create_work(site)]
+        yield from [] if is_job else [Work(site, site.map_values())]
 
 
 def _collect_shared_keys(original: Site, repeat: Site) -> set[StoredKey]:
@@ -219,27 +208,34 @@ def collect_payload(site: Site) -> set[TracedValue]:
     values = {
         name: value
         for name, value in site.map_values().items()
-        if not (is_retry_name(name) or isinstance(value, Constant) or _is_volatile(value))
+        if not (isinstance(value, Constant) or _is_volatile(value))
     }
     if is_send(step):
         identity = attempt.relations.get_message(get_output_channel(step)).identity
-        for name in identity:
-            is_new = len(identity) == 1 and isinstance(values.get(name), OpaqueValue)
-            is_command = convert_to_snake_case(name).endswith("command_id")
-            if is_new or is_command or is_scoped_field(name, identity):
-                values.pop(name, None)
+        first, *others = identity
+        if not others and (len(values) > 1 or isinstance(values.get(first), OpaqueValue)):
+            values.pop(first, None)
     return set(values.values())
 
 
 def have_different_literals(first: Mapping[str, object], second: Mapping[str, object]) -> bool:
-    """Tell whether two `values` give one field different literals, other than for attempts."""
-    own, other = map_literals(first), map_literals(second)
-    return any(
-        own[name] != other[name]
-        and type(own[name]) is not int
-        and not any(map(is_retry_name, (name, own[name], other[name])))
-        for name in own.keys() & other.keys()
-    )
+    own, other = map_words(first), map_words(second)
+    return any(own[name] != other[name] for name in own.keys() & other.keys())
+
+
+def map_words(values: Mapping[str, object]) -> dict[str, Scalar]:
+    """Return the literals that tell work apart. An integer can merely number the attempts."""
+    return {name: value for name, value in map_literals(values).items() if type(value) is not int}
+
+
+def is_renumbered(first: TracedValue | None, second: TracedValue | None) -> bool:
+    """Tell whether `second` differs from `first` as the number of a later attempt does."""
+    match second:
+        case Constant(value):
+            return type(value) is int and first != second
+        case ComputedValue("+", (left, Constant())):
+            return left == first
+    return False
 
 
 def can_be_same_work(original: Work, repeat: Work) -> bool:
@@ -251,21 +247,7 @@ def can_be_same_work(original: Work, repeat: Work) -> bool:
             and all(_can_be_equal(name, own[name], other[name]) for name in own if original.column)
             and not have_different_literals(*map(_map_used_fields, (original, repeat)))
         )
-    has_same_names = own.keys() <= other.keys() or other.keys() <= own.keys()
-    return has_same_names and not names_other_work(original, repeat)
-
-
-def names_other_work(original: Work, repeat: Work) -> bool:
-    """Tell whether only `repeat` has a word such as `refund` in its key or its target."""
-    own, other = (
-        {get_step_target(each.site.step), *_collect_key_literals(each.site.step)}
-        for each in (original, repeat)
-    )
-    return any(map(is_other_work_name, other - own))
-
-
-def is_other_work_name(name: str) -> bool:
-    return bool(_OTHER_WORK_NAME.search(name.lower()))
+    return own.keys() <= other.keys() or other.keys() <= own.keys()
 
 
 def _can_be_equal(name: str, first: TracedValue, second: TracedValue) -> bool:
@@ -280,15 +262,21 @@ def _map_used_fields(work: Work) -> dict[str, TracedValue]:
 
 def is_same_work(original: Work, repeat: Work) -> bool:
     """Tell whether two works with one label have equal arguments, and only their keys differ."""
+    numbers = _collect_renumbered_names(original, repeat)
     own, other = (
-        {name: value for name, value in each.arguments.items() if not _is_volatile(value)}
-        for each in (original, repeat)
+        {
+            n: value
+            for n, value in work.arguments.items()
+            if not (_is_volatile(value) or n in numbers)
+        }
+        for work in (original, repeat)
     )
     steps, paths = zip(
         *((w.site.step, w.site.list_path()) for w in (original, repeat)), strict=True
     )
     return (
-        own == other
+        own.keys() == other.keys()
+        and all(_is_same_value(own[name], other[name]) for name in own)
         and (bool(own) or steps[0] is steps[1])
         and _collect_key_literals(steps[0]) == _collect_key_literals(steps[1])
         and not any(map(_is_counter, (original, repeat)))
@@ -302,26 +290,67 @@ def is_same_work(original: Work, repeat: Work) -> bool:
     )
 
 
+def _collect_renumbered_names(original: Work, repeat: Work) -> set[str]:
+    arguments = {} if original.column else original.arguments
+    return {n for n, value in arguments.items() if is_renumbered(value, repeat.arguments.get(n))}
+
+
+def can_differ(repeat: Repeat, is_ambiguous: bool = False) -> bool:
+    """Tell whether only `once_per` can say if `repeat` is one effect or two.
+
+    That holds for two calls that differ in their external, in the literals of their keys or in a
+    number, and with `is_ambiguous` for any two calls.
+    """
+    first, second = repeat.first.site.step, repeat.second.site.step
+    return (
+        isinstance(first, Call)
+        and isinstance(second, Call)
+        and (
+            is_ambiguous
+            or first.target != second.target
+            or _collect_key_literals(first) != _collect_key_literals(second)
+            or bool(_collect_renumbered_names(repeat.first, repeat.second))
+        )
+    )
+
+
+def is_declared_apart(repeat: Repeat, is_ambiguous: bool = False) -> bool:
+    """The names of a `once_per` have an obligation that decides, but only for one external."""
+    targets = {get_step_target(work.site.step) for work in (repeat.first, repeat.second)}
+    effects = repeat.first.site.attempt.relations.effects
+    return can_differ(repeat, is_ambiguous) and any(
+        once_per == ONCE_PER_STEP or (once_per is not None and len(targets) == 1)
+        for once_per in [effects.get(target, NO_EFFECT).once_per for target in sorted(targets)]
+    )
+
+
+def _is_same_value(first: TracedValue, second: TracedValue) -> bool:
+    """A cell that no traced step has written can hold a field of the first input."""
+    return first == second or {type(first), type(second)} == {InputField, StoredValue}
+
+
 def _have_different_payloads(first: Site, second: Site) -> bool:
     """If one of two sends on a channel generates its identity, that of the other is no data."""
     assert is_send(first.step)
     identity = first.attempt.relations.get_message(get_output_channel(first.step)).identity
-    sent = [each.map_values().get(name) for each in (first, second) for name in identity]
-    ignored = set(sent) if any(each and is_generated(each) for each in sent) else set()
+    own, other = first.map_values(), second.map_values()
+    sent = [values.get(name) for values in (own, other) for name in identity]
+    ignored = set(sent) if any(value and is_generated(value) for value in sent) else set()
+    for pair in ((own[name], other[name]) for name in own.keys() & other.keys()):
+        ignored.update(pair if is_renumbered(*pair) or _is_same_value(*pair) else ())
     return collect_payload(first) - ignored != collect_payload(second) - ignored
 
 
 def _collect_key_literals(step: Step) -> set[str]:
     parts = (each for each in getattr(step, "key", ()) if isinstance(each, Constant))
-    return {p.value for p in parts if isinstance(p.value, str) and not is_retry_name(p.value)}
+    return {p.value for p in parts if isinstance(p.value, str)}
 
 
 def _is_counter(work: Work) -> bool:
     """Tell whether `work` counts steps or versions: it adds 1 to a column that an `==` tests."""
     flow = work.site.attempt.flow
     return work.arguments.get(AMOUNT) == Constant(1) and (
-        "version" in work.column.lower()
-        or any(
+        any(
             isinstance(test, Binary)
             and test.operator in ("==", "!=")
             and (is_column(test.left, work.column) or is_column(test.right, work.column))

@@ -19,10 +19,12 @@ from retrycheck.lints.repeated_work import (
     Repeat,
     Work,
     can_be_same_work,
+    can_differ,
     collect_payload,
     have_different_literals,
+    is_declared_apart,
     is_generated,
-    is_retry_name,
+    is_renumbered,
     is_same_work,
     iter_repeats,
     map_work,
@@ -34,7 +36,7 @@ from retrycheck.lints.successors import (
     iter_successors,
     list_callers,
 )
-from retrycheck.lints.version_guards import is_column, list_guards
+from retrycheck.lints.version_guards import is_column, is_increment, list_guards
 from retrycheck.model.expressions import Binary, BindingMember, Constant
 from retrycheck.model.steps import (
     Call,
@@ -50,7 +52,7 @@ from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
-from retrycheck.slices.values import Hazard
+from retrycheck.slices.values import Hazard, HazardKind
 
 
 class Resends:
@@ -172,17 +174,19 @@ class Resends:
             yield write, [s for s in sends if s.attempt.flow.can_both_run(start.step, s.step)]
 
     def _can_resend(self, successor: Successor) -> bool:
-        """Without `expired()`, a resend follows at once or by a poller.
-
-        A subscriber that tests a field of a message from outside the model handles an outcome.
-        """
+        """Without `expired()`, a resend follows at once or by a poller."""
         first, last = successor.attempts[0].operation, successor.attempts[-1].operation
-        if first is not last and (last.poll is None or len(successor.attempts) > 2):
-            return False
-        if first.topic is None or get_input_channel(first) in self._relations.sending_services:
-            return True
-        flow = successor.attempts[0].flow
-        return not flow.collect_fields(list_tests(flow))
+        return first is last or (last.poll is not None and len(successor.attempts) == 2)
+
+    def _can_handle_outcome(self, successor: Successor) -> bool:
+        """A tested field of a message from outside the model can report a failure."""
+        first = successor.attempts[0]
+        return (
+            not successor.is_timed
+            and first.operation.topic is not None
+            and get_input_channel(first.operation) not in self._relations.sending_services
+            and bool(first.flow.collect_fields(list_tests(first.flow)))
+        )
 
     def _list_writing_topics(self, table: str) -> list[str]:
         writers = (
@@ -210,22 +214,35 @@ class Resends:
                         and not self._is_periodic(write, successor, repeat)
                         and not _follows_reply(write, successor, timed, repeat.first)
                     ):
-                        yield from iter_repeat_hazards(write.attempt.name, cause, repeat, attempts)
+                        is_ambiguous = (
+                            self._can_handle_outcome(successor)
+                            or self._follows_itself(write, successor)
+                            or not (successor.is_timed or get_step_target(first.step) == target)
+                        )
+                        name = write.attempt.name
+                        yield from iter_repeat_hazards(name, cause, repeat, attempts, is_ambiguous)
+
+    def _follows_itself(self, write: Site, successor: Successor) -> bool:
+        """Tell whether only `write` starts a poller's next input, which then awaits no reply."""
+        return [attempt.name for attempt in successor.attempts] == [
+            write.attempt.name
+        ] and not self._list_writing_topics(get_step_target(write.step))
 
     def _is_periodic(self, write: Site, successor: Successor, repeat: Repeat) -> bool:
-        """Tell whether a poller's next input has other `values`, or can wait for no reply."""
+        """Tell whether a poller's next input has other `values`, or counts no attempts.
+
+        A number that changes as another operation returns the row is that of an attempt.
+        """
         assert isinstance(write.step, Write)
-        return successor.attempts[-1].name == write.attempt.name and (
-            any(
-                value != repeat.second.arguments.get(name) and not is_generated(value)
-                for name, value in repeat.first.arguments.items()
-            )
-            or not (
-                successor.attempts[1:]
-                or self._list_writing_topics(write.step.table)
-                or any(map(is_retry_name, get_assignments(write.step)))
-            )
-        )
+        if successor.attempts[-1].name != write.attempt.name:
+            return False
+        for name, value in repeat.first.arguments.items():
+            other = repeat.second.arguments.get(name)
+            is_attempt_number = len(successor.attempts) > 1 and is_renumbered(value, other)
+            if value != other and not (is_generated(value) or is_attempt_number):
+                return True
+        counts = (is_increment(write.attempt.flow, *a) for a in get_assignments(write.step).items())
+        return self._follows_itself(write, successor) and not any(counts)
 
 
 def _can_replace_work(original: Work, repeat: Work) -> bool:
@@ -298,10 +315,6 @@ def _passes_row(work: Work, row: Row) -> bool:
 
 
 def _can_repeat(first: Site, second: Site) -> bool:
-    """Beside a broadcast, a send to another target is another event."""
-    is_other_target = get_step_target(first.step) != get_step_target(second.step)
-    if is_other_target and (first.is_broadcast() or second.is_broadcast()):
-        return False
     return not (
         have_different_literals(first.map_values(), second.map_values())
         or any(map(is_new_input, collect_payload(second)))
@@ -339,31 +352,37 @@ def _follows_reply(write: Site, successor: Successor, timed: set[str], original:
 
 
 def iter_repeat_hazards(
-    name: str, cause: str, repeat: Repeat, successors: tuple[Attempt, ...] = ()
+    name: str,
+    cause: str,
+    repeat: Repeat,
+    successors: tuple[Attempt, ...] = (),
+    is_ambiguous: bool = False,
 ) -> Iterator[Hazard]:
     """Yield a hazard of `name` unless a key that the two works share is kept for ever."""
     site, keys = repeat.second.site, repeat.shared_keys
     target = get_step_target(site.step)
     start = f"{cause}, and {site.attempt.name} repeats the work on {target}"
+    # The writer of the row can be a callee without work, on which only its caller depends.
+    kind: HazardKind = "shares_job_key" if successors else "works_once"
+    if not keys and is_declared_apart(repeat, is_ambiguous):
+        return
     if not keys and (first_target := get_step_target(repeat.first.site.step)) != target:
         reason = (
             f"{start}, which does not know the key of {first_target}. Send it to {first_target} "
             f"again under that key, or void it there first. If the call of {target} is other work, "
-            "such as a refund or an alert, say so by a literal in its `values`."
+            "such as a refund or an alert, say so by a literal in its `values`, or declare "
+            f"`once_per: step` for {target}."
         )
-        yield Hazard(name, "shares_job_key", target, reason)
+        yield Hazard(name, kind, target, reason)
     elif not keys:
         reason = (
             f"{start} under another key. Let both reach it with one provider key, or one row of "
             "an inbox. If the two are different work, give them different literals in `values`, "
             "which the receiver passes on in the `values` of its call or the key of its inbox."
         )
-        if successors and successors[0].operation.topic:
-            reason += (
-                f" If {successors[0].name} gets a provider's report of a failure, let it test the "
-                "status or the attempt that this names."
-            )
-        yield Hazard(name, "shares_job_key", target, reason)
+        if can_differ(repeat, is_ambiguous):
+            reason += f" Or declare `once_per` for {target}, which says what is one effect."
+        yield Hazard(name, kind, target, reason)
     elif all(key.retention for key in keys):
         retention, holder = max((key.retention or 0, key.holder[-1]) for key in keys)
         path = (*repeat.first.site.list_path(), *site.list_path())
@@ -377,11 +396,11 @@ def iter_repeat_hazards(
             "without `retention`"
         )
         if any(each.operation.kind == "request" for each in successors):
-            yield Hazard(name, "shares_job_key", target, f"{reason}.")
+            yield Hazard(name, kind, target, f"{reason}.")
         elif len(seconds) == len(paths) and sum(seconds.values()) < retention:
             facts = tuple(Fact(path, value) for path, value in seconds.items())
-            yield Hazard(name, "shares_job_key", target, "", consumed_facts=facts)
+            yield Hazard(name, kind, target, "", consumed_facts=facts)
         else:
             reason += f", or keep the sum of the `retry_window` of {', '.join(names)} below that."
             missing_facts = tuple(path for path in paths if windows[path] is None)
-            yield Hazard(name, "shares_job_key", target, reason, missing_facts)
+            yield Hazard(name, kind, target, reason, missing_facts)

@@ -1,16 +1,18 @@
 """Amounts that an operation and its reversal each read, although they can change in between."""
 
 from collections.abc import Iterator
+from itertools import product, starmap
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import Cell, can_overlap, get_assignments
 from retrycheck.analysis.data_flows import is_marked_as_work
-from retrycheck.analysis.key_patterns import is_scoped_field
+from retrycheck.analysis.key_patterns import can_hold_one_value
 from retrycheck.lints.chains import Chains, Stage, StageWrite
 from retrycheck.lints.effects import is_irreversible
 from retrycheck.lints.handoffs import list_writers
 from retrycheck.lints.projections import list_answers
 from retrycheck.lints.reread_amounts import can_change_later
+from retrycheck.model.declarations import FieldType
 from retrycheck.model.expressions import Constant, Expression
 from retrycheck.model.steps import Call, Read, Step, get_expressions, get_step_target
 from retrycheck.relations.profiles import ServiceProfile
@@ -89,7 +91,7 @@ def _can_reverse(chains: Chains, own: _Transfer, other: _Transfer) -> bool:
         is_answer and target != other_target
     ):
         return False
-    return not _collect_entity_fields(own).isdisjoint(_collect_entity_fields(other))
+    return any(starmap(can_hold_one_value, product(*map(_list_field_types, (own, other)))))
 
 
 def _describe_label(call: _Transfer) -> tuple[str, set[object]]:
@@ -97,11 +99,10 @@ def _describe_label(call: _Transfer) -> tuple[str, set[object]]:
     return get_step_target(call.step), {each for each in values if isinstance(each, Constant)}
 
 
-def _collect_entity_fields(call: _Transfer) -> set[str]:
-    """Return the fields that `call` has itself, other than the identifier of its input."""
-    analysis = call.stage.analysis
-    fields = analysis.flow.collect_fields(get_expressions(call.step))
-    return {name for name in fields if not is_scoped_field(name, analysis.operation.input.identity)}
+def _list_field_types(transfer: _Transfer) -> list[FieldType]:
+    analysis = transfer.stage.analysis
+    fields = analysis.flow.collect_fields(get_expressions(transfer.step))
+    return [analysis.operation.input.fields[name] for name in fields]
 
 
 def _find_writer(chains: Chains, own: _Transfer, other: _Transfer) -> str | None:

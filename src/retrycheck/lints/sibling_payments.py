@@ -6,11 +6,17 @@ from itertools import islice, product
 
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.reachability import UNLISTED_VALUE, collect_reached_steps
-from retrycheck.lints.attempts import Attempt, Site, has_many_subscribers, list_tests
+from retrycheck.lints.attempts import Attempt, Site, list_tests
 from retrycheck.lints.double_routes import map_relayed_work
 from retrycheck.lints.payments import is_payment, is_same_payment
 from retrycheck.lints.repeated_jobs import list_subscribers
-from retrycheck.lints.repeated_work import Work, is_same_work, iter_repeats, map_work
+from retrycheck.lints.repeated_work import (
+    Work,
+    is_declared_apart,
+    is_same_work,
+    iter_repeats,
+    map_work,
+)
 from retrycheck.model.expressions import Binary, Constant, Expression, InputField
 from retrycheck.model.steps import Call, Publish, get_step_target
 from retrycheck.relations.index import Relations
@@ -19,8 +25,7 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
 
-# Behind more conditions, the steps no longer show that two subscribers pay for the same messages.
-_MAX_CONDITION_COUNT = 3
+# Beyond this number of valuations, two steps are taken to run for one message.
 _MAX_VALUATION_COUNT = 256
 
 
@@ -31,20 +36,21 @@ class SiblingPayments:
 
     def iter_hazards(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         topic = profile.service.operations[name].topic
-        if topic is None or has_many_subscribers(self._relations, topic):
+        if topic is None:
             return
         siblings = [each for each in list_subscribers(self._relations, topic) if each != name]
         for sibling in siblings if siblings and self._get_payments(name) else ():
             originals, repeats = map(self._get_payments, (sibling, name))
             for repeat in iter_repeats(originals, repeats, _is_same_call):
-                if not repeat.shared_keys and _can_both_run(repeat.first.site, repeat.second.site):
+                is_settled = repeat.shared_keys or is_declared_apart(repeat)
+                if not is_settled and _can_both_run(repeat.first.site, repeat.second.site):
                     target = get_step_target(repeat.second.site.step)
                     reason = (
                         f"It and {sibling} each send the values of one message of {topic} to "
                         f"{target}, under different keys. Let only one of them do that. If the two "
                         "are different work, give them different literals in `values`."
                     )
-                    yield Hazard(name, "shares_job_key", target, reason)
+                    yield Hazard(name, "works_once", target, reason)
 
     def _map_payments(self, name: str) -> dict[Hashable, list[Work]]:
         profile = self._relations.profiles[get_service_name(name)]
@@ -73,11 +79,9 @@ def _is_same_call(original: Work, repeat: Work) -> bool:
 def _can_start_payment(site: Site) -> bool:
     """A publish beside other work reports that work, and does not pass the message on."""
     flow, step = site.attempt.flow, site.step
-    if not is_marked_as_work(step) or len(flow.list_conditions(step)) > _MAX_CONDITION_COUNT:
+    if not is_marked_as_work(step):
         return False
-    return not isinstance(step, Publish) or (
-        not site.is_broadcast() and sum(map(is_marked_as_work, flow.steps)) == 1
-    )
+    return not isinstance(step, Publish) or sum(map(is_marked_as_work, flow.steps)) == 1
 
 
 def _is_requested(work: Work) -> bool:

@@ -144,7 +144,7 @@ class UncommittedRows:
             profile = self._finder.get_profile(read.operation)
             writes = list(_iter_table_writes(profile, [read.step.table] if later else []))
             for writer, write in writes:
-                if writer in own_operations or not self._needs_sends(writer, name, later, set()):
+                if writer in own_operations or not self._needs_sends(writer, name, later):
                     continue
                 start = Route(writer, write.index, self._finder.create_terms(writer, write.key))
                 for change in self._iter_changes(CalledStep(write, writer, write, {})):
@@ -180,23 +180,25 @@ class UncommittedRows:
         continued = collect_reached_steps(flow, {}, call) if call.on_timeout is not None else ()
         blocked = {index for index in later if flow.can_both_run(call, flow.steps[index])}
         blocked -= {*reaction.early, *continued}
-        return all(self._needs_sends(each, name, blocked, set()) for each in sources) and any(
+        return all(self._needs_sends(each, name, blocked) for each in sources) and any(
             self._is_at(route._replace(key=reaction.route.key), name, blocked, route.key)
             for route in self._finder.list_routes_from(name, start)
         )
 
-    def _needs_sends(self, receiver: str, name: str, indexes: set[int], visited: set[str]) -> bool:
-        """Tell whether the model gives `receiver` inputs, all through those steps of `name`."""
-        if receiver in visited:
-            return True
-        visited.add(receiver)
-        sends = self._finder.list_sends_to(receiver)
-        return bool(sends) and all(
-            send.step.index in indexes
-            if send.operation == name
-            else self._needs_sends(send.operation, name, indexes, visited)
-            for send in sends
-        )
+    def _needs_sends(self, receiver: str, name: str, indexes: set[int]) -> bool:
+        """Tell whether some of those steps of `name`, and no other, lead to `receiver`.
+
+        Another sender need not send anything for the input of `name`.
+        """
+        receivers, own_indexes = {receiver: None}, set[int]()
+        for current in (pending := [receiver]):
+            for send in self._finder.list_sends_to(current):
+                if send.operation == name:
+                    own_indexes.add(send.step.index)
+                elif send.operation not in receivers:
+                    receivers[send.operation] = None
+                    pending.append(send.operation)
+        return bool(own_indexes) and own_indexes <= indexes
 
     def iter_early_queries(self, name: str, early_inputs: FactValue | None) -> Iterator[Hazard]:
         """Yield each query of the subscriber `name` that can precede the write which it asks for.

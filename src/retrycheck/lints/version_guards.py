@@ -3,7 +3,6 @@
 See "Version guards" in docs/dependencies.md.
 """
 
-import re
 from collections.abc import Iterator, Sequence
 from itertools import combinations
 from typing import NamedTuple
@@ -11,7 +10,6 @@ from typing import NamedTuple
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import get_input_channel, get_output_channel, is_send
-from retrycheck.analysis.names import convert_to_snake_case, is_row_version_name
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.lints.delivery_order import check_delivery_order
 from retrycheck.lints.repeated_jobs import list_subscribers
@@ -42,10 +40,6 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 _ORDER_OPERATORS = ("<", "<=", ">", ">=")
-_VERSION_NAME = re.compile(r"version|seq|revision|offset|position|index|lsn|time|_at$")
-_TOMBSTONE_NAME = re.compile(r"^(is_?)?(deleted|removed)_?(at|on|by.*|reason)?$", re.IGNORECASE)
-# The broker assigns such a field, so it increases within the topic whatever `publish_order` is.
-_TOPIC_POSITION = re.compile(r".*(offset|position|index|lsn)", re.IGNORECASE)
 
 
 class VersionGuard(NamedTuple):
@@ -80,7 +74,8 @@ def iter_version_guards(
         for peer, (table, column) in _iter_partial_updates(profile, guard):
             reason = (
                 f"{guard.describe_skip()}, although an input of {peer} raises that version without "
-                f"setting {table}.{column}. Keep a version for each part, or send the whole row."
+                f"setting {table}.{column}. Keep a version for each part, or send the whole row. "
+                "If one of the two is a tombstone, let the other set its columns to `null`."
             )
             if peer == name:
                 yield _create_hazard(relations, profile, name, guard, table, reason)
@@ -103,7 +98,8 @@ def create_skip_hazard(
     reason = (
         f"{guard.describe_skip()}, whose work on {target} the newer one does not replace. Guard "
         "that work by an inbox row instead, or `fail` unless the version is the next one. If an "
-        "amount in it is part of the newest state, store it in the guarded row."
+        "amount in it is part of the newest state, store it in the guarded row. If only the "
+        "newest input needs that work, put it into a step with `bookkeeping`."
     )
     return _create_hazard(relations, profile, name, guard, target, reason)
 
@@ -211,30 +207,15 @@ def _iter_unreplaced_work(
     """
     flow, is_ordered = guard.flow, "ordering" in operation.requirements
     key_fields = flow.collect_fields(guard.write.key) | {guard.field}
-    # A maximum, such as the highest bid, is itself the field that its guard keeps.
-    is_maximum = not (
-        operation.input.fields[guard.field].kind == "sequence"
-        or guard.field in operation.input.identity
-        or _VERSION_NAME.search(convert_to_snake_case(guard.field))
-    )
-    keeps_fields = (
-        is_maximum
-        or _chooses_status(guard, key_fields)
-        or any(
-            flow.collect_fields([value]) - key_fields and not is_increment(flow, column, value)
-            for step in guard.guarded_writes
-            if flow.collect_fields(step.key) <= key_fields
-            for column, value in get_assignments(step).items()
-        )
+    keeps_fields = _chooses_status(guard, key_fields) or any(
+        flow.collect_fields([value]) - key_fields and not is_increment(flow, column, value)
+        for step in guard.guarded_writes
+        if flow.collect_fields(step.key) <= key_fields
+        for column, value in get_assignments(step).items()
     )
     row_fields = key_fields if is_ordered else key_fields - {guard.field}
     for write in guard.guarded_writes:
-        amounts = [
-            v
-            for c, v in get_assignments(write).items()
-            if is_increment(flow, c, v)
-            if write is not guard.write or flow.collect_fields([v]) or not is_row_version_name(c)
-        ]
+        amounts = [v for c, v in get_assignments(write).items() if is_increment(flow, c, v)]
         if (
             flow.collect_fields(amounts) - {guard.field}
             if keeps_fields
@@ -325,17 +306,12 @@ def _iter_partial_updates(
     One that sets only a subset of the columns, as a tombstone does, replaces the row.
     """
     own = guard.map_assignments()
-    copied = [
-        column
-        for column, value in own.items()
-        if guard.flow.collect_fields([value]) and not _TOMBSTONE_NAME.search(column[1])
-    ]
+    copied = [column for column, value in own.items() if guard.flow.collect_fields([value])]
     for peer in sorted({writer for writer, _ in profile.table_writers[guard.write.table]}):
         for other in _iter_guards(profile, peer) if copied else ():
             if (other.write.table, other.column) == (guard.write.table, guard.column):
                 assigned = other.map_assignments()
-                further = (c for c in assigned.keys() - own if not _TOMBSTONE_NAME.search(c[1]))
-                if other.flow.collect_fields(assigned[column] for column in further):
+                if other.flow.collect_fields(assigned[column] for column in assigned.keys() - own):
                     yield from ((peer, column) for column in copied if column not in assigned)
 
 
@@ -354,13 +330,4 @@ def _create_hazard(
         operation,
         tuple(map(guard.flow.resolve_value, guard.write.key)),
         Hazard(name, "owns_marks", target, reason),
-        needs_publish_order=not _is_assigned_by_broker(relations, operation, guard.field),
     )
-
-
-def _is_assigned_by_broker(relations: Relations, operation: Operation, field: str) -> bool:
-    """A publisher in the model sends `field` itself, whatever its name."""
-    if operation.topic is None or not _TOPIC_POSITION.fullmatch(field):
-        return False
-    sources = relations.topic_sources[operation.topic]
-    return not (sources.outboxes or sources.has_direct_publisher)

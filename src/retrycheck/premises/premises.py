@@ -86,6 +86,8 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `undoes_own_work` | a caller | a compensating callee, which tests for the forward call |
     | `keeps_tombstone` | an operation | a table, whose rows outlast the inputs that they stop |
     | `arrives_in_order` | a request, whose callers exclude early inputs | the same |
+    | `joins_senders` | an operation with `serialization` | a target, whose senders have its key |
+    | `works_once` | a sender | a target, on which all routes of one input have one key |
     | `commits_first` | a caller | a callee, which needs no row that the caller commits later |
     | `reads_writes` | a reader | a table or a callee, whose lag changes none of its work |
     | `asks_in_order` | a subscriber | a callee, whose answer no awaited write changes |
@@ -141,9 +143,9 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "avoids_lock" | "separates_keys" | "ends_calls" | "orders_locks" | "repeats_test":
             return None
-        case "undoes_own_work" | "keeps_tombstone":
+        case "undoes_own_work" | "keeps_tombstone" | "works_once":
             return None
-        case "keeps_values" | "owns_marks" | "arrives_in_order":
+        case "keeps_values" | "owns_marks" | "arrives_in_order" | "joins_senders":
             return None
         case "counts_by" | "owns_keys" | "commits_first" | "shares_job_key" | "scopes_sequence":
             return None
@@ -205,6 +207,10 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
             return f"it skips its work on {names} only if that is done"
         case "arrives_in_order":
             return f"no caller of {names} has an early input"
+        case "joins_senders":
+            return f"each other sender to {names} has the fields of its key"
+        case "works_once":
+            return f"all routes of its input have one key on {names}"
         case "commits_first":
             return f"{names} needs no row that it commits after the call"
         case "reads_writes":

@@ -20,12 +20,10 @@ class Contributions(NamedTuple):
     `outboxes` has `None` for a direct publish. `forwards` has the publishes of a subscriber that
     only inboxes guard, and `null_tests` each field and subscriber that expects `null`.
     `provider_keys` is by the topic of the input, and `external_keys` has the calls by external.
-    `acting_subscribers` has the subscribers that call or publish.
     """
 
     senders: Mapping[Channel, dict[str, bool]]
     subscribers: Mapping[str, dict[str, bool]]
-    acting_subscribers: Mapping[str, dict[str, bool]]
     compensators: Mapping[str, dict[str, bool]]
     callees: Mapping[str, dict[str, tuple[str, ...]]]
     requests: Mapping[Channel, dict[str, Message]]
@@ -81,8 +79,6 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
                 values["external_keys", key.external].append(key)
         if (topic := operation.topic) is not None:
             values["subscribers", topic] = True
-            if footprint.externals or footprint.sends:
-                values["acting_subscribers", topic] = True
             values["provider_keys", topic] += profile.provider_keys[name]
             values["forwards", topic] += profile.forwarded_topics.get(name, ())
             is_publisher = name in profile.forwarded_topics

@@ -6,6 +6,7 @@ from typing import NamedTuple, TypeVar
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.republished_fields import Republication
 from retrycheck.model.declarations import External, Message, Model, Service
+from retrycheck.model.intent import Effect
 from retrycheck.model.linking.indexes import update_entries
 from retrycheck.relations.collision_index import (
     Comparison,
@@ -42,12 +43,12 @@ class Relations(NamedTuple):
     operation that calls another. `calling_services` has, by external, those that send it a key.
     `forwarded_topics` has, by topic, the publishes of its subscribers that only inboxes guard.
     `null_tests` maps a topic without sources, and a field, to a subscriber that tests it.
-    `acting_subscribers` has, by topic, the services with a subscriber that calls or publishes.
     `relays` has, by topic, those downstream (`True`) or upstream of a forwarding subscriber.
     """
 
     bounds: Mapping[None, Bounds]
     externals: Mapping[str, External]
+    effects: Mapping[str, Effect]
     facts: Mapping[FactPath, FactValue]
     topics: Mapping[str, Message]
     profiles: Mapping[str, ServiceProfile]
@@ -59,7 +60,6 @@ class Relations(NamedTuple):
     calling_services: Mapping[str, Collection[str]]
     sending_services: Mapping[Channel, Collection[str]]
     subscribing_services: Mapping[str, Collection[str]]
-    acting_subscribers: Mapping[str, Collection[str]]
     feeders: Mapping[Channel, list[Feeder]]
     forwarded_topics: Mapping[str, frozenset[Republication]]
     relays: Mapping[tuple[str, bool], list[str]]
@@ -141,6 +141,7 @@ class ModelIndex:
         self.relations: Relations = Relations(
             bounds={None: model.bounds},
             externals=model.externals,
+            effects=model.intent.effects,
             facts=model.facts,
             topics=model.topics,
             profiles=normal_profiles,
@@ -164,7 +165,6 @@ class ModelIndex:
             calling_services=parts.external_keys,
             sending_services=parts.senders,
             subscribing_services=parts.subscribers,
-            acting_subscribers=parts.acting_subscribers,
             feeders=_update_values(
                 old.feeders,
                 changed["feeders"],

@@ -23,6 +23,8 @@ _ACCEPTING_REQUIREMENTS = {
     "keeps_tombstone": "recoverability",
     "owns_keys": "idempotency",
     "shares_job_key": "idempotency",
+    "joins_senders": "serialization",
+    "works_once": "idempotency",
     "orders_locks": "recoverability",
     "separates_keys": "recoverability",
 }

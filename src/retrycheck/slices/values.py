@@ -28,6 +28,8 @@ HazardKind = Literal[
     "undoes_own_work",
     "keeps_tombstone",
     "arrives_in_order",
+    "joins_senders",
+    "works_once",
 ]
 
 # The properties whose proofs need each premise, or `None` if all do.
@@ -50,6 +52,8 @@ _REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
     "keeps_tombstone": ("recoverability",),
     "owns_marks": ("recoverability",),
     "arrives_in_order": ("recoverability",),
+    "works_once": ("idempotency",),
+    "joins_senders": ("serialization",),
 }
 
 

@@ -24,7 +24,7 @@ services:
                 else: {update: blobs, key: input.blob_id, set: {reference_count: row.reference_count - 1}}
 runtime:
   topics:
-    blob_events: {ordering: total}
+    blob_events: {ordering: total, publish_order: preserved}
   operations:
     node.apply: {delivery: at_least_once, pool: tasks, routing: single_member, after_failure: block}
   pools:

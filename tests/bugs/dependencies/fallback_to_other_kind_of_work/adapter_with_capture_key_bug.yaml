@@ -1,5 +1,4 @@
 # After a timeout of one adapter, a second pays under a key with the literal capture.
-# expected failure: only two calls of externals with equal literals count as one payment
 # expect app.pay/idempotency: not_proven
 externals:
   bank: {idempotency: by_key}

@@ -1,11 +1,11 @@
-# The next period is in `values`, so it is other work.
+# The next period is a name of `once_per`, so it is other work.
 # expect payouts.dispatch/idempotency: proven
 topics:
   commands:
     fields: {payout_id: string, period: int}
     identity: [payout_id, period]
 externals:
-  bank: {idempotency: by_key}
+  bank: {idempotency: by_key, once_per: [payout_id, period]}
 services:
   payouts:
     tables:

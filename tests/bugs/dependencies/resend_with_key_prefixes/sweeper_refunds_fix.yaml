@@ -12,7 +12,7 @@ topics:
     fields: {order_id: string}
     identity: [order_id]
 externals:
-  bank: {idempotency: by_key, on_mismatch: replay}
+  bank: {idempotency: by_key, on_mismatch: replay, once_per: step}
 services:
   shop:
     tables:

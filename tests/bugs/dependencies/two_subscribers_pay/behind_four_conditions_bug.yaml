@@ -1,6 +1,5 @@
 # Two services each charge for one message, one of them after four tests of its amount.
 # expect billing.charge/idempotency: not_proven
-# expected failure: a payment behind over three conditions is not compared
 topics:
   orders: {fields: {order_id: string, amount: int}, identity: order_id}
 externals:

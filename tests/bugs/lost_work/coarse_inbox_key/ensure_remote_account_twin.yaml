@@ -5,7 +5,7 @@ topics:
     fields: {shipment_id: string, customer_id: string}
     identity: [shipment_id]
 externals:
-  accounts: {idempotency: by_key}
+  accounts: {idempotency: by_key, once_per: customer_id}
   carrier: {idempotency: by_key}
 services:
   app:

@@ -21,4 +21,7 @@ services:
         steps:
           - {call: mailer, key: [input.order_id, paid], as: mail}
           - {if: mail.outcome == bounced, then: {return: bounced, abandoned: true}}
-runtime: {operations: {app.on_shipped: {delivery: at_least_once}, app.on_paid: {delivery: at_least_once}}}
+runtime:
+  operations:
+    app.on_shipped: {delivery: at_least_once, early_inputs: excluded}
+    app.on_paid: {delivery: at_least_once, early_inputs: excluded}

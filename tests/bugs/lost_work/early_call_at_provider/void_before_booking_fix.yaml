@@ -30,5 +30,5 @@ services:
           values: {action: void}
 runtime:
   operations:
-    dispatch.book: {routing: round_robin, delivery: at_least_once, early_inputs: possible}
+    dispatch.book: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}
     dispatch.void: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}

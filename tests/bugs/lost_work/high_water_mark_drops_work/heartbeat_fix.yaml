@@ -15,10 +15,10 @@ services:
       h:
         subscribe: t
         steps:
-        - update: devices
-          where: row.seen_at < input.seen_at
-          set: {seen_at: input.seen_at, lock_version: row.lock_version + 1}
-          key: [input.device_id]
+        - transaction:
+          - {update: devices, key: input.device_id, where: row.seen_at < input.seen_at, set: {seen_at: input.seen_at}, as: is_newer}
+          - if: is_newer
+            then: {update: devices, key: input.device_id, set: {lock_version: row.lock_version + 1}, bookkeeping: true}
 runtime:
   operations:
     app.h: {routing: round_robin, delivery: at_least_once}

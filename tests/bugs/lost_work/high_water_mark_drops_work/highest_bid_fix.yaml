@@ -7,5 +7,8 @@ services:
     operations:
       a:
         subscribe: t
-        steps: {update: lots, key: input.lot, where: row.top < input.amount, set: {top: input.amount, raises: row.raises + 1}}
+        steps:
+          - transaction:
+              - {update: lots, key: input.lot, where: row.top < input.amount, set: {top: input.amount}, as: is_higher}
+              - {if: is_higher, then: {update: lots, key: input.lot, set: {raises: row.raises + 1}, bookkeeping: true}}
 runtime: {operations: {s.a: {delivery: at_least_once, early_inputs: excluded}}}

@@ -15,7 +15,7 @@ services:
     tables:
       docs:
         key: [user_id]
-        columns: {email: string, deleted_by: string, version: int, is_deleted: bool}
+        columns: {email: string, deleted_by: {optional: string}, version: int, is_deleted: bool}
         initial: present
     operations:
       h:
@@ -25,7 +25,7 @@ services:
           then:
           - update: docs
             where: row.version < input.version
-            set: {version: input.version, email: input.email, is_deleted: false}
+            set: {version: input.version, email: input.email, is_deleted: false, deleted_by: null}
             key: [input.user_id]
           else:
           - update: docs

@@ -12,7 +12,7 @@ topics:
     fields: {order_id: string}
     identity: [order_id]
 externals:
-  psp: {idempotency: by_key}
+  psp: {idempotency: by_key, once_per: step}
 services:
   orders:
     tables:
