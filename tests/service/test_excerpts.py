@@ -20,6 +20,8 @@ from retrycheck.model.loader import ModelLoader
 from retrycheck.report.build import render_fault_report
 from retrycheck.report.chunks import index_chunk
 from retrycheck.schema.options import RunOptions
+from tests.support.blocked_models import EDITS as BLOCKER_EDITS
+from tests.support.blocked_models import create_blocked_document
 from tests.support.reports import create_charge_document, edit_document, read_corpus_document
 from tests.support.runs import render_model
 
@@ -286,3 +288,15 @@ def test_edit_adds_as_many_bytes_beside_many_receivers_as_beside_few():
         return sum(len(chunk.content) for chunk in set(report.chunks) - set(base.chunks))
 
     assert count_new_bytes(60) < count_new_bytes(4) + 100
+
+
+def test_excerpt_has_the_blocker_sets_that_its_obligations_cite(runs):
+    document = create_blocked_document(sender_count=2, receiver_count=12)
+    base_id = runs.submit_document(document)
+    for services, set_count in (([], 0), (["sender1"], 1)):
+        excerpt = runs.client.wait_for_excerpt(base_id, ExcerptRequest(services=services))
+        assert len(json.loads(bytes(excerpt.report))["blocker_sets"]) == set_count
+    BLOCKER_EDITS["new finding"](document["services"])
+    run_id = runs.submit_document(document)
+    runs.check_outputs(run_id)
+    runs.check_outputs(run_id, base_id)

@@ -56,13 +56,13 @@ class AcceptanceMatcher:
 
     def __init__(self, loaded: LoadedModel) -> None:
         self.matched: set[AcceptEntry] = set()
-        self._loaded = loaded
+        self.loaded = loaded
 
     def find_entry(self, goal_id: str, key: FindingKey) -> AcceptEntry | None:
         """Return the first entry that covers a finding of `<service>.<operation>/<property>`."""
         operation, _, name = goal_id.rpartition("/")
         requirement = _ACCEPTING_REQUIREMENTS.get(name, name)
-        entries = list_accept_entries(self._loaded, operation)
+        entries = list_accept_entries(self.loaded, operation)
         covering = [
             entry
             for entry in entries
@@ -77,6 +77,6 @@ class AcceptanceMatcher:
             return True
         if namespace := _NAMESPACES_OF_KINDS.get(key.kind):
             return namespace == entry.namespace
-        steps = iter_steps(self._loaded.model.get_operation(entry.operation).steps)
+        steps = iter_steps(self.loaded.model.get_operation(entry.operation).steps)
         namespaces = collect_namespaces(steps).get(entry.target)
         return not namespaces or entry.namespace in namespaces

@@ -14,7 +14,8 @@ from retrycheck.premises.checks import Outcome
 from retrycheck.premises.premises import Premise, get_repeat_premise
 from retrycheck.premises.slicing import build_slice
 from retrycheck.report.acceptances import AcceptanceMatcher
-from retrycheck.report.digests import abbreviate_digest, compute_short_digest
+from retrycheck.report.blockers import build_blocker, build_blockers
+from retrycheck.report.digests import compute_short_digest
 from retrycheck.report.finding_steps import FindingStepLister
 from retrycheck.report.reading import get_operation_name
 from retrycheck.schema.findings import (
@@ -30,8 +31,6 @@ from retrycheck.slices.blockers import Blocker
 from retrycheck.slices.results import Finding, LocalResult
 
 _Chain = tuple[Outcome, ...]
-# These causes of an unknown say no more than its findings do.
-_CAUSES_OF_FINDINGS = ("absent_facts", "unconfirmed", "dependency")
 
 
 def build_findings(
@@ -45,13 +44,9 @@ def build_findings(
         findings.append(_build_chain_finding(status, chain, matcher))
         if matcher.find_entry(goal_id, findings[-1].key):
             accepted_premises.add(_get_chain_premise(chain))
-    blockers = dict[Blocker, bool]()
-    for premise, premise_status in status.premises.items():
-        for blocker in premise_status.blockers:
-            blockers[blocker] = blockers.get(blocker, True) and premise in accepted_premises
-    reports = {build_blocker(item, matcher, is_accepted) for item, is_accepted in blockers.items()}
-    reports.update(_iter_unfinished_segments(status.chains))
-    return tuple(sorted(findings, key=lambda f: f.key)), tuple(sorted(reports, key=repr))
+    unfinished = _iter_unfinished_segments(status.chains)
+    blockers = build_blockers(status.premises, matcher, accepted_premises, unfinished)
+    return tuple(sorted(findings, key=lambda f: f.key)), blockers
 
 
 def build_blocking_checks(
@@ -163,20 +158,6 @@ def _replace_accepted_segment(
             return replace(finding, reason=reason, segments=(*finding.segments[:-1], other.segment))
     suffix = "That is accepted, but another duplicate that the repeat causes is not."
     return replace(finding, reason=f"{finding.reason} {suffix}")
-
-
-def build_blocker(blocker: Blocker, matcher: AcceptanceMatcher, is_accepted: bool) -> BlockerReport:
-    keys = blocker.finding_keys
-    accepted = [key for key in keys if matcher.find_entry(blocker.goal_id, key) or is_accepted]
-    return BlockerReport(
-        blocker.goal_id,
-        blocker.verdict,
-        abbreviate_digest(blocker.check_digest),
-        tuple(key for key in keys if key not in accepted),
-        tuple(accepted),
-        None if keys and blocker.cause in _CAUSES_OF_FINDINGS else blocker.cause,
-        named_digest=blocker.named_digest,
-    )
 
 
 def _iter_unfinished_segments(chains: Iterable[_Chain]) -> Iterable[BlockerReport]:

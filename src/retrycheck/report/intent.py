@@ -9,8 +9,9 @@ from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import IntentLocations
 from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict, OpenQuestion
 from retrycheck.report.acceptances import AcceptanceMatcher
+from retrycheck.report.blockers import build_blockers
 from retrycheck.report.digests import compute_short_digest
-from retrycheck.report.findings import build_blocker, get_check_cause
+from retrycheck.report.findings import get_check_cause
 from retrycheck.report.header import format_count
 from retrycheck.report.obligations import apply_premises, iter_dependencies
 from retrycheck.schema.findings import AcceptEntry, FindingReport, MissingFact
@@ -55,7 +56,6 @@ def build_intent_report(
         others = f" {format_count(len(findings), 'call')} in all have such a finding."
         result = create_unknown(QUESTION_CAUSE, findings[0].reason + others * (len(findings) > 1))
     assert result is not None
-    blockers = {blocker for status in verdict.premises.values() for blocker in status.blockers}
     is_proven = result.verdict == "proven"
     check_cause = get_check_cause(verdict.result) if verdict.result else None
     return ObligationReport(
@@ -80,7 +80,7 @@ def build_intent_report(
             for step in (question.step for question in verdict.questions)
         },
         findings=findings,
-        blockers=tuple(sorted((build_blocker(b, matcher, False) for b in blockers), key=repr)),
+        blockers=build_blockers(verdict.premises, matcher),
         assumptions=result.assumptions if is_proven else (),
         check_cause=check_cause,
         check_digest=_digest_check(verdict) if check_cause else "",

@@ -9,10 +9,17 @@ from functools import cached_property
 from typing import TypeVar
 
 import msgspec
+from msgspec.structs import replace
 
 from retrycheck.report.header import START_OF_ROLLOUT, ReportHeader
 from retrycheck.report.header import InvalidReportError as InvalidReportError
-from retrycheck.schema.findings import AcceptEntry, ExposedSteps, FindingReport
+from retrycheck.schema.findings import (
+    AcceptEntry,
+    BlockerReport,
+    ExposedSteps,
+    FindingReport,
+    RootCause,
+)
 from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import (
     REPORT_FORMAT,
@@ -51,6 +58,9 @@ class _Outline(ReportHeader, frozen=True, kw_only=True):
     exempt_steps: ExposedSteps = {}
     unchecked_steps: ExposedSteps = {}
     rollout: Rollout | None = None
+    root_causes: tuple[RootCause, ...] = ()
+    shared_blockers: dict[str, BlockerReport] = {}
+    blocker_sets: dict[str, tuple[str, ...]] = {}
 
 
 class ObligationVerdict(msgspec.Struct):
@@ -58,6 +68,24 @@ class ObligationVerdict(msgspec.Struct):
 
     id: str
     verdict: str
+
+
+class _BlockerResolver:
+    """Gives all obligations that cite one set the same tuple of blockers."""
+
+    def __init__(self, report: Report | _Outline) -> None:
+        self._blockers, self._sets = report.shared_blockers, report.blocker_sets
+        self._lists: dict[str, tuple[BlockerReport, ...]] = {}
+
+    def resolve_blockers(self, obligation: ObligationReport) -> ObligationReport:
+        if (set_id := obligation.blocker_set) is None:
+            return obligation
+        if set_id not in self._lists:
+            try:
+                self._lists[set_id] = tuple(self._blockers[key] for key in self._sets[set_id])
+            except KeyError as error:
+                raise InvalidReportError(f"the report lacks the blockers {error}") from error
+        return replace(obligation, blockers=self._lists[set_id])
 
 
 class LazyReport:
@@ -76,6 +104,8 @@ class LazyReport:
         self.exposed_steps = outline.exposed_steps
         self.exempt_steps = outline.exempt_steps
         self.unchecked_steps = outline.unchecked_steps
+        self.root_causes = outline.root_causes
+        self._resolver = _BlockerResolver(outline)
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
         self._services: dict[str, ServiceSummary] = {}
@@ -91,7 +121,10 @@ class LazyReport:
 
     @cached_property
     def obligations(self) -> dict[str, ObligationReport]:
-        return self.decode_obligations(self.get_whole_report().encoded_obligations)
+        whole = self.get_whole_report()
+        obligations = whole.decode_obligations(whole.encoded_obligations)
+        self._decoded_obligations |= obligations
+        return obligations
 
     @cached_property
     def obligation_ids(self) -> list[str]:
@@ -121,7 +154,7 @@ class LazyReport:
     def decode_obligations(self, encoded: Iterable[msgspec.Raw]) -> dict[str, ObligationReport]:
         """Decode some of `encoded_obligations`, and keep them for `get_obligation`."""
         decoded = (_decode_json(item, ObligationReport) for item in encoded)
-        obligations = {obligation.id: obligation for obligation in decoded}
+        obligations = {item.id: self._resolver.resolve_blockers(item) for item in decoded}
         self._decoded_obligations |= obligations
         return obligations
 
@@ -172,7 +205,8 @@ class LazyReport:
 def decode_report(content: bytes) -> Report:
     report = _decode_json(content, Report)
     _check_format(report.format)
-    return report
+    obligations = map(_BlockerResolver(report).resolve_blockers, report.obligations)
+    return replace(report, obligations=tuple(obligations))
 
 
 def prepare_decoders() -> None:

@@ -1,10 +1,16 @@
 """The members of a report that sum up all of its services."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, fields
 from typing import get_args
 
+from retrycheck.report.blockers import (
+    MAX_LISTED_BLOCKER_COUNT,
+    BlockerSet,
+    get_blocker_set,
+    iter_blocker_groups,
+)
 from retrycheck.report.hazard_steps import HazardRole
 from retrycheck.schema.findings import CHAIN_KIND, AcceptEntry, EffectiveVerdict
 from retrycheck.schema.goals import FindingKey, StepReference
@@ -24,7 +30,9 @@ class Totals:
     for one of `open_ids` may cover a finding that the check did not reach. `findings` holds the
     identifier of each obligation that has some, with their keys. `duplicates` holds the step of
     each `duplicate-work` that is not accepted, and `exempt_sends` the steps that cannot have one.
-    `accepted_duplicates` holds the steps of the accepted ones.
+    `accepted_duplicates` holds the steps of the accepted ones. `blocked_counts` holds the number of
+    obligations that each goal blocks, and `blocker_reasons` the goal, verdict and reason of each
+    blocker.
     """
 
     verdicts: Counter[tuple[Verdict, EffectiveVerdict]] = field(default_factory=Counter)
@@ -35,6 +43,9 @@ class Totals:
     open_ids: Counter[str] = field(default_factory=Counter)
     findings: Counter[tuple[str, tuple[FindingKey, ...]]] = field(default_factory=Counter)
     blockers: Counter[Blocker] = field(default_factory=Counter)
+    blocker_sets: Counter[BlockerSet] = field(default_factory=Counter)
+    blocked_counts: Counter[str] = field(default_factory=Counter)
+    blocker_reasons: Counter[tuple[str, Verdict, str]] = field(default_factory=Counter)
     duplicates: Counter[StepReference] = field(default_factory=Counter)
     accepted_duplicates: Counter[StepReference] = field(default_factory=Counter)
     exempt_sends: Counter[StepReference] = field(default_factory=Counter)
@@ -96,10 +107,15 @@ class Totals:
 def count_totals(
     obligations: Sequence[ObligationReport],
     matched_entries: Iterable[AcceptEntry] = (),
-    blockers: Iterable[Blocker] = (),
+    blockers: Collection[Blocker] = (),
 ) -> Totals:
     causes = {cause for item in obligations for cause in (item.cause, item.check_cause)}
-    causes.update(blocker.cause for item in obligations for blocker in item.blockers)
+    blocker_sets, blocked_counts = Counter[BlockerSet](), Counter[str]()
+    for reports, group in iter_blocker_groups(obligations):
+        causes.update(blocker.cause for blocker in reports)
+        blocked_counts.update({b.goal: len(group) for b in reports if not b.is_accepted})
+        if len(reports) > MAX_LISTED_BLOCKER_COUNT:
+            blocker_sets[get_blocker_set(reports)] = 1
     return Totals(
         verdicts=Counter((item.verdict, item.effective_verdict) for item in obligations),
         causes=Counter(causes),
@@ -110,7 +126,10 @@ def count_totals(
             for item in obligations
             if item.findings
         ),
-        blockers=Counter(blockers),
+        blockers=Counter(blocker for blocker in blockers if blocker.encoded_findings),
+        blocker_sets=blocker_sets,
+        blocked_counts=blocked_counts,
+        blocker_reasons=Counter((b.goal_id, b.verdict, b.reason) for b in blockers),
     )
 
 

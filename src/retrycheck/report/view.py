@@ -28,6 +28,7 @@ from retrycheck.report.reading import (
 )
 from retrycheck.report.settings import ViewSettings
 from retrycheck.schema.changes import CHANGE_KINDS, Change, Comparison
+from retrycheck.schema.findings import RootCause
 from retrycheck.schema.intent import get_effect_key
 from retrycheck.schema.report import ObligationReport, Rollout
 from retrycheck.schema.summaries import Mark, OperationSummary
@@ -78,6 +79,12 @@ class ReportView(msgspec.Struct, dict=True):
         """The checks of the deployment, if they are against the base of `comparison`."""
         comparison = self.comparison
         return get_rollout(self.report, comparison.base_model_hash) if comparison else None
+
+    @cached_property
+    def root_causes(self) -> list[RootCause]:
+        """Those that block several obligations. With a base, each change names its own cause."""
+        causes = self.report.root_causes if self.comparison is None else ()
+        return [cause for cause in causes if cause.blocked_count > 1]
 
     def is_failure(self, item: Item) -> bool:
         """Return whether `item` makes the exit code differ from 0."""
@@ -138,9 +145,9 @@ class ReportView(msgspec.Struct, dict=True):
                 others += list_obligation_items(obligation, None)
         others += map(create_unmatched_item, self.report.unmatched_acceptances)
         others += map(create_unreachable_item, self.report.unreachable_steps)
-        return [item for item in self._changed_items if item.change] + sorted(
-            others, key=get_sort_key
-        )
+        counts = {get_operation_name(c.goal): c.blocked_count for c in reversed(self.root_causes)}
+        others.sort(key=lambda i: (*get_sort_key(i), -counts.get(get_operation_name(i.id), 0)))
+        return [item for item in self._changed_items if item.change] + others
 
     def _list_change_items(self, change: Change) -> list[Item]:
         if change.kind in _VERDICT_CHANGE_KINDS and change.verdict is not None:

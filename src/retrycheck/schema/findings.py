@@ -126,6 +126,19 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
         return not self.findings and self.cause is None
 
 
+class RootCause(Record, frozen=True, omit_defaults=True):
+    """A blocker that is not accepted, and the number of obligations that depend on it.
+
+    Only the first root causes of a report have a `reason` and a `location`.
+    """
+
+    goal: str
+    verdict: Verdict
+    blocked_count: int
+    reason: str = ""
+    location: Location | None = None
+
+
 class BlockingCheck(Record, frozen=True):
     """The findings of a goal that other operations depend on, and that no obligation has."""
 

@@ -8,6 +8,7 @@ import threading
 from collections.abc import AsyncIterator, Coroutine
 from dataclasses import dataclass
 
+from retrycheck.cluster.addresses import UNIX_PREFIX
 from retrycheck.cluster.interfaces import PartitionHost, WorkerInfo
 from retrycheck.cluster.messages import (
     HEARTBEAT_SECONDS,
@@ -186,7 +187,9 @@ class Session:
     async def _send_heartbeats(self) -> None:
         """Count intervals instead of seconds, so that a pause of this process is no timeout."""
         silent_tick_count = contested_tick_count = 0
-        while silent_tick_count < _SERVER_TIMEOUT_TICKS:
+        # `check` is silent while it renders or evaluates, and its exit closes the socket.
+        is_local = self._connection.remote_address.startswith(UNIX_PREFIX)
+        while is_local or silent_tick_count < _SERVER_TIMEOUT_TICKS:
             byte_count = self._connection.received_byte_count
             self._connection.send_message(WorkerHeartbeat())
             await asyncio.sleep(HEARTBEAT_SECONDS)

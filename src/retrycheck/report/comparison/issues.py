@@ -1,5 +1,6 @@
 """Compares all that keeps one obligation from being proven with the same in the base."""
 
+from collections import defaultdict
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
@@ -16,7 +17,7 @@ from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 # A check that ended for one of these may have findings that its report lacks. Running it again
 # helps only with the transient ones.
-_INCOMPLETE_CAUSES = TRANSIENT_CAUSES | {"limit", "unsupported_feature", "low_bounds", "no_return"}
+INCOMPLETE_CAUSES = TRANSIENT_CAUSES | {"limit", "unsupported_feature", "low_bounds", "no_return"}
 
 
 class Issue(NamedTuple):
@@ -112,16 +113,18 @@ def compare_issues(
     """The findings `moved_keys` of `current` are on other steps than those of the base."""
     changes = IssueChanges()
     faulty_goals = {issue.goal for issue in base_issues if issue.cause in TRANSIENT_CAUSES}
+    known_issues = _group_by_goal(base_issues)
     for issue in iter_issues(current):
+        old_issues = known_issues[issue.goal]
         qualified = _qualify_issue(issue, renames) if renames else issue
         is_moved = issue.goal == current.id and issue.key in moved_keys
-        is_known = not is_moved and any(_includes(old, qualified) for old in base_issues)
+        is_known = not is_moved and any(_includes(old, qualified) for old in old_issues)
         if issue.is_accepted or is_known:
             continue
         if (
             issue.key is None
-            and issue.cause not in _INCOMPLETE_CAUSES
-            and any((old.goal, old.cause) == (issue.goal, issue.cause) for old in base_issues)
+            and issue.cause not in INCOMPLETE_CAUSES
+            and any(old.cause == issue.cause for old in old_issues)
         ):
             changes.edited.append(issue)
             continue
@@ -149,11 +152,19 @@ def list_resolved_issues(
     base_issues: list[Issue], current: ObligationReport, renames: Renames
 ) -> list[Issue]:
     issues = [_qualify_issue(issue, renames) for issue in iter_issues(current)]
-    if any(issue.cause in _INCOMPLETE_CAUSES for issue in issues):
+    if any(issue.cause in INCOMPLETE_CAUSES for issue in issues):
         return []
     causes = {(issue.goal, issue.cause) for issue in issues if issue.key is None}
     candidates = (old for old in base_issues if (old.goal, old.cause) not in causes)
-    return [old for old in candidates if not any(_includes(issue, old) for issue in issues)]
+    groups = _group_by_goal(issues)
+    return [old for old in candidates if not any(_includes(new, old) for new in groups[old.goal])]
+
+
+def _group_by_goal(issues: list[Issue]) -> defaultdict[str, list[Issue]]:
+    groups = defaultdict[str, list[Issue]](list)
+    for issue in issues:
+        groups[issue.goal].append(issue)
+    return groups
 
 
 def _qualify_issue(issue: Issue, renames: Renames) -> Issue:
@@ -164,7 +175,7 @@ def _includes(known: Issue, issue: Issue) -> bool:
     """Return whether a report with `known` already had `issue`."""
     if known.goal != issue.goal:
         return False
-    if known.cause in _INCOMPLETE_CAUSES:
+    if known.cause in INCOMPLETE_CAUSES:
         # Whatever the same check finds now, it would have found then.
         is_same_check = bool(known.check_digest) and known.check_digest == issue.check_digest
         return is_same_check and not _is_chain(issue)

@@ -6,7 +6,12 @@ from retrycheck.model.escaping import escape_controls
 from retrycheck.report.diagnostics import ModelErrors
 from retrycheck.report.formats.terminal import Terminal
 from retrycheck.report.formats.text import iter_execution_lines, iter_note_lines
-from retrycheck.report.formats.wording import iter_notes, iter_report_notes, list_acceptance_lines
+from retrycheck.report.formats.wording import (
+    iter_notes,
+    iter_report_notes,
+    list_acceptance_lines,
+    list_root_cause_lines,
+)
 from retrycheck.report.items import WARNING_LABELS, Item
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import ReportView
@@ -25,6 +30,8 @@ def render_report(view: ReportView) -> bytes:
     lines = [
         _format_item(view, i) for i in view.items if view.is_failure(i) or i.label in WARNING_LABELS
     ]
+    if causes := list_root_cause_lines(view):
+        lines.insert(0, _format_command("notice", {"title": "Root causes"}, causes))
     lines += (_format_command("warning", {}, [notice]) for notice in settings.notices)
     summary = [". ".join(view.list_summary_lines()), *filter(None, [settings.page_url])]
     summary += list_acceptance_lines(view.items)

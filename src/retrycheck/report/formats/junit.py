@@ -11,6 +11,7 @@ from retrycheck.report.formats.wording import (
     list_acceptance_lines,
     list_fact_notes,
     list_rollout_notes,
+    list_root_cause_lines,
 )
 from retrycheck.report.items import Item
 from retrycheck.report.reading import get_operation_name
@@ -36,7 +37,8 @@ def render_report(view: ReportView) -> bytes:
         f"{note.label}: {note.text}" for note in (*list_fact_notes(view), *list_rollout_notes(view))
     ]
     lines = [*view.settings.notices, *filter(None, [view.settings.page_url]), *notes]
-    return _encode_suites(suites, lines)
+    causes = (f"root cause: {line}" for line in list_root_cause_lines(view))
+    return _encode_suites(suites, [*causes, *lines])
 
 
 def render_errors(errors: ModelErrors, settings: ViewSettings) -> bytes:

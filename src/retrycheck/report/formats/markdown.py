@@ -16,6 +16,7 @@ from retrycheck.report.formats.wording import (
     list_executions,
     list_fact_notes,
     list_rollout_notes,
+    list_root_cause_lines,
 )
 from retrycheck.report.header import format_count
 from retrycheck.report.items import Item
@@ -25,6 +26,8 @@ from retrycheck.report.view import ReportView
 # GitHub refuses a comment of more than 65,536 characters; these leave room for the summary.
 _TABLE_BYTES = 20_000
 _DETAILS_BYTES = 30_000
+# A report with a base has notes on facts instead.
+_ROOT_CAUSE_BYTES = 4_000
 _NOTES_BYTES = 4_000
 _MAX_DETAILS_COUNT = 10
 _ICONS = {"disproven": "❌", "proven": "✅", "accepted": "☑️", "declared": "☑️", "renamed": "➡️"}
@@ -50,6 +53,9 @@ def render_report(view: ReportView) -> bytes:
     blocks += _limit_blocks(notices, _NOTES_BYTES)
     if settings.page_url is not None:
         blocks.append(f"[Open the web report](<{quote(settings.page_url, safe=_URL_PUNCTUATION)}>)")
+    causes = (f"- {_format_prose(line)}" for line in list_root_cause_lines(view))
+    if lines := _limit_blocks(causes, _ROOT_CAUSE_BYTES):
+        blocks += ("**Root causes**", "\n".join(lines))
     blocks += _iter_table_blocks(_TABLE_HEADING, map(_format_row, items), len(items), "finding")
     blocks += _limit_blocks(
         _iter_note_blocks([*list_fact_notes(view), *list_rollout_notes(view)]), _NOTES_BYTES

@@ -8,7 +8,12 @@ import msgspec
 
 from retrycheck.model.escaping import escape_controls
 from retrycheck.report.diagnostics import ModelErrors
-from retrycheck.report.formats.wording import iter_notes, iter_report_notes, locate_step
+from retrycheck.report.formats.wording import (
+    iter_notes,
+    iter_report_notes,
+    list_root_cause_lines,
+    locate_step,
+)
 from retrycheck.report.items import Item
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import ReportView
@@ -38,7 +43,8 @@ def render_report(view: ReportView) -> bytes:
     items = [item for item in view.notable_items if item.label not in ("proven", "renamed")]
     rules = [_create_rule(code) for code in sorted(set(map(_get_rule_id, items)))]
     header = view.report.header
-    notes = [f"{note.label}: {note.text}" for note in iter_report_notes(view)]
+    notes = [f"root cause: {line}" for line in list_root_cause_lines(view)]
+    notes += (f"{note.label}: {note.text}" for note in iter_report_notes(view))
     notifications = [
         *({"level": "warning", "message": _create_message(t)} for t in view.settings.notices),
         *(

@@ -15,6 +15,7 @@ from retrycheck.report.formats.wording import (
     list_executions,
     list_fact_notes,
     list_rollout_notes,
+    list_root_cause_lines,
 )
 from retrycheck.report.header import format_count
 from retrycheck.report.items import Item
@@ -38,6 +39,9 @@ def render_text(view: ReportView, terminal: Terminal, *, is_verbose: bool = Fals
         blocks = list(_iter_full_blocks(view, terminal))
     else:
         blocks = list(_iter_abridged_blocks(view, terminal))
+    if lines := list_root_cause_lines(view):
+        wrapped = (part for line in lines for part in terminal.wrap_paragraph("  - ", line))
+        blocks.insert(0, [terminal.apply_style("strong", "Root causes"), *wrapped])
     if not is_small:
         blocks.insert(0, [*summary, *_iter_common_cause_lines(view.items, terminal)])
     return ("\n\n".join("\n".join(block) for block in (*blocks, summary) if block) + "\n").encode()

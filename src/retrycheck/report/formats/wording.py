@@ -12,13 +12,14 @@ from retrycheck.report.reading import get_operation_name
 from retrycheck.report.view import ReportView
 from retrycheck.schema.changes import Change, FactChange
 from retrycheck.schema.facts import Fact
-from retrycheck.schema.findings import BlockerReport, FindingReport, MissingFact
+from retrycheck.schema.findings import BlockerReport, FindingReport, MissingFact, RootCause
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.traces import Segment
 from retrycheck.slices.violations import VIOLATION_KINDS
 
+LISTED_ROOT_CAUSE_COUNT = 10
 _LISTED_COUNT = 5
 _RUN_AGAIN = "Run the check again; this result is not cached."
 _CAUSE_ADVICE = {
@@ -109,6 +110,18 @@ def iter_report_notes(view: ReportView) -> Iterator[Note]:
     yield from (*list_fact_notes(view), *list_rollout_notes(view))
     for summary in view.report.assumptions:
         yield Note("assumed", f"{summary.text} ({format_count(summary.proof_count, 'proof')})")
+
+
+def list_root_cause_lines(view: ReportView) -> list[str]:
+    lines = list(map(describe_root_cause, view.root_causes[:LISTED_ROOT_CAUSE_COUNT]))
+    if omitted_count := len(view.root_causes) - len(lines):
+        lines.append(f"`root_causes` in the JSON report has {omitted_count:,} more.")
+    return lines
+
+
+def describe_root_cause(cause: RootCause) -> str:
+    count = format_count(cause.blocked_count, "obligation")
+    return f"{cause.goal} is {cause.verdict}, and blocks {count}. {cause.reason}".rstrip()
 
 
 def list_fact_notes(view: ReportView) -> list[Note]:
@@ -223,7 +236,7 @@ def _iter_finding_notes(view: ReportView, item: Item, finding: FindingReport) ->
     if len(finding.segments) > 1 and item.obligation is not None:
         failing = [blocker for blocker in item.obligation.blockers if blocker.findings]
         if failing and any(blocker.accepted_findings for blocker in item.obligation.blockers):
-            yield Note("blockers", _abridge_list(tuple(map(_describe_blocker, failing))))
+            yield Note("blockers", _abridge_blockers(failing))
     yield from (Note("hint", hint) for segment in item.segments for hint in segment.violation.hints)
     if view.is_failure(item) and item.change is not None and finding.target:
         lines = list_accept_lines(item.id.rpartition("/")[2], finding.key)
@@ -244,7 +257,7 @@ def _iter_unknown_notes(item: Item, obligation: ObligationReport) -> Iterator[No
     named_goals = {dependency.blocking_goal for dependency in obligation.dependencies}
     blockers = sorted(obligation.blockers, key=lambda blocker: blocker.is_accepted)
     if any(blocker.goal not in named_goals or blocker.accepted_findings for blocker in blockers):
-        yield Note("blockers", _abridge_list(tuple(map(_describe_blocker, blockers))))
+        yield Note("blockers", _abridge_blockers(blockers))
     cause = obligation.check_cause or ("dependency" if obligation.findings else obligation.cause)
     if item.label == "accepted":
         yield Note("accepted", "Only accepted findings of other operations block it.")
@@ -261,6 +274,11 @@ def _needs_only_replays(obligation: ObligationReport) -> bool:
     goals = [each.blocking_goal or "" for each in obligation.dependencies if not each.is_proven]
     properties = {goal.rpartition("/")[2] for goal in goals}
     return obligation.id.endswith("/idempotency") and properties == {"result_replay"}
+
+
+def _abridge_blockers(blockers: list[BlockerReport]) -> str:
+    texts = tuple(map(_describe_blocker, blockers[:_LISTED_COUNT]))
+    return _abridge_list(texts + ("",) * (len(blockers) - len(texts)))
 
 
 def _describe_blocker(blocker: BlockerReport) -> str:

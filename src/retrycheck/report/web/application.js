@@ -155,6 +155,12 @@ function showHeader() {
   const subtitle = document.getElementById("subtitle");
   subtitle.textContent = escapeControls(parts.join(" · "));
   subtitle.after(...[...wording.settings.notices, ...(wording.rollout?.notes ?? [])].map((text) => createElement("p.notice", text)));
+  const causes = wording.root_causes.map(({ goal, blocked_count: count }, index) => [
+    index ? " · " : "Root causes: ",
+    createGoalLink(goal),
+    ` blocks ${formatCount(count, "obligation")}`,
+  ]);
+  if (causes.length) subtitle.after(createElement("p.root-causes", causes));
 }
 
 query.addEventListener("input", () => changeState(applyFilters));

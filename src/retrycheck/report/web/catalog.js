@@ -3,6 +3,12 @@
 
 const report = JSON.parse(document.getElementById("report-data").textContent);
 const wording = JSON.parse(document.getElementById("wording-data").textContent);
+const blockerSets = new Map(
+  Object.entries(report.blocker_sets ?? {}).map(([id, keys]) => [id, keys.map((key) => report.shared_blockers[key])]),
+);
+for (const obligation of report.obligations) {
+  if (obligation.blocker_set) obligation.blockers = blockerSets.get(obligation.blocker_set);
+}
 const services = Object.values(report.services);
 const operations = new Map(services.flatMap((service) => Object.entries(service.operations)));
 const hasNamesWithBackticks = [report, ...services].some(({ digests, declarations = {} }) =>

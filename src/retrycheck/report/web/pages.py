@@ -7,7 +7,12 @@ import msgspec
 
 from retrycheck.model.facts import FACTS, SECONDS_BY_UNIT
 from retrycheck.report.diagnostics import ModelErrors
-from retrycheck.report.formats.wording import describe_change, iter_notes, list_executions
+from retrycheck.report.formats.wording import (
+    LISTED_ROOT_CAUSE_COUNT,
+    describe_change,
+    iter_notes,
+    list_executions,
+)
 from retrycheck.report.items import LABELS, Item
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import ReportView, create_view
@@ -63,6 +68,7 @@ def _collect_wording(view: ReportView) -> dict[str, object]:
     comparison = view.comparison
     return {
         "summary": view.list_summary_lines(),
+        "root_causes": view.root_causes[:LISTED_ROOT_CAUSE_COUNT],
         "settings": view.settings._asdict(),
         "rollout": view.rollout,
         "base_model_hash": comparison and comparison.base_model_hash,
