@@ -1,0 +1,38 @@
+# The deadline covers the queue, planning and the base
+
+## Problem
+
+A deadline started on a planner, and only the wait for checks looked at it. Planning was one synchronous call, so it ignored cancellations and signals too. Two
+cancelled runs of 30 kB held both planners of a server for 88 to 104 s. After its deadline, `check` of the generated company ran on for 90 s, in named digests of
+ten thousand unfinished checks. `check --base` gave the base and the model a whole deadline each.
+
+## Planning
+
+| Option | Result |
+|---|---|
+| Raise from a timer signal | Rejected: a memo can be left half updated, and discarding the memos costs every other submitter a cold start |
+| Kill the planner | Rejected for the same cold start |
+| Poll a flag in the analyses | Sees a deadline, but no cancellation, which arrives through the event loop. Each query already has a limit on its work |
+| **A generator that yields between services** | Chosen |
+
+Yielding gave three things more. Other submitters can take turns with a long planning, so no planner has to be reserved for them, which would have cost a single CI token a
+share of the capacity. The checks of the first services run while the others are planned. And the partial plan is a valid parent: without that, a model whose cold
+planning exceeds the deadline would never get a report.
+
+A run plans for one CPU-second after its end, because a cancelled edit should still report its cached verdicts. CPU time keeps that from depending on the load.
+
+A named digest only lets the gate recognize a renamed unfinished check. Beyond 256 unfinished checks a comparison is incomplete anyway, so they get none.
+
+The workers of `check` took its long evaluations for the death of their server, and dropped their work: six times in one run of the tangled company. On a Unix socket they now wait.
+
+## The queue
+
+The first design subtracted `submitted_at` from the claiming server's time. That compares two clocks, which nothing else does, and it would expire every run that was queued during an
+outage of all servers. Each server now lists the queue once a second, and counts from when it first saw a run. A run that spent most of its deadline in the queue does not mark its checks
+as slow, or every later edit of it would skip them.
+
+## The base of `check`
+
+Running the base first and the model second cannot share one deadline: the base can use all of it. They now run together. A check of the base that has been searched for 10 s
+is skipped once nothing else is left, and the cache remembers it. Unlike on the service, nothing finishes that check later, so two rules keep the skip harmless. If the comparison
+turns out to need the check, it runs after all. And no new check is skipped before twice the time of planning has passed, or the wide handlers of a large model would never fill its cache.
