@@ -13,7 +13,7 @@ ten thousand unfinished checks. `check --base` gave the base and the model a who
 | Raise from a timer signal | Rejected: a memo can be left half updated, and discarding the memos costs every other submitter a cold start |
 | Kill the planner | Rejected for the same cold start |
 | Poll a flag in the analyses | Sees a deadline, but no cancellation, which arrives through the event loop. Each query already has a limit on its work |
-| **A generator that yields between services** | Chosen |
+| **A generator that yields between operations** | Chosen. Between services was too coarse: in the tangled company, one took over 8 s |
 
 Yielding gave three things more. Other submitters can take turns with a long planning, so no planner has to be reserved for them, which would have cost a single CI token a
 share of the capacity. The checks of the first services run while the others are planned. And the partial plan is a valid parent: without that, a model whose cold

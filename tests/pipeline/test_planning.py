@@ -35,13 +35,13 @@ def load_counters(increment=1):
 @pytest.fixture
 def analyzed_names(monkeypatch):
     """The services whose analysis has started. The event loop runs after each."""
-    names, update_queries = [], planner.update_queries
+    names, iter_updated_queries = [], planner.iter_updated_queries
 
     def record_analysis(derived, profile, *arguments):
         names.append(profile.service.name)
-        return update_queries(derived, profile, *arguments)
+        return iter_updated_queries(derived, profile, *arguments)
 
-    monkeypatch.setattr(planner, "update_queries", record_analysis)
+    monkeypatch.setattr(planner, "iter_updated_queries", record_analysis)
     monkeypatch.setattr(planning, "_STEP_SECONDS", 0)
     monkeypatch.setattr(planning, "GRACE_CPU_SECONDS", 0)
     return names

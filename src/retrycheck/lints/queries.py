@@ -34,15 +34,23 @@ def update_queries(
     changes: set[Subject],
 ) -> ServiceQueries:
     """`changes` holds the subjects that differ between the models of `derived` and of `old`."""
-    return {
-        name: tuple(
+    return dict(iter_updated_queries(derived, profile, old, changes))
+
+
+def iter_updated_queries(
+    derived: DerivedRelations,
+    profile: ServiceProfile,
+    old: Mapping[str, tuple[Query, ...]],
+    changes: set[Subject],
+) -> Iterator[tuple[str, tuple[Query, ...]]]:
+    for name in profile.footprints:
+        queries = (
             old[name][index]
             if name in old and changes.isdisjoint(old[name][index].reads)
             else _run_query(derived, profile.service.name, name, index)
             for index in range(len(ANALYSES))
         )
-        for name in profile.footprints
-    }
+        yield name, tuple(queries)
 
 
 def iter_query_hazards(queries: ServiceQueries) -> Iterator[Hazard]:

@@ -5,7 +5,7 @@ produces new keys, and the cost of planning a run is proportional to what its ed
 """
 
 import operator
-from collections.abc import Collection, Generator, Hashable, Sequence
+from collections.abc import Collection, Generator, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 from weakref import WeakValueDictionary
 
@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.analysis.memo import Memo
-from retrycheck.lints.queries import ServiceQueries, update_queries
+from retrycheck.lints.queries import ServiceQueries, iter_updated_queries
 from retrycheck.model.declarations import Model, Service
 from retrycheck.model.lists import is_padding
 from retrycheck.premises.checks import Check, Layers, SharedSlice
@@ -220,7 +220,7 @@ class Planner:
     def iter_planning_steps(
         self, model: Model, options: RunOptions
     ) -> Generator[RunPlan | ServicePlan | None, None, None]:
-        """Yield after the work for each service that differs from the parent, and last the plan.
+        """Yield after each operation and each service that needs work, and last yield the plan.
 
         Other runs may be planned between two steps. If the generator is closed early, a later run
         continues from the services that it has planned.
@@ -240,29 +240,37 @@ class Planner:
         parent = parent or RunPlan(index, options, {}, {}, {}, derived)
         old_subjects = parent.subjects if parent.options == options else {}
         plan = RunPlan(index, options, {}, {}, {}, derived)
-        services, subjects, queries = plan.services, plan.subjects, plan.queries
-        for name in sorted(model.services, key=lambda name: f"{name}."):
-            if (reads := old_subjects.get(name)) and changes.isdisjoint(reads):
-                services[name], subjects[name] = parent.services[name], reads
-                queries[name] = parent.queries[name]
-                continue
-            profile, old = index.relations.profiles[name], parent.queries.get(name, {})
-            queries[name] = update_queries(derived, profile, old, changes)
-            subjects[name] = reads = {("profiles", name)}
-            reads.update(*(query.reads for each in queries[name].values() for query in each))
-            services[name] = self._get_service_plan(
-                record_reads(index.relations, reads), index.profiles[name], options, queries[name]
-            )
-            try:
-                yield services[name]
-            except GeneratorExit:
-                self._unfinished_plan = plan
-                raise
+        try:
+            for name in sorted(model.services, key=lambda name: f"{name}."):
+                if (reads := old_subjects.get(name)) and changes.isdisjoint(reads):
+                    plan.services[name], plan.subjects[name] = parent.services[name], reads
+                    plan.queries[name] = parent.queries[name]
+                else:
+                    yield from self._plan_service(plan, name, parent.queries.get(name, {}), changes)
+        except GeneratorExit:
+            self._unfinished_plan = plan
+            raise
         self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
         self._base_plan = self._base_plan or plan
         if parent is self._unfinished_plan:
             self._unfinished_plan = None
         yield plan
+
+    def _plan_service(
+        self, plan: RunPlan, name: str, old_queries: ServiceQueries, changes: set[Subject]
+    ) -> Iterator[ServicePlan | None]:
+        relations, reads = plan.index.relations, set[Subject]([("profiles", name)])
+        queries = plan.queries[name] = {}
+        profile = relations.profiles[name]
+        for operation, updated in iter_updated_queries(plan.derived, profile, old_queries, changes):
+            queries[operation] = updated
+            reads.update(*(query.reads for query in updated))
+            yield None
+        plan.services[name] = self._get_service_plan(
+            record_reads(relations, reads), plan.index.profiles[name], plan.options, queries
+        )
+        plan.subjects[name] = reads
+        yield plan.services[name]
 
     def pin_base(self, plan: RunPlan) -> None:
         """Keep `plan` as a parent, so that a run need not undo another run's edit."""

@@ -25,6 +25,7 @@ from retrycheck.relations.collisions import list_unique_fields
 from retrycheck.relations.forwarding import collect_forwarded_fields
 from retrycheck.schema.facts import Fact, KeyFields
 from retrycheck.schema.goals import Goal, StepReference
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Value
 from retrycheck.slices.facts import is_replay_path
@@ -366,11 +367,16 @@ def _list_ordered_fields(goal: Goal, operation: Operation, topic: str) -> list[s
         return []
     if (goal.property, goal.order) == ("ordering", "produced"):
         return fields
+    return sorted(_collect_tested_fields(operation).intersection(fields))
+
+
+@memoize_by_identity(4096)
+def _collect_tested_fields(operation: Operation) -> frozenset[str]:
     flow = DataFlow(operation)
     conditions = (
         s.condition if isinstance(s, If) else getattr(s, "where", None) for s in flow.steps
     )
-    return sorted(flow.collect_fields(filter(None, conditions)).intersection(fields))
+    return frozenset(flow.collect_fields(filter(None, conditions)))
 
 
 def collect_invariant_premises(
