@@ -34,6 +34,7 @@ class Obligation(msgspec.Struct):
     check_cause: str | None = None
     findings: list[Finding] = []
     blockers: list[Blocker] = []
+    blocker_set: str | None = None
 
     def list_misses(self) -> list[str]:
         """Return each check, its own or a blocker's, that ended early, with the cause."""
@@ -53,10 +54,17 @@ class Obligation(msgspec.Struct):
 
 class Report(msgspec.Struct):
     obligations: list[Obligation]
+    shared_blockers: dict[str, Blocker] = {}
+    blocker_sets: dict[str, list[str]] = {}
 
 
 def read_obligations(path: Path) -> dict[str, Obligation]:
     report = msgspec.json.decode(path.read_bytes(), type=Report)
+    sets = {
+        key: [report.shared_blockers[i] for i in ids] for key, ids in report.blocker_sets.items()
+    }
+    for obligation in report.obligations:
+        obligation.blockers = sets.get(obligation.blocker_set or "", obligation.blockers)
     return {obligation.id: obligation for obligation in report.obligations}
 
 

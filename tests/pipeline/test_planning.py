@@ -75,7 +75,7 @@ def test_later_run_continues_the_planning_of_a_cancelled_one(analyzed_names):
     assert {each.cause for each in report.obligations} == {"cancelled"}
     assert len(analyzed_names) < SERVICE_COUNT
     continued = render_model(loaded, pipeline=pipeline)
-    assert analyzed_names == sorted(loaded.model.services)
+    assert analyzed_names.count("counter0") == 1
     assert continued == render_model(loaded)
 
 

@@ -23,6 +23,7 @@ from retrycheck.report.chunks import (
 )
 from retrycheck.report.digests import abbreviate_digest, compute_short_digest
 from retrycheck.schema.findings import AcceptEntry, BlockerReport
+from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.report import ObligationReport
 from retrycheck.slices.blockers import Blocker
@@ -144,7 +145,7 @@ def abridge_blockers(obligation: ObligationReport) -> ObligationReport:
     if len(obligation.blockers) <= MAX_LISTED_BLOCKER_COUNT:
         return obligation
     set_id = get_blocker_set(obligation.blockers).id
-    entry = BlockerReport(obligation.id, "unknown", set_id, cause="limit")
+    entry = BlockerReport(obligation.id, "unknown", "", (FindingKey("blocker-set", set_id),))
     return replace(obligation, blockers=(entry,), blocker_set=set_id)
 
 
