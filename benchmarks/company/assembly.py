@@ -191,7 +191,17 @@ def _generate_topics(
             ordering = ordering or "none"
         name, weight = f"{entity.name}_{suffix}{region}", rank**-ZIPF_EXPONENT
         accepts_direct_publish = rank > OUTBOX_ONLY_SHARE * len(subjects)
-        topics.append(Topic(name, entity, fields, weight, ordering, accepts_direct_publish))
+        topics.append(
+            Topic(
+                name,
+                entity,
+                fields,
+                weight,
+                ordering,
+                accepts_direct_publish,
+                is_legacy=options.is_legacy,
+            )
+        )
     return topics
 
 

@@ -57,6 +57,13 @@ class Topic:
     accepts_direct_publish: bool
     publish_order: str | None = None
     identity: str | list[str] = "event_id"
+    is_legacy: bool = False
+
+
+def declare_message_identifiers(fields: dict[str, Any], is_legacy: bool = False) -> dict[str, Any]:
+    """Return `fields` as a file declares them. The legacy language has no `namespace`."""
+    names = () if is_legacy else fields.keys() & {"event_id", "request_id"}
+    return fields | {name: {"namespace": "messages"} for name in names}
 
 
 @dataclass

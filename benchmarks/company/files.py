@@ -13,6 +13,7 @@ from benchmarks.company.designs import (
     RenderedAggregate,
     Service,
     Topic,
+    declare_message_identifiers,
     get_default_requirements,
     iter_steps,
     list_used_tables,
@@ -71,7 +72,7 @@ def _render_external(external: dict[str, Any]) -> dict[str, Any]:
 def render_topic_files(topic: Topic) -> dict[str, bytes]:
     declaration = {
         "description": f"{topic.name.replace('_', ' ').capitalize()}.",
-        "fields": topic.fields,
+        "fields": declare_message_identifiers(topic.fields, topic.is_legacy),
         "identity": topic.identity,
     }
     document: dict[str, Any] = {"topics": {topic.name: declaration}}
@@ -115,7 +116,8 @@ def render_operation(service: Service, handler: Handler) -> dict[str, Any]:
         source=handler.transition[0],
         target=handler.transition[1],
     )
-    request = {"fields": handler.fields, "identity": handler.identity}
+    fields = declare_message_identifiers(handler.fields, service.is_legacy)
+    request = {"fields": fields, "identity": handler.identity}
     requirements = _render_requirements(service, handler)
     return {
         "description": description.replace(" a o", " an o").replace(" a i", " an i"),

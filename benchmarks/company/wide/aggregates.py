@@ -3,7 +3,11 @@
 import random
 from typing import Any
 
-from benchmarks.company.designs import RenderedAggregate, list_used_tables
+from benchmarks.company.designs import (
+    RenderedAggregate,
+    declare_message_identifiers,
+    list_used_tables,
+)
 from benchmarks.company.wide.fragments import WideFragmentGenerator
 from benchmarks.company.wide.handlers import WideHandlerBuilder
 from benchmarks.company.wide.peers import Operation, PeerBuilder
@@ -45,7 +49,10 @@ def get_added_requirements(aggregate: WideAggregate) -> dict[str, Any]:
 
 
 def _render_operation(aggregate: WideAggregate, operation: Operation) -> dict[str, Any]:
-    request = {"fields": operation.fields, "identity": next(iter(operation.fields))}
+    request = {
+        "fields": declare_message_identifiers(operation.fields),
+        "identity": next(iter(operation.fields)),
+    }
     is_wide = operation.name in aggregate.handler_names
     requirements = get_added_requirements(aggregate) if is_wide else {}
     return {

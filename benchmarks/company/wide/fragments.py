@@ -209,6 +209,7 @@ class WideFragmentGenerator:
             if may_return and self.flip_coin(0.5):
                 steps.append(create_branch(f"{outcome} == declined", {"return": "declined"}))
             else:
+                call["reconciles"] = True
                 self.outcome_conditions.append(
                     f"{outcome} == {self.rng.choice(['ok', 'declined'])}"
                 )

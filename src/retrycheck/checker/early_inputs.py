@@ -3,11 +3,17 @@
 from msgspec.structs import replace
 
 from retrycheck.lints.losses.unset_columns import map_unset_columns
+from retrycheck.model.steps import PrefixRead, Read, iter_steps
 from retrycheck.rules.runtime import create_early_input_fact
 from retrycheck.schema.facts import Fact, format_fact_path
 from retrycheck.semantics.bounds.lookups import convert_awaited_calls
 from retrycheck.semantics.execution.environment import resolve_environment
-from retrycheck.semantics.properties.early_inputs import convert_sending_pollers, map_awaited_tables
+from retrycheck.semantics.properties.early_inputs import (
+    collect_unfollowed_steps,
+    convert_sending_pollers,
+    list_overtaken_writes,
+    map_awaited_tables,
+)
 from retrycheck.slices.results import LocalResult, create_unknown
 from retrycheck.slices.slices import Slice
 
@@ -23,6 +29,8 @@ def find_early_input_facts(slice_: Slice) -> tuple[Fact, ...] | None:
     others = tuple(fact for fact in slice_.facts if fact not in (excluded, *order))
     if not _may_be_early(replace(slice_, facts=others)):
         return ()
+    if _describe_lagging_read(slice_):
+        return None
     if excluded in slice_.facts:
         return (excluded,)
     return None if _may_be_early(slice_) else order
@@ -31,8 +39,16 @@ def find_early_input_facts(slice_: Slice) -> tuple[Fact, ...] | None:
 def describe_early_reply(slice_: Slice) -> LocalResult:
     """Return the unknown for an input that overtakes a poller, a call or a first value."""
     path = create_early_input_fact(slice_).path
+    if loss := _describe_lagging_read(slice_):
+        return create_unknown("unconfirmed", loss)
     if loss := _describe_unset_column(slice_):
         reason = f"{loss} Test for that state and `fail` on it, or return with `abandoned` there"
+    elif _has_early_input(slice_) and not _has_early_input(slice_, trusts_reactions=True):
+        reason = (
+            "An input that overtakes another may be acknowledged without its work. What it does "
+            "instead may be a mere alert, as no step of the service takes it up. Let it `fail` "
+            "there, or return with `abandoned` if that step settles the input"
+        )
     elif _has_early_input(slice_):
         reason = (
             "An input may be acknowledged without its work if it overtakes an earlier message of "
@@ -70,10 +86,26 @@ def _describe_unset_column(slice_: Slice) -> str | None:
     return None
 
 
-def _has_early_input(slice_: Slice) -> bool:
+def _describe_lagging_read(slice_: Slice) -> str | None:
+    """No order of the inputs keeps a replica from missing the write of the earlier one."""
+    steps = iter_steps(slice_.operation.steps)
+    tables = {step.table for step in steps if isinstance(step, Read | PrefixRead) and step.lagging}
+    for other in (slice_.operation, *slice_.peers) if tables else ():
+        if any(write.table in tables for write in list_overtaken_writes(slice_, other)):
+            # Importing the solver takes longer than a run that needs only rules.
+            from retrycheck.solver.intermediate_states import describe_lagging_read
+
+            if loss := describe_lagging_read(slice_, other.name):
+                return loss
+    return None
+
+
+def _has_early_input(slice_: Slice, trusts_reactions: bool = False) -> bool:
+    """With `trusts_reactions`, each step that only an early input executes handles that input."""
     if not any(map_awaited_tables(slice_, other) for other in (slice_.operation, *slice_.peers)):
         return False
     # Importing the solver takes longer than a run that needs only rules.
     from retrycheck.solver.first_attempts import may_have_early_input
 
-    return may_have_early_input(slice_)
+    ignored_steps = frozenset[int]() if trusts_reactions else collect_unfollowed_steps(slice_)
+    return may_have_early_input(slice_, ignored_steps)

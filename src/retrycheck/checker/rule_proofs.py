@@ -7,14 +7,18 @@ from retrycheck.rules.prove import prove_by_rule
 from retrycheck.rules.runtime import create_early_input_fact
 from retrycheck.schema.facts import Fact
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
-from retrycheck.semantics.bounds.outside_results import ResultVariant, admit_outside_results
+from retrycheck.semantics.bounds.outside_results import (
+    ResultVariant,
+    admit_outside_results,
+    find_unsearched_target,
+)
 from retrycheck.slices.results import RuleProof
 from retrycheck.slices.slices import Slice
 
 
 def prove_variants_by_rule(slice_: Slice) -> RuleProof | None:
     """The rules let a lookup yield anything, so it needs no variant."""
-    if (proof := _prove_slice(slice_)) is None:
+    if (proof := _prove_slice(slice_)) is None or find_unsearched_target(slice_):
         return None
     variants = [admit_outside_results(slice_, has_lookups=False)]
     if (named_slice := name_generated_keys(slice_)) is not None:

@@ -13,7 +13,11 @@ from retrycheck.lints.losses.variants import Variant, fix_peer_results, iter_var
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.bounds.counter_resets import accelerate_counters
 from retrycheck.semantics.bounds.generated_keys import name_generated_keys
-from retrycheck.semantics.bounds.outside_results import admit_outside_results
+from retrycheck.semantics.bounds.outside_results import (
+    MAX_ALTERNATIVE_COUNT,
+    admit_outside_results,
+    find_unsearched_target,
+)
 from retrycheck.semantics.properties.baseline import Baseline
 from retrycheck.slices.results import Finding, LocalResult, create_unknown
 from retrycheck.slices.slices import Slice
@@ -55,7 +59,7 @@ def cover_generated_keys(slice_: Slice, result: LocalResult, search: LayeredSear
     """
     if result.verdict != "proven" or (named_slice := name_generated_keys(slice_)) is None:
         return result
-    return _check_variant(
+    return check_variant(
         named_slice,
         result,
         search,
@@ -70,7 +74,13 @@ def cover_outside_results(slice_: Slice, result: LocalResult, search: LayeredSea
     """Return `result` unless it is a proof that fails with a result that no search produces."""
     if result.verdict != "proven" or (variant := admit_outside_results(slice_)) is None:
         return result
-    return _check_variant(
+    if (target := find_unsearched_target(slice_)) is not None:
+        return create_unknown(
+            "limit",
+            f"The steps can tell more than {MAX_ALTERNATIVE_COUNT} results of {target} apart, by "
+            "members that are `null`, numbers or equal. Model those that occur as its `outcomes`.",
+        )
+    return check_variant(
         name_generated_keys(variant.slice) or variant.slice,
         result,
         search,
@@ -85,7 +95,7 @@ def cover_counter_resets(slice_: Slice, result: LocalResult, search: LayeredSear
     """Return `result` unless it is a proof whose guard is a counter that many inputs reset."""
     if result.verdict != "proven" or (variant := accelerate_counters(slice_)) is None:
         return result
-    return _check_variant(
+    return check_variant(
         variant,
         result,
         search,
@@ -103,7 +113,7 @@ def cover_excused_work(slice_: Slice, result: LocalResult, search: LayeredSearch
         return create_unknown("unconfirmed", reason)
     for variant in iter_variants(slice_):
         is_relevant = partial(_is_excused_work, slice_, variant)
-        result = _check_variant(variant.slice, result, search, variant.reason_template, is_relevant)
+        result = check_variant(variant.slice, result, search, variant.reason_template, is_relevant)
         if result.verdict != "proven":
             break
     return result
@@ -119,7 +129,7 @@ def _is_excused_work(slice_: Slice, variant: Variant, finding: Finding) -> bool:
     return any(t not in totals for t in Baseline(variant.slice, scenario).list_complete_totals())
 
 
-def _check_variant(
+def check_variant(
     variant: Slice,
     proof: LocalResult,
     search: LayeredSearch,

@@ -14,6 +14,7 @@ from retrycheck.lints.dropped_retries import iter_dropped_retries
 from retrycheck.lints.early_calls import iter_early_calls
 from retrycheck.lints.external_reads import iter_external_reads, iter_shared_lookups
 from retrycheck.lints.fault_answers import FaultAnswers
+from retrycheck.lints.forwarded_nulls import iter_forwarded_nulls
 from retrycheck.lints.guarded_amounts import iter_guarded_amounts
 from retrycheck.lints.late_copies import iter_late_copies
 from retrycheck.lints.loop_sends import iter_loop_sends
@@ -137,6 +138,7 @@ def _iter_payments(relations: Relations, profile: ServiceProfile, name: str) -> 
     yield from iter_loop_sends(relations, profile, name)
     yield from _iter_partial_identities(relations, profile, name)
     yield from iter_recreated_counters(profile, name)
+    yield from iter_forwarded_nulls(relations, profile, name)
     yield from iter_shared_lookups(relations, name)
     if len(profile.footprints[name].externals) > 1:
         yield from iter_external_reads(relations, name)

@@ -22,9 +22,8 @@ from retrycheck.slices.values import Hazard
 def iter_guarded_amounts(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
-    """With `ordering`, the operation declares that its messages report only the newest state."""
     operation = profile.service.operations[name]
-    fields, is_ordered = operation.input.fields, "ordering" in operation.requirements
+    fields = operation.input.fields
     for guard in iter_silent_guards(relations, profile, name):
         key_fields = guard.flow.collect_fields(guard.write.key) | {guard.field}
         for step in filter(is_marked_as_work, guard.flow.steps):
@@ -33,7 +32,6 @@ def iter_guarded_amounts(
             if (
                 amounts
                 and step is not guard.write
-                and not (is_ordered and isinstance(step, Publish))
                 and needs_newer_version(guard.flow, step, guard.column, InputField(guard.field))
                 and _needs_each_amount(Attempt(relations, name), guard, step, amounts)
             ):
@@ -43,9 +41,9 @@ def iter_guarded_amounts(
 def _needs_each_amount(
     attempt: Attempt, guard: VersionGuard, step: Step, amounts: set[InputField]
 ) -> bool:
-    """Tell whether `step` leads to an increment by one of `amounts`, or to a call or a row with it.
+    """Tell whether `step` sends one of `amounts`, or leads to an increment, call or row with it.
 
-    A call or a row counts only for an amount that the entity does not store as its state.
+    All but an increment count only for an amount that the entity does not store as its state.
     """
     entity_key = set(Site(attempt, guard.write).resolve_values(guard.write.key))
 
@@ -61,6 +59,7 @@ def _needs_each_amount(
     sites = list(iter_reached_sites([Site(attempt, step)]))
     work = [each for group in map_work(sites).values() for each in group]
     records = [each.site for each in work if isinstance(each.site.step, Call)]
+    records += (Site(attempt, step),) if isinstance(step, Publish) else ()
     records += (s for s in sites if is_marked_as_work(s.step) and is_row_of_input(s))
     return any(each.arguments.get(AMOUNT) in amounts for each in work) or any(
         (amounts - state).intersection(site.map_values().values()) for site in records

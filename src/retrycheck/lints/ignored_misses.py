@@ -146,53 +146,20 @@ def _needs_transition(
     flow = stage.analysis.flow
     has_owner = bool(_list_owner_columns(claim))
     if isinstance(work, Call) and work.index < update.index:
-        return not _has_only_shared_values(stage, work)
+        return True
     is_increment = isinstance(work, Write) and is_irreversible(chains.relations, stage, work)
     if not (is_increment or _can_await(flow, work, update)):
         return False
     if not has_owner and _is_cleared_by_poller(chains, profile, claim):
         return False
     names_row = stage.collect_origins(update.key) <= stage.collect_origins(get_expressions(work))
-    if isinstance(work, Publish):
-        return (
-            has_owner
-            or names_row
-            or bool(_collect_payload(stage, work))
-            or not flow.is_guarded(work)
-        )
-    if isinstance(work, Write) and is_increment:
-        return has_owner or not _is_statistic(chains, profile, work)
-    return names_row or not isinstance(work, Insert)
-
-
-def _has_only_shared_values(stage: Stage, call: Call) -> bool:
-    """Tell whether `call` sends a setting that all inputs read, and nothing of its own input."""
-    uses = stage.analysis.flow.collect_uses(call.values.values())
-    return bool(uses) and not _collect_payload(stage, call)
+    return names_row or is_increment or not isinstance(work, Insert)
 
 
 def _collect_payload(stage: Stage, step: Step) -> frozenset[str]:
     """Return the fields, other than the identity, from which `step` computes its arguments."""
     identity = stage.analysis.operation.input.identity
     return stage.collect_origins(get_expressions(step)).difference(identity, [GENERATED])
-
-
-def _is_statistic(chains: Chains, profile: ServiceProfile, step: Write) -> bool:
-    """Tell whether `step` only adds 1 to columns that no operation tests or decrements."""
-    writes = [w for name in list_writers(profile, step.table) for w in chains.list_writes(name)]
-    return not profile.service.tables[step.table].invariant and not any(
-        own.is_increment
-        and (
-            getattr(get_assignments(step)[own.cell.column], "right", None) != Constant(1)
-            or any(
-                can_overlap(own.cell, other.cell)
-                and (other.sign == "-" or other.has_test(other.cell))
-                for other in writes
-            )
-        )
-        for own in writes
-        if own.step is step and own.cell.column
-    )
 
 
 def _is_cleared_by_poller(chains: Chains, profile: ServiceProfile, claim: StageWrite) -> bool:
@@ -242,10 +209,7 @@ def _is_cache(profile: ServiceProfile, table: str) -> bool:
 
 
 def _needs_delete(chains: Chains, claim: StageWrite, work: Step) -> bool:
-    """Tell whether `work` can be meant only for the input that has deleted the row of `claim`.
-
-    A row under the key of another write is taken for the cache entry or the hold of that entity.
-    """
+    """Tell whether `work` can be meant only for the input that has deleted the row of `claim`."""
     stage, delete = claim.stage, claim.step
     flow = stage.analysis.flow
     if not is_marked_as_work(work) or not _is_separate_work(chains, stage, delete, work):
@@ -255,14 +219,6 @@ def _needs_delete(chains: Chains, claim: StageWrite, work: Step) -> bool:
         return False
     if isinstance(work, Update) and flow.share_transaction(delete, work):
         return True
-    if any(
-        isinstance(step, Insert | Update)
-        and not step.bookkeeping
-        and flow.collect_fields(step.key) == fields
-        and flow.can_both_run(step, delete)
-        for step in flow.steps
-    ):
-        return False
     is_record = isinstance(work, Publish | Insert) and not is_irreversible(
         chains.relations, stage, work
     )

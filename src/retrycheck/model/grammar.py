@@ -12,6 +12,7 @@ from enum import Enum, auto
 from typing import get_args
 
 from retrycheck.model import limits
+from retrycheck.model.declarations import MESSAGE_NAMESPACE
 from retrycheck.model.facts import FactDefinition, list_definitions
 from retrycheck.model.presets import BROKERS, Acknowledgement, FailureAction
 from retrycheck.model.properties import PROPERTIES, PropertyDefinition
@@ -109,7 +110,11 @@ _COLUMN_TYPE = AnyOf((COLUMN_KINDS, _LIST_TYPE, RANGE_TYPE, OPTIONAL_TYPE))
 NAMESPACE_TYPE = Record(
     "a `namespace` type",
     {
-        "namespace": Key(Leaf.NAME, "Fields of different namespaces hold different values.", True),
+        "namespace": Key(
+            AnyOf((Choice((MESSAGE_NAMESPACE,)), Leaf.NAME)),
+            "Fields of different namespaces differ. `messages` identifies no entity.",
+            True,
+        ),
         "type": Key(AnyOf((FIELD_KINDS, RANGE_TYPE, OPTIONAL_TYPE)), "Default: string."),
     },
 )

@@ -10,7 +10,6 @@ from collections.abc import Callable, Iterable, Iterator
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
-from retrycheck.analysis.names import is_row_version_name
 from retrycheck.model.declarations import FieldType, Message, Operation
 from retrycheck.model.expressions import Binary, Constant, Expression, Fresh, InputField, RowColumn
 from retrycheck.model.steps import (
@@ -98,7 +97,7 @@ def _counts_identity(receiver: Operation, identity: frozenset[InputField]) -> bo
     return any(
         isinstance(value, Binary)
         and value.left == RowColumn(column)
-        and (len(step.assignments or ()) == 1 or not (step.where or is_row_version_name(column)))
+        and (len(step.assignments or ()) == 1 or not step.where)
         and identity <= set(step.key)
         for step in iter_steps(receiver.steps)
         if isinstance(step, Insert | Update) and not step.bookkeeping

@@ -79,11 +79,15 @@ def _can_start(search: ScenarioSearch, trace: Trace) -> bool:
     return trace.actions[0] in interpreter.iter_actions(interpreter.get_initial_state())
 
 
-def may_have_early_input(slice_: Slice) -> bool:
-    """Also count an input that can overtake only a started one, and so has no counterexample."""
+def may_have_early_input(slice_: Slice, ignored_steps: frozenset[int]) -> bool:
+    """Also count an input that can overtake only a started one, and so has no counterexample.
+
+    An input does not handle being early by executing one of `ignored_steps` only then.
+    """
     search = ScenarioSearch(slice_, "may", use_reductions=False)
+    budget = Budget(search.limits.solver_resource_count)
     try:
-        return any(_iter_early_inputs(search, Budget(search.limits.solver_resource_count)))
+        return any(_iter_early_inputs(search, budget, ignored_steps))
     except UndecidedError:
         return True
 
@@ -104,7 +108,9 @@ def _find_failing_input(search: ScenarioSearch, budget: Budget) -> Trace | None:
     return None if sample is None else _build_trace(search, sample, 0, returns=False)
 
 
-def _iter_early_inputs(search: ScenarioSearch, budget: Budget) -> Iterator[Trace]:
+def _iter_early_inputs(
+    search: ScenarioSearch, budget: Budget, ignored_steps: frozenset[int] = frozenset()
+) -> Iterator[Trace]:
     slice_ = search.slice
     if not resolve_environment(slice_, search.semantics).has_early_inputs:
         return
@@ -130,15 +136,20 @@ def _iter_early_inputs(search: ScenarioSearch, budget: Budget) -> Iterator[Trace
             own = int(inputs.operations[1] == slice_.operation.name)
             if awaited := tables[inputs.operations[1 - own]]:
                 problem = Problem(each, domains.create_scenario_domain(inputs))
-                if (sample := _find_early_scenario(problem, own, awaited, budget)) is not None:
+                sample = _find_early_scenario(problem, own, awaited, budget, ignored_steps)
+                if sample is not None:
                     yield from filter(None, [_build_trace(search, sample, own, returns=True)])
 
 
 class _Loss(NamedTuple):
-    """What an early input omits if `condition` holds, unless it executes a `handling_steps`."""
+    """What an early input omits if `condition` holds, unless it executes a `handling_steps`.
+
+    So does any other step that only the early input executes, apart from `ignored_steps`.
+    """
 
     condition: Term
     handling_steps: frozenset[int]
+    ignored_steps: frozenset[int] = frozenset()
 
 
 class _BothOrders:
@@ -164,7 +175,8 @@ class _BothOrders:
                 if each.step.index == effect.step.index
             )
             is_handling = convert_bool(effect.step.index in loss.handling_steps)
-            is_exclusive = terms.conjoin(self.returns_second, -terms.disjoin(*repeats))
+            is_ignored = convert_bool(effect.step.index in loss.ignored_steps)
+            is_exclusive = terms.conjoin(self.returns_second, -terms.disjoin(is_ignored, *repeats))
             cases.append(
                 terms.conjoin(effect.is_executed, terms.disjoin(is_handling, is_exclusive))
             )
@@ -172,12 +184,20 @@ class _BothOrders:
 
 
 def _find_early_scenario(
-    problem: Problem, own: int, tables: Mapping[str, AwaitedTable], budget: Budget
+    problem: Problem,
+    own: int,
+    tables: Mapping[str, AwaitedTable],
+    budget: Budget,
+    ignored_steps: frozenset[int],
 ) -> Scenario | None:
     """Each candidate that some first attempt handles adds the choices of that attempt as a case."""
     scenario = FreeScenario(problem)
     terms, runs = scenario.terms, _BothOrders(scenario, own)
-    losses = [each for each in _iter_losses(runs.second, tables) if each.condition != FALSE]
+    losses = [
+        each._replace(ignored_steps=ignored_steps)
+        for each in _iter_losses(runs.second, tables)
+        if each.condition != FALSE
+    ]
     conditions = [terms.conjoin(each.condition, -runs.is_handled(each)) for each in losses]
     solver = LazySolver(terms, budget)
     solver.require(runs.returns_first, runs.returns_second, terms.disjoin(*conditions))

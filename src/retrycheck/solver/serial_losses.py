@@ -28,19 +28,24 @@ from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.slices.slices import Slice
 from retrycheck.solver.activities import Activity, is_read_only
 from retrycheck.solver.coarse_keys import describe_coarse_key
+from retrycheck.solver.intermediate_states import (
+    describe_abandoned_input,
+    describe_unfinished_sender,
+)
 from retrycheck.solver.repeated_reads import describe_repeated_read
 from retrycheck.solver.serial_runs import (
     Output,
     SerialRuns,
     has_finished,
     has_work_on,
+    is_sent,
     is_work_missing,
     list_outputs,
     list_work,
 )
 from retrycheck.symbolic.errors import UndecidedError
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
-from retrycheck.symbolic.values import NULL, NamedValues
+from retrycheck.symbolic.values import NULL
 
 _MeetingKind = Literal["mark", "status", "erasure"]
 
@@ -68,6 +73,8 @@ def describe_serial_loss(slice_: Slice, candidates: Candidates) -> str | None:
         reasons = chain(
             _iter_reasons(create_serial_slice(slice_), candidates),
             (describe_coarse_key(slice_, each) for each in candidates.coarse_keys),
+            (describe_abandoned_input(slice_, name) for name in candidates.abandoning_operations),
+            (describe_unfinished_sender(slice_, name) for name in candidates.unfinished_senders),
         )
         return next(filter(None, reasons), None)
     except UndecidedError as error:
@@ -75,6 +82,8 @@ def describe_serial_loss(slice_: Slice, candidates: Candidates) -> str | None:
 
 
 def _iter_reasons(slice_: Slice, candidates: Candidates) -> Iterator[str | None]:
+    if candidates.insert_pairs:
+        yield _describe_own_conflict(slice_, candidates.insert_pairs)
     if candidates.can_erase_value:
         yield _describe_erased_value(slice_)
     for sweeper in candidates.sweepers:
@@ -112,6 +121,24 @@ def _list_work_with_queries(activity: Activity) -> list[Output]:
         }
         outputs.append(work._replace(values={**work.values, **arguments}))
     return outputs
+
+
+def _describe_own_conflict(slice_: Slice, pairs: tuple[tuple[int, int], ...]) -> str | None:
+    """Find a first attempt without faults that fails on a row which it has inserted itself."""
+    runs = SerialRuns(slice_, InputList((slice_.operation.name,), (0,)))
+    (single,) = runs.add_run([_OWN])
+    statements = {each.step.index: each for each in single.run.statements}
+    for indexes in filter(set(statements).issuperset, pairs):
+        first, second = (statements[index] for index in indexes)
+        reason = (
+            f"Two inserts of one attempt can name the same row of {first.step.table}, so every "
+            "attempt fails on the second. Give that one `on_conflict: ignore`, or test that the "
+            "keys differ."
+        )
+        is_refused = runs.terms.conjoin(second.event.condition, second.has_key, -second.is_done)
+        is_same_row = runs.terms.equate_keys(first.key, second.key)
+        runs.add_case(reason, first.is_done, first.is_inserted, is_refused, is_same_row)
+    return runs.find_case(single.run.is_failed)
 
 
 def _describe_erased_value(slice_: Slice) -> str | None:
@@ -172,7 +199,7 @@ def _describe_erasing_peer(slice_: Slice, name: str) -> str | None:
             is_replaced = has_work_on(runs, work, list_work(peer))
             runs.add_case(reason, is_work_missing(runs, work, outputs), -is_replaced)
     if peer.run.operation.topic is not None:
-        is_caused = _is_sent(runs, crashed, peer)
+        is_caused = is_sent(runs, crashed, peer)
     else:
         (alone,) = runs.add_run([_OTHER])
         is_caused = -terms.disjoin(*[each.is_work for each in list_outputs(alone)])
@@ -277,6 +304,11 @@ def _describe_mark(rival: Rival, mark: Output, kind: _MeetingKind, work: Output)
             " If only the first input is meant to win, store a literal that names it, or give "
             "`idempotency` that `key`."
         )
+    if rival.relation == "same key":
+        reason += (
+            " If the two keys never hold one value, give each field a `namespace` of its own, or "
+            "`{namespace: messages}` if it only identifies its message."
+        )
     return reason
 
 
@@ -314,9 +346,9 @@ def _iter_meetings(
 def _relate_inputs(runs: SerialRuns, rival: Rival, single: Activity, peer: Activity) -> Term:
     terms, fields = runs.terms, runs.scenario.fields
     if rival.relation == "sender":
-        return _is_sent(runs, peer, single)
+        return is_sent(runs, peer, single)
     if rival.relation == "callee":
-        return _is_sent(runs, single, peer)
+        return is_sent(runs, single, peer)
     if rival.relation == "same row":
         is_same_row = terms.equate_named(fields[_OWN], fields[_OTHER])
         return terms.conjoin(is_same_row, -_has_expired(single), -_has_expired(peer))
@@ -330,31 +362,6 @@ def _relate_inputs(runs: SerialRuns, rival: Rival, single: Activity, peer: Activ
             for name, type_ in own.input.fields.items()
             if type_ == other.input.fields.get(name) and type_.kind in ("string", "int")
             if own.topic is None or own.topic != other.topic or name not in own.input.identity
-        ]
-    )
-
-
-def _is_sent(runs: SerialRuns, sender: Activity, receiver: Activity) -> Term:
-    """Return whether `sender` sends the input of `receiver`, with a new string if generated."""
-    terms, operation = runs.terms, receiver.run.operation
-    fields, known = (runs.scenario.fields[each.input_index] for each in (receiver, sender))
-
-    def has_fields(values: NamedValues) -> Term:
-        conditions = []
-        for name in sorted(fields.keys() & values.keys()):
-            is_known = [terms.equate_values(fields[name], each) for each in known.values()]
-            is_new = terms.conjoin(runs.is_generated(values[name]), -terms.disjoin(*is_known))
-            conditions.append(
-                terms.disjoin(terms.equate_values(fields[name], values[name]), is_new)
-            )
-        return terms.conjoin(*conditions)
-
-    return terms.disjoin(
-        *[
-            terms.conjoin(each.is_executed, has_fields(each.values))
-            for each in list_outputs(sender)
-            if (isinstance(each.step, Publish) and each.step.topic == operation.topic)
-            or (isinstance(each.step, Call) and each.step.target == operation.name)
         ]
     )
 

@@ -1,6 +1,6 @@
 """Several runs of one scenario, in each of which attempts follow each other without overlap."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 from retrycheck.model.steps import Call, Publish, Write
@@ -16,7 +16,7 @@ from retrycheck.solver.problems import Problem
 from retrycheck.solver.scenarios import FreeScenario
 from retrycheck.solver.worlds import World
 from retrycheck.symbolic.budgets import Budget
-from retrycheck.symbolic.records import EXISTENCE, Site, Statement
+from retrycheck.symbolic.records import EXISTENCE, Moment, Site, Statement
 from retrycheck.symbolic.smt.solver import LazySolver
 from retrycheck.symbolic.statements import is_row_changed
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
@@ -57,6 +57,13 @@ class _SharedChooser(FreeChooser):
         return super().survive(site, is_up) if self.can_crash else is_up
 
 
+class _LaggingAttempt(Attempt):
+    def read_cell(self, statement: Statement, column: str, moment: Moment) -> SymbolicValue:
+        if getattr(statement.step, "lagging", False):
+            return self.world.scenario.get_initial_cell(statement.step.table, statement.key, column)
+        return super().read_cell(statement, column, moment)
+
+
 class SerialRuns:
     """All runs agree in their fields, initial rows, outcomes, results and values of `expired()`."""
 
@@ -70,17 +77,26 @@ class SerialRuns:
         self._cases: dict[str, Term] = {}
         self._solver = LazySolver(self.terms, Budget(search.limits.solver_resource_count))
 
-    def add_run(self, input_indexes: Sequence[int], crash_index: int = -1) -> list[Activity]:
+    def add_run(
+        self,
+        input_indexes: Sequence[int],
+        crash_index: int = -1,
+        fault_index: int = -1,
+        lag_index: int = -1,
+    ) -> list[Activity]:
         """Return one attempt for each of `input_indexes`.
 
-        The one at `crash_index` can crash, or fail after a fault of a call that does work.
+        The one at `crash_index` can crash, or fail after a fault of a call that does work. That at
+        `fault_index` can also continue after such a fault. The `lagging` reads of the one at
+        `lag_index` return the initial rows.
         """
         world, terms = World(self.scenario), self.terms
         for phase, index in enumerate(input_indexes):
-            self._choosers[index].can_crash = phase == crash_index
+            self._choosers[index].can_crash = phase in (crash_index, fault_index)
             timeline = world.add_timeline(index, TRUE, phase=phase, is_alone=True)
-            run = Attempt(world, index, "baseline", timeline, self._choosers[index]).run
-            for send in run.sends:
+            attempt_type = _LaggingAttempt if phase == lag_index else Attempt
+            run = attempt_type(world, index, "baseline", timeline, self._choosers[index]).run
+            for send in run.sends if phase != fault_index else ():
                 has_fault = terms.disjoin(send.is_timed_out, send.is_transient)
                 world.exclude(send.event.condition, has_fault, -run.is_failed)
         self._worlds.append(world)
@@ -172,6 +188,37 @@ def has_work_on(runs: SerialRuns, work: Output, outputs: list[Output]) -> Term:
     target = get_qualified_target(work.step)
     return runs.terms.disjoin(
         *[each.is_executed for each in outputs if get_qualified_target(each.step) == target]
+    )
+
+
+def is_sent(
+    runs: SerialRuns, sender: Activity, receiver: Activity, forwarded_topics: Container[str] = ()
+) -> Term:
+    """Return whether `sender` sends the input of `receiver`, with a new string if generated.
+
+    A message on one of `forwarded_topics` stands for that input too.
+    """
+    terms, operation = runs.terms, receiver.run.operation
+    fields, known = (runs.scenario.fields[each.input_index] for each in (receiver, sender))
+
+    def has_fields(values: NamedValues) -> Term:
+        conditions = []
+        for name in sorted(fields.keys() & values.keys()):
+            is_known = [terms.equate_values(fields[name], each) for each in known.values()]
+            is_new = terms.conjoin(runs.is_generated(values[name]), -terms.disjoin(*is_known))
+            conditions.append(
+                terms.disjoin(terms.equate_values(fields[name], values[name]), is_new)
+            )
+        return terms.conjoin(*conditions)
+
+    return terms.disjoin(
+        *[
+            terms.conjoin(each.is_executed, has_fields(each.values))
+            for each in list_outputs(sender)
+            if (isinstance(each.step, Publish) and each.step.topic == operation.topic)
+            or (isinstance(each.step, Publish) and each.step.topic in forwarded_topics)
+            or (isinstance(each.step, Call) and each.step.target == operation.name)
+        ]
     )
 
 

@@ -8,7 +8,7 @@ services:
       events: {key: [aggregate_id, version]}
     operations:
       save:
-        request: {fields: {command_id: string, aggregate_id: string, version: int}, identity: command_id}
+        request: {fields: {command_id: {namespace: messages}, aggregate_id: string, version: int}, identity: command_id}
         steps:
           - transaction:
               - {insert: events, key: [input.aggregate_id, input.version], on_conflict: ignore, as: is_saved}

@@ -2,7 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import product, starmap
+from itertools import combinations, product, starmap
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell, can_overlap
@@ -19,7 +19,10 @@ from retrycheck.model.expressions import (
     Binary,
     Binding,
     BindingMember,
+    Constant,
     Exists,
+    Expression,
+    Fresh,
     RowColumn,
     iter_nodes,
 )
@@ -29,6 +32,7 @@ from retrycheck.model.steps import (
     Lookup,
     PrefixRead,
     Publish,
+    Return,
     Step,
     TableStatement,
     Write,
@@ -52,7 +56,10 @@ class Sweeper(NamedTuple):
 
 
 class Candidates(NamedTuple):
-    """`twin_steps` has, by peer, pairs of an own step and one of that peer whose work adds up."""
+    """`twin_steps` has, by peer, pairs of an own step and one of that peer whose work adds up.
+
+    `insert_pairs` has the indexes of two own inserts, of which the second can fail on the first.
+    """
 
     can_erase_value: bool = False
     sweepers: tuple[Sweeper, ...] = ()
@@ -62,6 +69,9 @@ class Candidates(NamedTuple):
     twin_steps: tuple[tuple[str, tuple[tuple[int, int], ...]], ...] = ()
     coarse_keys: tuple[CoarseKey, ...] = ()
     repeated_reads: tuple[tuple[str, tuple[RepeatedRead, ...]], ...] = ()
+    insert_pairs: tuple[tuple[int, int], ...] = ()
+    abandoning_operations: tuple[str, ...] = ()
+    unfinished_senders: tuple[str, ...] = ()
 
 
 def find_candidates(slice_: Slice) -> Candidates:
@@ -78,12 +88,74 @@ def find_candidates(slice_: Slice) -> Candidates:
             tuple(_iter_earlier_callers(slice_)),
             coarse_keys=tuple(iter_coarse_keys(slice_)),
             repeated_reads=tuple(iter_repeated_reads(slice_)),
+            insert_pairs=tuple(_iter_insert_pairs(slice_)),
+            abandoning_operations=tuple(_iter_abandoning_operations(slice_)),
         )
     if monitor == "idempotency" and slice_.peers:
         return Candidates(twin_steps=tuple(_iter_twin_steps(slice_)))
-    if slice_.goal.property == "race_freedom" and "recoverability" in slice_.operation.opt_outs:
-        return Candidates(repeated_reads=tuple(iter_repeated_reads(slice_)))
+    if slice_.goal.property == "race_freedom":
+        has_opted_out = "recoverability" in slice_.operation.opt_outs
+        return Candidates(
+            repeated_reads=tuple(iter_repeated_reads(slice_)) if has_opted_out else (),
+            unfinished_senders=tuple(_iter_unfinished_senders(slice_)),
+        )
     return Candidates()
+
+
+def _iter_insert_pairs(slice_: Slice) -> Iterator[tuple[int, int]]:
+    operation = convert_poller(slice_, slice_.operation)
+    steps = iter_steps(operation.steps)
+    inserts = [s for s in steps if isinstance(s, Insert) and slice_.tables[s.table].unique]
+    for first, second in combinations(inserts, 2):
+        if first.table == second.table and second.on_conflict == "fail":
+            keys = ([simplify_expression(operation, e, {}) for e in s.key] for s in (first, second))
+            if all(map(_can_be_equal, *keys)) and DataFlow(operation).can_both_run(first, second):
+                yield first.index, second.index
+
+
+def _can_be_equal(first: Expression, second: Expression) -> bool:
+    types = {type(first), type(second)}
+    return first == second or not (types == {Constant} or Fresh in types)
+
+
+def _iter_abandoning_operations(slice_: Slice) -> Iterator[str]:
+    """Yield the operations that can write a table of the checked one, and abandon their input."""
+    tables = compute_footprint(slice_.operation).accessed_tables
+    for other in (slice_.operation, *slice_.peers) if slice_.goal.level != "atomic" else ():
+        footprint = compute_footprint(other)
+        can_abandon = any(isinstance(step, Return) and step.abandoned for step in footprint.steps)
+        is_continuation = other.name in slice_.continuations
+        if can_abandon and not is_continuation and tables & footprint.written_tables:
+            yield other.name
+
+
+def list_causing_topics(slice_: Slice, peer: Operation) -> list[str]:
+    """Return the topics of `peer` whose messages are inputs of the operation, or may become them.
+
+    An operation outside the slice can forward a message that has the same types of fields.
+    """
+    topic, message = slice_.operation.topic, slice_.operation.input
+    topics = [step.topic for step in iter_steps(peer.steps) if isinstance(step, Publish)]
+    if topic in topics or topic is None:
+        return [each for each in topics if each == topic]
+    sources = slice_.topic_sources[topic]
+    if not (sources.outboxes or sources.has_direct_publisher):
+        return []
+    kinds = Counter(type_.kind for type_ in message.fields.values())
+    return [t for t in topics if kinds <= Counter(f.kind for f in slice_.topics[t].fields.values())]
+
+
+def _iter_unfinished_senders(slice_: Slice) -> Iterator[str]:
+    """Yield the peers that can cause the input before they write a table of the operation."""
+    topic, tables = slice_.operation.topic, compute_footprint(slice_.operation).accessed_tables
+    for peer in slice_.peers if topic else ():
+        steps = compute_footprint(peer).steps
+        topics = list_causing_topics(slice_, peer)
+        if sends := [step for step in steps if isinstance(step, Publish) and step.topic in topics]:
+            times = map_effect_times(peer)
+            writes = (step for step in steps if isinstance(step, Write) and step.table in tables)
+            if any(times[write.index] > times[send.index] for write in writes for send in sends):
+                yield peer.name
 
 
 def _iter_erasable_steps(slice_: Slice) -> Iterator[Executable]:

@@ -179,12 +179,13 @@ def _iter_merged_elements(slice_: Slice) -> Iterator[str]:
 
 
 def _iter_repeated_queries(slice_: Slice) -> Iterator[str]:
-    """Two steps take one member, other than an access token, from two equal `read_only` calls."""
+    """Two steps take one member from two equal `read_only` calls."""
     operation = slice_.operation
     requests = {
         step.index: (step.target, _simplify_all(operation, get_expressions(step), {}))
         for step in iter_steps(operation.steps)
         if isinstance(step, Call) and get_provider(slice_, step).idempotency == "read_only"
+        if not step.bookkeeping
     }
     if len(requests) < 2:
         return
@@ -194,7 +195,6 @@ def _iter_repeated_queries(slice_: Slice) -> Iterator[str]:
         for step in list_working_steps(slice_, operation)
         for use in sorted(flow.collect_uses(get_expressions(step)))
         if use.step_index in requests
-        if not (isinstance(step, Call) and "token" in use.member.lower())
     ]
     for (first, one), (second, other) in combinations(uses, 2):
         is_equal = (
@@ -210,7 +210,8 @@ def _iter_repeated_queries(slice_: Slice) -> Iterator[str]:
             yield (
                 f"The steps on {get_step_target(first)} and {get_step_target(second)} each ask "
                 f"{requests[one.step_index][0]} for {one.member}, which can change in between. "
-                "Store the first answer under the input's identity, and read it back from there."
+                "Store the first answer under the input's identity, and read it back from there. "
+                "If any answer will do, as for an access token, mark a query `bookkeeping`."
             )
 
 

@@ -35,13 +35,14 @@ _SELECTED_ROW = "selected row"
 _SELECTION_STEP_COUNT = 3
 
 
-def create_serial_slice(slice_: Slice) -> Slice:
+def create_serial_slice(slice_: Slice, keeps_lag: bool = False) -> Slice:
     """Return `slice_` from later rows, with requests for pollers, and without facts or lag.
 
-    Its goal is recoverability, whose baseline attempts meet no faults but crashes.
+    Its goal is recoverability, whose baseline attempts meet no faults but crashes. With
+    `keeps_lag`, the reads that are not `bookkeeping` keep their `lagging`.
     """
     operation, *peers = (
-        _simplify_steps(slice_, convert_poller(slice_, each))
+        _simplify_steps(slice_, convert_poller(slice_, each), keeps_lag)
         for each in (slice_.operation, *slice_.peers)
     )
     tables = {
@@ -86,7 +87,7 @@ def _shift_step(step: Step) -> Step:
     return step
 
 
-def _simplify_steps(slice_: Slice, operation: Operation) -> Operation:
+def _simplify_steps(slice_: Slice, operation: Operation, keeps_lag: bool) -> Operation:
     """Remove lag, and stop the `bookkeeping` counters, from which a retry may draw a new number."""
 
     def remove_increment(name: str, value: Expression) -> Expression:
@@ -103,7 +104,7 @@ def _simplify_steps(slice_: Slice, operation: Operation) -> Operation:
             # In a baseline, only such a call can meet a fault.
             return replace(step, reconciles=can_do_work(step, slice_.externals))
         if isinstance(step, Read | PrefixRead):
-            return replace(step, lagging=False)
+            return replace(step, lagging=step.lagging and keeps_lag and not step.bookkeeping)
         if isinstance(step, Insert | Update) and step.bookkeeping and step.assignments:
             values = {name: remove_increment(name, v) for name, v in step.assignments.items()}
             return replace(step, assignments=values)

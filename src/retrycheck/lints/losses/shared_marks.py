@@ -1,17 +1,17 @@
 """The writes of another input that the checked operation can take for its own mark of work done."""
 
-import re
 from collections.abc import Iterator
 from itertools import product
 from typing import Literal, NamedTuple
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import compute_footprint, get_key
+from retrycheck.analysis.key_patterns import can_hold_one_value
 from retrycheck.lints.losses.paths import list_conditions, simplify_expression
 from retrycheck.lints.losses.serial_slices import convert_poller
 from retrycheck.lints.remote_marks import is_barrier
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
-from retrycheck.model.declarations import Operation
+from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -44,13 +44,6 @@ from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.properties.findings import get_step_target
 from retrycheck.slices.slices import Slice
 
-# Such a field names one message or request, so that of another input is assumed to differ.
-_MESSAGE_IDENTIFIER = re.compile(
-    r"(.*(event|message|msg|command|notification|webhook(_?delivery)?|idempotency|dedup[a-z]*)"
-    r"|(client|http|x)?_?request)?_?(id|key|uuid|token)",
-    re.IGNORECASE,
-)
-
 Relation = Literal["same message", "sender", "callee", "same row", "same key"]
 
 
@@ -72,20 +65,6 @@ class _Mark(NamedTuple):
     step: Write
     key: tuple[Expression, ...]
     values: dict[str, Expression]
-
-
-def is_message_identifier(operation: Operation, field: str) -> bool:
-    """Whatever its name, the key of a row that `operation` updates and never inserts is not one."""
-    if _MESSAGE_IDENTIFIER.fullmatch(field) is None:
-        return False
-    steps = compute_footprint(operation).steps
-    inserted_tables = {step.table for step in steps if isinstance(step, Insert)}
-    return not any(
-        simplify_expression(operation, part, {}) == InputField(field)
-        for step in steps
-        if isinstance(step, Update) and not step.bookkeeping and step.table not in inserted_tables
-        for part in step.key
-    )
 
 
 def iter_rivals(slice_: Slice) -> Iterator[Rival]:
@@ -303,23 +282,32 @@ def _map_signs(operation: Operation, entry: _Mark) -> dict[tuple[str, str], set[
     return signs
 
 
+def _identify_different_inputs(first: FieldType, second: FieldType) -> bool:
+    """Tell whether the types say that two unrelated inputs differ in these fields."""
+    are_identifiers = all(t.kind == "unique" or t.is_message_identifier for t in (first, second))
+    return are_identifiers or not can_hold_one_value(first, second)
+
+
 def _is_shared_inbox(operation: Operation, own: _Mark, peer: Operation, other: _Mark) -> bool:
     """Tell whether two inputs are deduplicated by a row that is named after their entity."""
-    names, other_names = (
-        [part.name for part in each.key if isinstance(part, InputField)] for each in (own, other)
-    )
+    pairs = [
+        (part.name, other_part.name)
+        for part, other_part in zip(own.key, other.key, strict=False)
+        if isinstance(part, InputField) and isinstance(other_part, InputField)
+    ]
+    names = [name for name, _ in pairs]
     has_no_data = all(isinstance(value, Fresh) for value in own.values.values())
     is_inbox = own.step.bookkeeping and other.step.bookkeeping
     is_inbox |= isinstance(own.step, Insert) and has_no_data
-    if own.step.table != other.step.table or not names or names != other_names:
+    if own.step.table != other.step.table or not names:
         return False
     is_inbox = is_inbox and _can_be_confused(own, other, "same key")
     if not (is_inbox or _are_opposite_entries(operation, own, peer, other)):
         return False
     if any(is_barrier(iter_steps(o.steps), m.step) for o, m in ((operation, own), (peer, other))):
         return False
-    fields = operation.input.fields
-    if any(fields[n].kind == "unique" or is_message_identifier(operation, n) for n in names):
+    fields, other_fields = operation.input.fields, peer.input.fields
+    if any(_identify_different_inputs(fields[name], other_fields[other]) for name, other in pairs):
         return False
     has_identity = set(operation.input.identity) <= set(names)
     requirement = operation.requirements.get("idempotency")

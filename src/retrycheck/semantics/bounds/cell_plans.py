@@ -1,14 +1,16 @@
 """The inputs that can take a cell from one value to another, by runs on single cells."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import NamedTuple
 
+from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     BindingMember,
     Constant,
+    Expression,
     InputField,
     RowColumn,
     iter_nodes,
@@ -77,6 +79,13 @@ class _CellUses:
         return list(dict.fromkeys((*cells, *self.prefix_reads)))
 
     @cached_property
+    def tested_values(self) -> set[Expression]:
+        conditions = (
+            s.condition if isinstance(s, If) else getattr(s, "where", None) for s in self.steps
+        )
+        return set(DataFlow(self.operation).iter_nodes(filter(None, conditions)))
+
+    @cached_property
     def sent_cells(self) -> list[Cell]:
         """Return the cells whose values a step sends or returns."""
         senders = (step for step in self.steps if isinstance(step, Call | Publish | Return))
@@ -115,9 +124,17 @@ class _CellUses:
         ]
 
 
+def _are_disjoint(key: tuple[Expression, ...], other_key: tuple[Expression, ...]) -> bool:
+    return any(
+        type(a) is type(b) is Constant and a != b for a, b in zip(key, other_key, strict=True)
+    )
+
+
 class CellPlanner:
-    def __init__(self, slice_: Slice) -> None:
-        self._slice, self._name = slice_, slice_.operation.name
+    """With `plans_guards`, a path on a cell has only writes of rows of the checked operation."""
+
+    def __init__(self, slice_: Slice, plans_guards: bool = False) -> None:
+        self._slice, self._name, self._plans_guards = slice_, slice_.operation.name, plans_guards
         self.uses = {each.name: _CellUses(each) for each in (slice_.operation, *slice_.peers)}
         self._runs: dict[tuple[str, Cell, CellValue], CellRun] = {}
         self._enablers: dict[tuple[str, int, frozenset[Cell]], list[Plan]] = {}
@@ -203,9 +220,7 @@ class CellPlanner:
         sources, seen_edges = [start], set()
         for source in sources:
             for name in reversed(self.uses):
-                for edge in self.list_edges(name, cell, source):
-                    if visited is not None and not self._list_enablers(edge, visited):
-                        continue
+                for edge in self._iter_path_edges(name, cell, source, visited):
                     if edge not in seen_edges:
                         seen_edges.add(edge)
                         yield (*paths[source], edge)
@@ -224,8 +239,10 @@ class CellPlanner:
         visited, settled, labels = frozenset((cell,)), {start}, set()
         for path in paths:
             source, values = path[-1].target if path else start, {edge.target for edge in path}
-            for edge in (e for name in self.uses for e in self.list_edges(name, cell, source)):
-                if edge.target in settled | values or not self._list_enablers(edge, visited):
+            for edge in (
+                e for n in self.uses for e in self._iter_path_edges(n, cell, source, visited)
+            ):
+                if edge.target in settled | values:
                     continue
                 yield (longer := (*path, edge))
                 label = (edge.target, tuple(sorted(each.operation for each in longer)))
@@ -244,6 +261,8 @@ class CellPlanner:
         uses = self.uses[edge.operation]
         if self.list_edges(edge.operation, cell, source)[0].step_index != edge.step_index:
             return True
+        if not self._can_name_each_row(edge):
+            return True
         for other in uses.tested_cells:
             if other in (cell, Cell(cell.table, None)) or not self.is_column(other):
                 continue
@@ -261,6 +280,47 @@ class CellPlanner:
                 return True
         return False
 
+    def _can_name_each_row(self, edge: Edge) -> bool:
+        """Tell whether `edge` can write whichever row of its table a statement of the slice names.
+
+        Each part of its key is a field of its own that no condition tests, or is common to all.
+        """
+        uses = self.uses[edge.operation]
+        write = next(step for step in uses.writes if step.index == edge.step_index)
+        fields, keys = uses.operation.input.fields, self._list_keys(write.table, self.uses)
+        return all(
+            fields[part.name].kind in ("string", "unique")
+            and write.key.count(part) == 1
+            and part not in uses.tested_values
+            if isinstance(part, InputField)
+            else isinstance(part, Constant) and all(key[index] == part for key in keys)
+            for index, part in enumerate(write.key)
+        )
+
+    def _list_keys(self, table: str, names: Iterable[str]) -> list[tuple[Expression, ...]]:
+        steps = (step for name in names for step in self.uses[name].steps)
+        return [
+            step.key for step in steps if isinstance(step, TableStatement) and step.table == table
+        ]
+
+    def _can_meet_guard(self, write: Write) -> bool:
+        """Tell whether no literal keeps `write` from the rows that the checked operation names."""
+        keys = self._list_keys(write.table, [self._name])
+        has_prefix_read = Cell(write.table, None) in self.uses[self._name].prefix_reads
+        return has_prefix_read or not all(_are_disjoint(write.key, key) for key in keys)
+
+    def _iter_path_edges(
+        self, name: str, cell: Cell, source: CellValue, visited: frozenset[Cell] | None
+    ) -> Iterator[Edge]:
+        """With `visited`, yield only the edges that the other cells can enable."""
+        is_guard = self._plans_guards and visited == {cell}
+        for edge in self.list_edges(name, cell, source):
+            write = next(step for step in self.uses[name].writes if step.index == edge.step_index)
+            if is_guard and not self._can_meet_guard(write):
+                continue
+            if visited is None or self._list_enablers(edge, visited):
+                yield edge
+
     def is_inbox(self, name: str, cell: Cell) -> bool:
         """Tell whether only one input of `name` writes each row. A literal can tell rows apart."""
         own = self.uses[name]
@@ -269,11 +329,7 @@ class CellPlanner:
         others = (
             s for uses in self.uses.values() if uses is not own for s in uses.list_writes(cell)
         )
-        return all(
-            any(type(a) is type(b) is Constant and a != b for a, b in zip(*keys, strict=True))
-            for other in others
-            for keys in ((other.key, write.key) for write in writes)
-        )
+        return all(_are_disjoint(other.key, write.key) for other in others for write in writes)
 
     def list_plans(self, path: tuple[Edge, ...], visited: frozenset[Cell]) -> list[Plan]:
         """Return the plan with the fewest enabling inputs, and that with the most."""

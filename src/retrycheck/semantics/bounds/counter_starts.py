@@ -3,7 +3,7 @@
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from itertools import islice, product
+from itertools import product
 from typing import NamedTuple
 
 from retrycheck.analysis.footprints import Column
@@ -34,7 +34,7 @@ from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.slices.slices import Slice
 
 _COMPARISONS = frozenset(("==", "!=", "<", "<=", ">", ">="))
-# Branches can give each name of a sum several definitions. Further combinations are dropped.
+# Branches can give each name of a sum several definitions. Further combinations are widened.
 _MAX_SUM_COUNT = 64
 
 
@@ -165,7 +165,8 @@ class _OperationUses:
             case Binary("+" | "-" as operator, left, right):
                 pairs = product(self._list_sums(left, table), self._list_sums(right, table))
                 sign = 1 if operator == "+" else -1
-                return [_add_sums(*pair, sign) for pair in islice(pairs, _MAX_SUM_COUNT)]
+                sums = list(dict.fromkeys(_add_sums(*pair, sign) for pair in pairs))
+                return sums[:_MAX_SUM_COUNT] + _widen_sums(sums[_MAX_SUM_COUNT:], expression)
             case RowColumn(name):
                 operands = [Column(table, name)]
             case BindingMember(binding, name) if self._read_tables.get(binding):
@@ -175,6 +176,14 @@ class _OperationUses:
             case InputField(name) if self._operation.poll is not None:
                 operands = [Column(self._operation.poll.table, name)]
         return [_Sum(0, ((operand, 1),)) for operand in operands]
+
+
+def _widen_sums(sums: list[_Sum], expression: Expression) -> list[_Sum]:
+    """Keep each column of `sums`. The opaque `expression` stands for all their other terms."""
+    rest = (expression, 1)
+    columns = {item for total in sums for item in total.operands if isinstance(item[0], Column)}
+    widened = [_Sum(0, (item, rest), has_literal=True) for item in sorted(columns, key=repr)]
+    return [*widened, _Sum(0, (rest,), has_literal=True)] if sums else []
 
 
 def _add_sums(left: _Sum, right: _Sum, sign: int) -> _Sum:

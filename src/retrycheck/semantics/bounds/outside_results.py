@@ -5,16 +5,16 @@ calls that were applied outside the slice become the initial rows of a table. In
 the result to names that replace its members, so each engine checks it as an ordinary slice.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import reduce
-from itertools import product
+from itertools import islice, product
 from math import prod
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from retrycheck.analysis.footprints import iter_assignments
-from retrycheck.analysis.nullability import iter_null_tests
+from retrycheck.analysis.footprints import Column, iter_assignments
+from retrycheck.analysis.nullability import collect_null_tested_columns, iter_null_tests
 from retrycheck.model.declarations import FieldType, Message, Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -49,8 +49,8 @@ from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
 from retrycheck.slices.slices import Slice
 
-# Beyond this many combinations, the members of a target vary alone or all together.
-_MAX_ALTERNATIVE_COUNT = 8
+# Beyond this many combinations of the members of one target, no proof is issued.
+MAX_ALTERNATIVE_COUNT = 63
 _NULL = Constant(None)
 _SHARED_STRING = Constant("a value of two results")
 
@@ -70,7 +70,10 @@ def admit_outside_results(slice_: Slice, has_lookups: bool = True) -> ResultVari
     operations = (slice_.operation, *slice_.peers)
     if not any(_list_bound_calls(each) for each in operations):
         return None
-    alternatives = _map_alternatives(slice_)
+    alternatives = {
+        target: list(islice(_iter_alternatives(members), MAX_ALTERNATIVE_COUNT))
+        for target, members in _map_member_values(slice_).items()
+    }
     lookups = [
         step
         for operation in (operations if has_lookups else ())
@@ -82,17 +85,27 @@ def admit_outside_results(slice_: Slice, has_lookups: bool = True) -> ResultVari
     return _VariantBuilder(slice_, alternatives, bool(lookups)).build_variant(lookups)
 
 
+def find_unsearched_target(slice_: Slice) -> str | None:
+    """Return a target that has more results than `admit_outside_results` includes."""
+    for target, members in _map_member_values(slice_).items():
+        if prod(1 + len(values) for values in members.values()) > 1 + MAX_ALTERNATIVE_COUNT:
+            return target
+    return None
+
+
 def _list_bound_calls(operation: Operation) -> list[Call | Lookup]:
     return [s for s in iter_steps(operation.steps) if isinstance(s, Call | Lookup) and s.binding]
 
 
-def _map_alternatives(slice_: Slice) -> dict[str, list[_Alternative]]:
+def _map_member_values(slice_: Slice) -> dict[str, dict[str, list[Expression]]]:
+    """Return, by target and member, the values that the steps can tell from a new string."""
     values: dict[str, dict[str, list[Expression]]] = {}
     for operation in (slice_.operation, *slice_.peers):
         if not (calls := _list_bound_calls(operation)):
             continue
         for operand, constant in (
             *((operand, _NULL) for _, operand in iter_null_tests(operation)),
+            *((operand, _NULL) for operand in _iter_stored_nulls(slice_, operation)),
             *((operand, None) for operand in _iter_stored_integers(slice_, operation)),
             *((operand, _SHARED_STRING) for operand in _iter_compared_members(slice_, operation)),
         ):
@@ -102,15 +115,12 @@ def _map_alternatives(slice_: Slice) -> dict[str, list[_Alternative]]:
                 value = constant or InputField(f"{operand.member} of {target}")
                 known = values.setdefault(target, {}).setdefault(operand.member, [])
                 known += [value] * (value not in known)
-    return {target: _combine_values(members) for target, members in values.items()}
+    return values
 
 
-def _combine_values(members: dict[str, list[Expression]]) -> list[_Alternative]:
+def _iter_alternatives(members: dict[str, list[Expression]]) -> Iterator[_Alternative]:
     choices = [[{}, *({name: value} for value in values)] for name, values in members.items()]
-    if prod(map(len, choices)) <= _MAX_ALTERNATIVE_COUNT + 1:
-        return [reduce(dict.__or__, chosen) for chosen in product(*choices)][1:]
-    together = {name: values[0] for name, values in members.items()}
-    return [*(each for options in choices for each in options[1:]), together]
+    return (reduce(dict.__or__, chosen) for chosen in islice(product(*choices), 1, None))
 
 
 def _iter_compared_members(slice_: Slice, operation: Operation) -> Iterator[Expression]:
@@ -133,21 +143,47 @@ def _iter_compared_members(slice_: Slice, operation: Operation) -> Iterator[Expr
                 yield from sides
 
 
-def _iter_stored_integers(slice_: Slice, operation: Operation) -> Iterator[Expression]:
-    """Yield the members that `operation` stores in `int` columns, if any of those is compared."""
-    bindings = {call.binding for call in _list_bound_calls(operation)}
+def _iter_stored_values(
+    slice_: Slice, operation: Operation, is_selected: Callable[[Column], bool]
+) -> Iterator[Expression]:
+    """Yield what `operation` stores in the selected columns, in place of a `let` its values."""
     values = [
         value
         for step in iter_steps(operation.steps)
         if isinstance(step, Write)
         for column, value in iter_assignments(step, slice_.tables[step.table])
-        if _is_integer_column(slice_, step.table, column)
+        if is_selected(Column(step.table, column))
     ]
     for value in values:
         if isinstance(value, Binding):
             sources = map_definitions(operation.steps).get(value.name, ())
             values += [each for each in sources if each not in values]
-        elif isinstance(value, BindingMember) and value.binding in bindings:
+        else:
+            yield value
+
+
+def _iter_stored_nulls(slice_: Slice, operation: Operation) -> Iterator[Expression]:
+    """Yield what `operation` stores in a column that is tested for `null`, or copied to one."""
+    operations = (slice_.operation, *slice_.peers)
+    columns, column_count = collect_null_tested_columns(operations), 0
+    while len(columns) > column_count:
+        column_count = len(columns)
+        columns |= {
+            Column(read.table, value.member)
+            for each in operations
+            for value in _iter_stored_values(slice_, each, columns.__contains__)
+            if isinstance(value, BindingMember)
+            for read in iter_steps(each.steps)
+            if isinstance(read, Read) and read.binding == value.binding
+        }
+    return _iter_stored_values(slice_, operation, columns.__contains__)
+
+
+def _iter_stored_integers(slice_: Slice, operation: Operation) -> Iterator[Expression]:
+    """Yield the members that `operation` stores in `int` columns, if any of those is compared."""
+    bindings = {call.binding for call in _list_bound_calls(operation)}
+    for value in _iter_stored_values(slice_, operation, lambda c: _is_integer_column(slice_, *c)):
+        if isinstance(value, BindingMember) and value.binding in bindings:
             uses = collect_column_uses(slice_).items()
             if any(use.is_compared and _is_integer_column(slice_, *each) for each, use in uses):
                 yield value

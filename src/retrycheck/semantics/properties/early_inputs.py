@@ -190,6 +190,29 @@ def convert_sending_pollers(slice_: Slice) -> Slice | None:
     return None if peers == slice_.peers else replace(slice_, peers=peers, continuations=())
 
 
+def collect_unfollowed_steps(slice_: Slice) -> frozenset[int]:
+    """Return the writes and sends of the operation whose effect no operation of `slice_` gets.
+
+    Such a step may only report that an input is early, as an alert does.
+    """
+    operations = (slice_.operation, *slice_.peers)
+    topics = {each.topic for each in operations}
+    tables = {each.poll.table for each in operations if each.poll} | {
+        step.table
+        for each in operations
+        for step in iter_steps(each.steps)
+        if isinstance(step, Read | PrefixRead | Update | Delete)
+        or (isinstance(step, Insert) and each is not slice_.operation)
+    }
+    return frozenset(
+        step.index
+        for step in iter_steps(slice_.operation.steps)
+        if isinstance(step, Call)
+        or (isinstance(step, Publish) and step.topic not in topics)
+        or (isinstance(step, Write) and step.table not in tables)
+    )
+
+
 def is_handling_return(slice_: Slice, step: Return) -> bool:
     return step.abandoned or (step.rejected and step.status not in slice_.ignored_rejections)
 

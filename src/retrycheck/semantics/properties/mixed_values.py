@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator
 from itertools import combinations
 from typing import NamedTuple
 
+from retrycheck.analysis.partial_bindings import collect_partial_bindings
 from retrycheck.model import expressions as ast
 from retrycheck.model import steps as syntax
 from retrycheck.model.declarations import Operation
@@ -108,6 +109,7 @@ class _ValueFlow:
         self._definitions: dict[Variable, list[ast.Expression]] = {}
         self._volatile_names: set[str | None] = set()
         self._all_definitions = map_definitions(slice_.operation.steps)
+        self._partial_names = collect_partial_bindings(slice_.operation.steps)
         self._visit_block(slice_.operation.steps, can_vary=False)
 
     def _visit_block(self, steps: tuple[syntax.Step, ...], can_vary: bool) -> None:
@@ -116,8 +118,8 @@ class _ValueFlow:
             if isinstance(step, syntax.Let):
                 for name, expression in step.bindings:
                     self._definitions.setdefault(ast.Binding(name), []).append(expression)
-                    is_chosen = can_vary and len(self._all_definitions[name]) > 1
-                    if is_chosen or self._is_volatile(expression):
+                    has_choice = len(self._all_definitions[name]) > 1 or name in self._partial_names
+                    if (can_vary and has_choice) or self._is_volatile(expression):
                         self._volatile_names.add(name)
             elif isinstance(step, syntax.Call | syntax.Lookup | syntax.Write) or (
                 isinstance(step, syntax.Read | syntax.PrefixRead)

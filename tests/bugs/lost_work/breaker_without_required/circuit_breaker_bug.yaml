@@ -1,5 +1,4 @@
 # One event is abandoned and opens the breaker. The next is acknowledged without its call and without a mark.
-# expected failure: work that a breaker skips is lost only if it is required
 # expect hooks.deliver/recoverability: not_proven
 topics:
   events:

@@ -17,6 +17,7 @@ services:
         - call: accounts
           key: input.customer_id
           values: {limit: 1000}
+          bookkeeping: true
         - {call: carrier, key: input.shipment_id}
 runtime:
   operations:

@@ -1,6 +1,5 @@
 # Each top-up has its own event, and the inbox is keyed by the card.
 # expect shop.pay/recoverability: not_proven
-# expected failure: its steps equal those of several events about one payment
 topics:
   payments: {fields: {event_id: string, card_id: string, account_id: string, amount: int}, identity: event_id}
 services:

@@ -1,5 +1,4 @@
 # The discount ends between two attempts, so the charge and the invoice differ.
-# expected failure: a flag of `expired()` is not followed
 # expect shop.pay/recoverability: not_proven
 externals:
   psp: {idempotency: by_key, on_mismatch: replay}
@@ -18,8 +17,8 @@ services:
         steps:
         - if: expired()
           then:
-          - let: {local000value: true}
-        - if: local000value
+          - let: {is_late: true}
+        - if: is_late
           then:
           - let: {amount: input.price}
           else:

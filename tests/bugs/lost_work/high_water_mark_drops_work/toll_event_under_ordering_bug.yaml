@@ -1,6 +1,5 @@
 # A late scan sends no change event with its toll, and the operation requires `ordering`.
 # expect fleet.track/recoverability: not_proven
-# expected failure: under `ordering`, a message with a stored field is taken for the newest state
 topics:
   scans: {fields: {scan_id: string, truck_id: string, version: sequence, location: string, amount: int}, identity: scan_id}
   tolls: {fields: {location: string, scan_id: string, amount: int}, identity: scan_id}

@@ -1,5 +1,4 @@
 # The project's owner is the reporter, so the second watcher conflicts with the first in every attempt.
-# expected failure: only keys of fields and literals are compared
 # expect tickets.open/recoverability: not_proven
 services:
   tickets:

@@ -1,5 +1,4 @@
 # Each retry inserts another job, sets its counter, and then conflicts.
-# expected failure: only the values of the insert count
 # expect ledger.post/recoverability: not_proven
 services:
   ledger:

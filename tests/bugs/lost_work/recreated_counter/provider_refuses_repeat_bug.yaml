@@ -1,5 +1,4 @@
 # Each retry inserts another job, and the provider refuses its other values.
-# expected failure: only `fail` and a conflict count as failures
 # expect ledger.post/recoverability: not_proven
 services:
   ledger:

@@ -1,6 +1,5 @@
 # The refund reads a stale status from a replica and is acknowledged.
 # expect app.refund/recoverability: not_proven
-# expected failure: only a write on the route to the input is taken to precede a lagging read
 topics:
   paid:
     fields: {order_id: string}

@@ -11,6 +11,7 @@ services:
     operations:
       send:
         subscribe: mails
+        requires: {idempotency: {key: mail_id}}
         steps:
         - {read: sent, key: input.mail_id, as: mark}
         - {if: exists(mark), then: [{return: ok}]}

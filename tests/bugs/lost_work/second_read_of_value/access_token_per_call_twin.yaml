@@ -24,6 +24,7 @@ services:
         - call: rates
           key: [input.account_id]
           as: y
+          bookkeeping: true
         - call: carrier
           key: [input.event_id]
           values: {token: y.token}

@@ -1,8 +1,8 @@
 # Two topics share an inbox whose key is the identifier of the event.
 # expect shop.credit/recoverability: proven
 topics:
-  paid: {fields: {event_id: string, order_id: string}, identity: event_id}
-  refunded: {fields: {event_id: string, order_id: string}, identity: event_id}
+  paid: {fields: {event_id: {namespace: messages}, order_id: string}, identity: event_id}
+  refunded: {fields: {event_id: {namespace: messages}, order_id: string}, identity: event_id}
 services:
   shop:
     tables:

@@ -10,6 +10,7 @@ services:
     operations:
       pay:
         subscribe: payments
+        requires: {idempotency: {key: order_id}}
         steps:
           - transaction:
               - {insert: inbox, key: input.order_id, on_conflict: ignore, as: is_new}

@@ -18,7 +18,7 @@ services:
           - {insert: inbox, key: input.review_id, on_conflict: ignore, as: is_new}
           - {if: not is_new, then: [{return: ok}]}
           - {update: documents, key: input.doc_id, set: {text: input.text}}
-          - {delete: approvals, key: input.doc_id}
+          - {delete: approvals, key: input.doc_id, bookkeeping: true}
           - {publish: reviews, outbox: events, values: {review_id: input.review_id, doc_id: input.doc_id, text: input.text}}
       on_approved:
         subscribe: approved

@@ -1,5 +1,4 @@
 # Both buyers are charged the price, and only one gets the seat.
-# expected failure: each input may need a call under its own key
 # expect shop.buy/race_freedom: not_proven
 externals:
   psp: {idempotency: by_key}

@@ -27,9 +27,11 @@ services:
               key: input.did
               set: {dirty: true}
               where: not row.dirty
+              as: is_marked
             - publish: commented
               outbox: events
               values: {id: input.id}
+        - {return: ok, values: {is_marked: is_marked}}
 runtime:
   operations:
     app.comment: {routing: round_robin, delivery: at_least_once}

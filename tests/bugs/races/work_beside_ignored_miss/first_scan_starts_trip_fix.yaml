@@ -30,9 +30,11 @@ services:
               key: input.tid
               set: {status: moving}
               where: row.status == planned
+              as: is_started
             - update: depots
               key: input.did
               set: {scans: row.scans + 1}
+        - {return: ok, values: {is_started: is_started}}
 runtime:
   operations:
     app.scan: {routing: round_robin, delivery: at_least_once, early_inputs: excluded}

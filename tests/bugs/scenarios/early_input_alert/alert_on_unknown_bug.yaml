@@ -1,5 +1,4 @@
 # The payment overtakes the fine. An alert is sent and the message is acknowledged; the fine stays unpaid.
-# expected failure: an alert counts as handling the early input
 # expect fines.on_paid/recoverability: not_proven
 topics:
   issued:

@@ -1,5 +1,4 @@
 # The provider returns no city, which is stored. Each redelivery then opens a ticket without a key.
-# expected failure: a test of a column does not make a stored result null
 # expect geo.enrich/idempotency: not_proven
 topics:
   addresses:

@@ -1,5 +1,4 @@
 # The audit callee tests the forwarded key for null, so it can be null. The bank call then has no key.
-# expected failure: a callee's test does not make its caller's field null
 # expect api.transfer/idempotency: not_proven
 externals:
   bank: {idempotency: by_key}

@@ -1,0 +1,14 @@
+# The order is meant to ship whether or not the charge succeeds.
+# expect shop.order/recoverability: proven
+externals:
+  psp: {idempotency: by_key, outcomes: [ok, declined], failed_outcomes: declined, transient_outcomes: unavailable}
+  carrier: {idempotency: by_key}
+services:
+  shop:
+    operations:
+      order:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps:
+          - {call: psp, key: input.order_id, as: charge, reconciles: true}
+          - {if: charge.outcome == unavailable, then: {fail: try_again}}
+          - {call: carrier, key: input.order_id}
