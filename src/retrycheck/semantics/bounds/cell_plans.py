@@ -313,7 +313,7 @@ class CellPlanner:
         self, name: str, cell: Cell, source: CellValue, visited: frozenset[Cell] | None
     ) -> Iterator[Edge]:
         """With `visited`, yield only the edges that the other cells can enable."""
-        is_guard = self._plans_guards and visited == {cell}
+        is_guard = self._plans_guards and visited == frozenset((cell,))
         for edge in self.list_edges(name, cell, source):
             write = next(step for step in self.uses[name].writes if step.index == edge.step_index)
             if is_guard and not self._can_meet_guard(write):

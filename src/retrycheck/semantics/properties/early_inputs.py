@@ -193,7 +193,8 @@ def convert_sending_pollers(slice_: Slice) -> Slice | None:
 def collect_unfollowed_steps(slice_: Slice) -> frozenset[int]:
     """Return the writes and sends of the operation whose effect no operation of `slice_` gets.
 
-    Such a step may only report that an input is early, as an alert does.
+    Such a step may only report that an input is early, as an alert does. A request that tells
+    its caller by a status may also record that refusal in any table.
     """
     operations = (slice_.operation, *slice_.peers)
     topics = {each.topic for each in operations}
@@ -204,12 +205,16 @@ def collect_unfollowed_steps(slice_: Slice) -> frozenset[int]:
         if isinstance(step, Read | PrefixRead | Update | Delete)
         or (isinstance(step, Insert) and each is not slice_.operation)
     }
+    steps = list(iter_steps(slice_.operation.steps))
+    has_status = slice_.operation.kind == "request" and any(
+        isinstance(s, Return) and s.status != "ok" for s in steps
+    )
     return frozenset(
         step.index
-        for step in iter_steps(slice_.operation.steps)
+        for step in steps
         if isinstance(step, Call)
         or (isinstance(step, Publish) and step.topic not in topics)
-        or (isinstance(step, Write) and step.table not in tables)
+        or (isinstance(step, Write) and step.table not in tables and not has_status)
     )
 
 
