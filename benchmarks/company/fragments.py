@@ -188,7 +188,9 @@ class FragmentGenerator:
             return self.generate_history_entry()
         self.used_targets.add(table)
         if self.flip_coin(0.5):
-            return [{"delete": table, "key": key}]
+            return [
+                {"delete": table, "key": key} | ({} if self.is_legacy else {"bookkeeping": True})
+            ]
         values, action = {"reason": self.handler.name}, self.rng.choice(["ignore", "update"])
         # The hold that another subscriber has stored for the message would make it skip its own.
         if self._shares_message:
