@@ -12,8 +12,9 @@ from retrycheck.model.facts import FACTS
 from retrycheck.model.json_schema import build_json_schema
 from retrycheck.model.presets import BROKERS
 from retrycheck.model.properties import PROPERTIES
-from retrycheck.rules.catalog import RULE_EXPLANATIONS
+from retrycheck.rules.catalog import EFFECT_RULE_EXPLANATIONS, RULE_EXPLANATIONS
 from retrycheck.slices.assumptions import ASSUMPTIONS
+from retrycheck.slices.questions import QUESTION_TEXTS
 from retrycheck.slices.violations import VIOLATION_KINDS
 from tests.support.model_texts import load_files
 from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT
@@ -90,6 +91,9 @@ def test_explain_prints_every_code(capsys):
         *ERROR_CATALOG,
         *VIOLATION_KINDS,
         *RULE_EXPLANATIONS,
+        *EFFECT_RULE_EXPLANATIONS,
+        *QUESTION_TEXTS,
+        "once_per",
         *PROPERTIES,
         *ASSUMPTIONS,
     }

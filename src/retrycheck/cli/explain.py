@@ -7,7 +7,7 @@ import textwrap
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.model.error_catalog import ERROR_CATALOG
 from retrycheck.model.properties import PROPERTIES
-from retrycheck.rules.catalog import RULE_EXPLANATIONS
+from retrycheck.rules.catalog import EFFECT_RULE_EXPLANATIONS, RULE_EXPLANATIONS
 from retrycheck.schema.intent import EFFECT_REQUIREMENT
 from retrycheck.slices.assumptions import ASSUMPTIONS
 from retrycheck.slices.questions import QUESTION_TEXTS
@@ -63,7 +63,10 @@ def _build_catalogs() -> dict[str, dict[str, tuple[str, ...]]]:
             code: (f"A proof that lists this is void unless {assumption.text}.",)
             for code, assumption in ASSUMPTIONS.items()
         },
-        "rule": {name: (explanation,) for name, explanation in RULE_EXPLANATIONS.items()},
+        "rule": {
+            name: (explanation,)
+            for name, explanation in (RULE_EXPLANATIONS | EFFECT_RULE_EXPLANATIONS).items()
+        },
     }
 
 

@@ -148,6 +148,8 @@ class DerivedRelations:
                 if entry is not None and not changes.isdisjoint(entry.reads):
                     old, new = entry.values, self._compute_entry(key).values
                     if isinstance(old, Exception) or isinstance(new, Exception):
+                        # Its arguments may name a step that is gone, so that no query asks again.
+                        del self._entries[key]
                         changes.add(key)
                     elif old != new:
                         changes.update((*key, k) for k in {*old, *new} if old.get(k) != new.get(k))

@@ -55,12 +55,15 @@ RULE_EXPLANATIONS: dict[str, str] = {
         "Invariants. Whatever a row holds, no commit makes it fail an `invariant` that it met, and "
         "each update keeps a value or follows one of the `transitions`."
     ),
-    "one-key": (
-        "`once_per`. The external is `by_key`, and calls with equal values for the names send it "
-        "one key, which is never null and does not expire while one of them can still be sent."
-    ),
     "determined-field": (
         "A dependency of subscribers and callees: two messages with one identity agree on a field. "
         "The identity is fresh, or it determines the field, or a guard lets only one attempt send."
+    ),
+}
+# The rules that decide the obligation of an external, and no slice.
+EFFECT_RULE_EXPLANATIONS = {
+    "one-key": (
+        "`once_per`. The external is `by_key`, and calls with equal values for the names send it "
+        "one key, which is never null and does not expire while one of them can still be sent."
     ),
 }

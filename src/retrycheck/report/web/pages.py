@@ -17,7 +17,7 @@ from retrycheck.report.items import LABELS, Item
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import ReportView, create_view
 from retrycheck.report.web.documents import REPORT_SCRIPT, read_asset, render_document, render_head
-from retrycheck.rules.catalog import RULE_EXPLANATIONS
+from retrycheck.rules.catalog import EFFECT_RULE_EXPLANATIONS, RULE_EXPLANATIONS
 from retrycheck.schema.pending import PendingNames
 from retrycheck.slices.violations import VIOLATION_KINDS
 
@@ -77,7 +77,7 @@ def _collect_wording(view: ReportView) -> dict[str, object]:
         "labels": LABELS,
         "duration_attributes": [a for (_, a), each in FACTS.items() if each.argument == "duration"],
         "seconds_by_unit": SECONDS_BY_UNIT,
-        "rules": RULE_EXPLANATIONS,
+        "rules": RULE_EXPLANATIONS | EFFECT_RULE_EXPLANATIONS,
         "violations": VIOLATION_KINDS,
         "items": [_describe_item(view, item) for item in view.notable_items],
     }
