@@ -5,6 +5,7 @@ import json
 import pytest
 
 from retrycheck.cli.main import main
+from retrycheck.planner.planner import Planner
 from retrycheck.service import slow_checks
 from tests.service.test_slow_checks import DUPLICATING_TEXT, HOT_TEXT, OPTIONS, list_reasons
 
@@ -38,3 +39,18 @@ def test_slow_check_that_the_edit_adds_runs_until_the_deadline(check):
     exit_code, report = check([DUPLICATING_TEXT], [DUPLICATING_TEXT, HOT_TEXT], "--deadline=4")
     assert exit_code == 4
     assert {"deadline of 4 s" in reason for reason in list_reasons(report)} == {True}
+
+
+def test_large_model_gets_a_snapshot_although_a_check_is_skipped(check, monkeypatch):
+    """The second command does not plan the slow service, and has the same report."""
+    large_text = HOT_TEXT + "# padding\n" * 20_000
+    expected = check([large_text], [large_text, DUPLICATING_TEXT])
+    names, plan_service = [], Planner._plan_service
+
+    def record_name(self, plan, name, *arguments):
+        names.append(name)
+        return plan_service(self, plan, name, *arguments)
+
+    monkeypatch.setattr(Planner, "_plan_service", record_name)
+    assert check([large_text], [large_text, DUPLICATING_TEXT]) == expected
+    assert set(names) <= {"mail"}

@@ -92,13 +92,13 @@ def _check_with_cache(
             gc.unfreeze()
     runs = _run_models(pipeline, models, options, cache_directory, settings, start_time)
     try:
-        reports = run_until_signal(runs)
+        reports, is_settled = run_until_signal(runs)
     except LookupError:
         # The snapshot names a premise or a check that the results no longer lead to.
         if snapshot_path is not None:
             snapshot_path.unlink(missing_ok=True)
         raise
-    if snapshot_path is not None and reports[0].is_complete and is_worth_encoding(pipeline):
+    if snapshot_path is not None and is_settled and is_worth_encoding(pipeline):
         write_cached_file(snapshot_path, encode_pipeline(pipeline))
     contents = [report.join_chunks() for report in reports]
     for path, report, content in zip(report_paths, reports, contents, strict=False):
@@ -114,7 +114,8 @@ async def _run_models(
     cache_directory: Path | None,
     settings: ExecutionSettings,
     start_time: float,
-) -> list[RenderedReport]:
+) -> tuple[list[RenderedReport], bool]:
+    """Also return whether the last run is of the first model, and lacks only skipped checks."""
     async with contextlib.AsyncExitStack() as resources:
         cache: ResultCache = MemoryCache()
         if cache_directory is not None:
@@ -123,17 +124,23 @@ async def _run_models(
         executor = await resources.enter_async_context(open_local_executor(settings.job_count))
         runner = _Runner(pipeline, options, cache, executor, settings, start_time)
         if len(models) == 1:
-            return await runner.run_models(models, runner.create_controls(1))
+            reports = await runner.run_models(models, runner.create_controls(1))
+            return reports, reports[0].is_complete
         report, base_report = await runner.run_with_base(*models)
         edit, base = models
         rollout = await check_rollout(
             runner.run_further_model, base, edit, options, report, base_report
         )
         reports = [add_rollout(report, rollout), base_report]
-        if cache_directory is not None and reports[0].is_complete and is_worth_encoding(pipeline):
-            # The snapshot must be of the model that the next edit starts from.
-            await runner.run_models(models[:1], [RunControl()])
-        return reports
+        is_settled = report.is_complete or bool(runner.skipped_task_keys)
+        if cache_directory is None or not (is_settled and is_worth_encoding(pipeline)):
+            return reports, False
+        # The snapshot must be of the model that the next edit starts from.
+        control = RunControl(
+            settings.deadline_seconds, start_time, frozenset(runner.skipped_task_keys)
+        )
+        await runner.run_models([edit], [control])
+        return reports, control.is_planned and control.overdue_task_keys <= runner.skipped_task_keys
 
 
 @dataclass(frozen=True)
