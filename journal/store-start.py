@@ -29,18 +29,26 @@ INSERT_RUNS = """
     SELECT sha256((id || number)::bytea), 10000, 1, 1, %(frame)s
     FROM new_runs, generate_series(1, 3) AS number
 """
+OLDER_SNAPSHOTS = """
+    SELECT FROM (SELECT xmin FROM pg_replication_slots UNION ALL
+        SELECT backend_xmin FROM pg_stat_activity) AS snapshots (id)
+    WHERE age(id) > age(%s::text::xid)
+"""
 
 
 def fill_store(nodes, byte_count):
     with contextlib.closing(Store(nodes.url)) as store:
         store.write(migrate_schema)
     leader = nodes.wait_until_caught_up()
-    time.sleep(30)
+    time.sleep(12)
     size_query = "SELECT pg_database_size(current_database())"
     with connect_to_node(nodes, leader) as connection:
         while (size := connection.execute(size_query).fetchone()[0]) < byte_count:
             values = {"manifest": os.urandom(800), "frame": os.urandom(10_000)}
             connection.execute(INSERT_RUNS, values | {"count": RUNS_PER_BATCH})
+        # The runs are history: no snapshot of a verification is older, and a vacuum has followed.
+        (next_id,) = connection.execute("SELECT pg_current_xact_id()::xid::text").fetchone()
+        wait_until(lambda: not connection.execute(OLDER_SNAPSHOTS, [next_id]).rowcount, 600)
         connection.execute("VACUUM ANALYZE")
         connection.execute("CHECKPOINT")
         (position,) = connection.execute("SELECT pg_current_wal_lsn()::text").fetchone()

@@ -105,3 +105,21 @@ def test_damaged_node_keeps_its_data_until_the_leader_has_verified_its_own(store
     assert path.read_bytes().startswith(bytes(BLOCK_BYTES))
     unblock_verification(store)
     assert_each_node_has_all_rows(store)
+
+
+def test_rows_on_a_standby_need_no_hint_bits_after_an_ordinary_vacuum():
+    """Each page in which a new leader sets one is written to the WAL, ahead of the commits."""
+    count_unfrozen_rows = """
+        SELECT count(*) FROM heap_page_items(get_raw_page('numbers', 0))
+        WHERE t_infomask & 768 <> 768
+    """
+    with ReplicatedStore() as store:
+        leader = store.wait_until_caught_up()
+        run_query_until_available(store.url, "CREATE TABLE numbers AS SELECT generate_series(1, 9)")
+        flush_all_nodes(store, "SELECT")
+
+        def has_only_frozen_rows():
+            query_node(store, leader, "VACUUM numbers")
+            return query_node(store, (leader + 1) % len(INDEXES), count_unfrozen_rows) == 0
+
+        wait_until(has_only_frozen_rows)

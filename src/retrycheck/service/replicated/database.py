@@ -76,6 +76,10 @@ def build_local_parameters(directory: NodeDirectory) -> dict[str, str]:
         "wal_sender_timeout": "15s",
         # The replay of a vacuum would otherwise cancel each long statement of a verification.
         "hot_standby_feedback": "on",
+        # Standbys get frozen rows, but no hint bits. A new leader's first pass would set those,
+        # and commits would wait behind the image of each such page in the WAL.
+        "vacuum_freeze_min_age": "0",
+        "autovacuum_vacuum_insert_scale_factor": "0",
         "log_checkpoints": "off",
         "log_line_prefix": LINE_PREFIX,
         "log_destination": "stderr",
