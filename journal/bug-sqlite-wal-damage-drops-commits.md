@@ -20,3 +20,4 @@
   lay old pages over newer ones. A counter of commits in the database could tell them apart, at the cost of a further page in each commit; not built. The commits of an earlier release are copied with the next write of this one.
 - **Cost.** Each write transaction writes its pages twice, and has a second flush.
 - **Test.** `tests/service/test_sqlite_wal_copy.py`
+- **Later.** [The acknowledgement log](acknowledgement-log.md) has replaced SQLite's copies and the functions for lost rows. Commit 771f902 has their code.

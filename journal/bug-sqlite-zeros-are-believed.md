@@ -21,3 +21,4 @@
   both copies of the newest rows.
 - **Test.** `test_zeros_in_any_sector_of_a_table_or_an_index_change_no_reply` and the tests after it in
   `tests/service/test_malformed_sqlite.py`
+- **Later.** [The acknowledgement log](acknowledgement-log.md) has replaced SQLite's copies and the functions for lost rows. Commit 771f902 has their code.

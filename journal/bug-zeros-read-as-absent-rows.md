@@ -10,3 +10,4 @@
 - **Cost.** On the replicated store, two more statements for each read of a head or of components, and for a missing run or project, and three for missing blobs. The key of an unfinished
   or aborted insert makes a read scan the copy's index and pages. None of this was timed.
 - **Test.** `test_row_with_zeros_in_both_copies_is_not_reported_as_absent` and `test_components_and_blobs_on_a_page_of_zeros_are_read_from_the_copy` in `tests/store/test_replicated_damage.py`
+- **Later.** [The acknowledgement log](acknowledgement-log.md) has replaced SQLite's copies and the functions for lost rows. Commit 771f902 has their code.

@@ -16,6 +16,7 @@ from tests.support.acknowledged_writes import (
     RUN,
     AcknowledgedWrites,
     call_until_available,
+    create_model,
     wait_for_loss,
 )
 from tests.support.api import Api
@@ -23,6 +24,41 @@ from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.nodes import Deployment
 from tests.support.postgres import PostgresServer
 from tests.support.stores import Store
+
+BLOCK_FILE_CHECK = """
+import threading
+from retrycheck.service.storage.sqlite import SqliteTransaction
+
+SqliteTransaction.verify_structure = lambda _, table: table or threading.Event().wait()
+"""
+FILL_DISK = """
+import errno, os
+from retrycheck.service.storage.acknowledgements.segments import SegmentWriter
+
+write_entry = SegmentWriter._write_entry
+
+def write_part_of_entry(self, content):
+    write_entry(self, content)
+    if os.path.exists({path!r}):
+        self._file.truncate(self.get_byte_count() - 10)
+        raise OSError(errno.ENOSPC, "full")
+
+SegmentWriter._write_entry = write_part_of_entry
+"""
+# The process dies after it has written a record, and before it confirms that.
+DIE_AT_RECORD = """
+import os
+from retrycheck.service.storage.acknowledgements.segments import SegmentWriter
+
+append_record = SegmentWriter.append_record
+
+def die(self, rows=None):
+    if rows:
+        append_record(self, rows)
+    os._exit(1)
+
+SegmentWriter.{method} = die
+"""
 
 
 def get_file(deployment, suffix=""):
@@ -131,7 +167,13 @@ class AsynchronousPair(contextlib.ExitStack):
     def fail_over(self):
         self.primary.kill()
         self.standby.start()
-        self.standby.query("SELECT pg_promote()")
+        # The replay can cancel any query.
+        wait_until(self._request_promotion)
+
+    def _request_promotion(self):
+        with contextlib.suppress(psycopg.OperationalError):
+            query = "SELECT CASE WHEN pg_is_in_recovery() THEN pg_promote() ELSE true END"
+            return self.standby.query(query) == [(True,)]
 
 
 @pytest.fixture
@@ -266,6 +308,45 @@ def test_restore_that_discards_later_writes_returns_to_the_backup(deployment, tm
     statuses = {run_id: api.get_report(run_id)[0] for run_id in writes.reports}
     assert statuses == {run_id: 404 if run_id in later_ids else 200 for run_id in writes.reports}
     assert api.call("GET", "/v1/projects/{project}", project="freight")[1]["version"] == 2
+
+
+def test_start_does_not_wait_for_the_check_of_the_file(sqlite_deployment):
+    server = sqlite_deployment.start_server(prelude=BLOCK_FILE_CHECK)
+    AcknowledgedWrites(sqlite_deployment, server).verify_writes(server)
+    assert get_metric(server.url, "retrycheck_log_complete") == 0
+
+
+def test_full_log_refuses_writes_and_confirms_none_without_a_record(sqlite_deployment, tmp_path):
+    flag_path = tmp_path / "is_full"
+    server = sqlite_deployment.start_server(prelude=FILL_DISK.format(path=str(flag_path)))
+    writes = AcknowledgedWrites(sqlite_deployment, server)
+    flag_path.touch()
+    api = Api(server.url, writes.token)
+    assert [api.submit()[0] for _ in range(3)] == [503] * 3
+    flag_path.unlink()
+    writes.write_later_rows(server)
+    expected_runs = api.call("GET", "/v1/runs")[1]["runs"]
+    kill_process_tree(server.process.pid)
+    delete_files(sqlite_deployment)
+    writes.verify_writes(sqlite_deployment.start_server(predecessor=server))
+    assert api.call("GET", "/v1/runs")[1]["runs"] == expected_runs
+
+
+@pytest.mark.parametrize("has_committed", [False, True])
+def test_record_in_doubt_counts_only_if_it_has_committed(sqlite_deployment, has_committed):
+    method = "confirm_record" if has_committed else "append_record"
+    server = sqlite_deployment.start_server(prelude=DIE_AT_RECORD.format(method=method))
+    api, files = Api(server.url, sqlite_deployment.token), {"model.yaml": create_model().encode()}
+    with pytest.raises(ConnectionError):
+        api.submit(files, headers={"Idempotency-Key": "key"})
+    sqlite_deployment.start_server(predecessor=server)
+    assert len(api.call("GET", "/v1/runs")[1]["runs"]) == has_committed
+    run_id = api.submit(files, headers={"Idempotency-Key": "key"})[1]["id"]
+    kill_process_tree(server.process.pid)
+    delete_files(sqlite_deployment)
+    sqlite_deployment.start_server(predecessor=server)
+    assert [run["id"] for run in api.call("GET", "/v1/runs")[1]["runs"]] == [run_id]
+    assert api.get_files(run_id) == files
 
 
 def test_evicted_results_stay_deleted(sqlite_deployment):

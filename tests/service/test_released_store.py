@@ -19,8 +19,10 @@ from retrycheck.report.reading import decode_report
 from retrycheck.service.storage import migrations
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.transactions import Mode
+from tests.service.test_damaged_data import drop_other_copies
 from tests.service.test_lost_commits import empty_store
 from tests.service.test_projects import Project
+from tests.support.acknowledged_writes import wait_for_loss
 from tests.support.api import Api
 from tests.support.cluster import get_metric, kill_process_tree, run_command, wait_until
 from tests.support.nodes import Deployment, get_causes
@@ -107,6 +109,15 @@ def test_later_schemas_open_whole_and_get_a_log(request, tmp_path, schema_versio
         kill_process_tree(server.process.pid)
         empty_store(deployment)
         verify_store(deployment.start_server(predecessor=server))
+
+        # Such an identifier has no checksum.
+        run_id = next(iter(expected["reports"]))
+        drop_other_copies(deployment, tmp_path)
+        kill_process_tree(server.process.pid)
+        with contextlib.closing(Store(url)) as store:
+            store.query("DELETE FROM runs WHERE id = ?", run_id)
+        deployment.start_server(predecessor=server)
+        assert run_id in wait_for_loss(server, expected["token"], run_id)
 
 
 @pytest.mark.parametrize("schema_version", [1, 2, 3])

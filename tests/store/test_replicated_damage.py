@@ -12,7 +12,7 @@ import pytest
 
 from retrycheck.service.replicated.database import TableRepairer
 from retrycheck.service.replicated.directory import NodeDirectory
-from retrycheck.service.storage import blobs, projects, runs, tokens
+from retrycheck.service.storage import blobs, projects, tokens
 from retrycheck.service.storage.backup import write_backup
 from retrycheck.service.storage.migrations import MIGRATIONS, migrate_schema
 from retrycheck.service.storage.transactions import Mode, StoreError, StoreUnavailableError
@@ -573,20 +573,15 @@ def query_until_readable(nodes, index, query):
         return query_node(nodes, index, query)
 
 
-def test_row_with_zeros_in_both_copies_is_not_reported_as_absent(nodes, store):
-    store.write(migrate_schema)
-    publish_project(store, "old")
+def test_row_with_zeros_in_both_copies_is_not_reported_as_absent(nodes, store, deployment):
+    writes = AcknowledgedWrites(deployment, server := deployment.start_server())
     wait_for_copies(store)
+    kill_process_tree(server.process.pid)
     leader = nodes.wait_until_caught_up()
-    run_id = store.read(projects.get_heads, ["old"])["old"].run_id
-    query_node(nodes, leader, "BEGIN; INSERT INTO projects VALUES ('aborted', 1, ''); ROLLBACK")
-    assert store.read(projects.get_project, "aborted") is None
     with delay_verification(nodes, leader):
         damage_files(nodes, leader, "relname IN ('projects', 'runs')", zero_file)
-        # A first read must not remove the evidence for the second.
-        for function, key in [(projects.get_project, "old"), (runs.get_run, run_id)] * 2:
-            with pytest.raises(StoreUnavailableError, match="is damaged"):
-                store.read(function, key)
+        assert query_node(nodes, leader, "SELECT count(ctid) FROM runs") == 0
+        writes.verify_writes(deployment.start_server(predecessor=server))
 
 
 def test_components_and_blobs_on_a_page_of_zeros_are_read_from_the_copy(nodes, store):

@@ -14,7 +14,6 @@ from typing import NamedTuple
 import psycopg
 from psycopg import sql
 
-from retrycheck.service.replicated import lost_rows
 from retrycheck.service.replicated.row_copies import COMPARE_COPY, Connection, Table
 from retrycheck.service.storage.postgres import COPY_SCHEMA
 
@@ -226,8 +225,6 @@ def _is_open(connection: Connection) -> bool:
 def _verify_relations(connection: Connection, limit: SizeLimit) -> dict[str, int]:
     _disable_catalog_truncation(connection)
     has_extensions = _create_extensions(connection)
-    if has_extensions:
-        lost_rows.create_functions(connection, _LOST_PAGE_QUERY)
     has_timestamps = connection.execute("SHOW track_commit_timestamp").fetchone() == ("on",)
     copies = {row[0]: {row[1]: row[2]} for row in connection.execute(_REPAIRABLE_INDEXES_QUERY)}
     repairable_tables: dict[str, int] = {}

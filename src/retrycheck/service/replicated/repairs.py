@@ -22,6 +22,7 @@ from retrycheck.service.replicated.row_copies import (
     list_tables,
     upgrade_function,
 )
+from retrycheck.service.storage.table_repairs import DELETE_UNREADABLE_ROWS
 
 # Each scan reads the table itself, and a sorted one goes through an index. The timeout is above
 # the second after which PostgreSQL cancels an autovacuum that holds the lock.
@@ -56,23 +57,9 @@ _DELETE_DUPLICATE_ROWS = f"""
             FROM original
         ) AS versions WHERE rank > 1)
 """
-# A long value is stored in a TOAST table, and can be lost without its row.
-_DELETE_UNREADABLE_ROWS = """
-    REINDEX TABLE {table};
-    DO $$
-    DECLARE
-        row_tid tid;
-    BEGIN
-        FOR row_tid IN SELECT ctid FROM {table} LOOP
-            BEGIN
-                PERFORM hash_record(original) FROM {table} AS original WHERE ctid = row_tid;
-            EXCEPTION WHEN data_corrupted THEN
-                DELETE FROM {table} WHERE ctid = row_tid;
-            END;
-        END LOOP;
-    END $$;
-    REINDEX TABLE {copy}
-"""
+_DELETE_UNREADABLE_ROWS = (
+    f"REINDEX TABLE {{table}}; {DELETE_UNREADABLE_ROWS}; REINDEX TABLE {{copy}}"
+)
 _DELETE_STALE_ROWS = f"""
     DO $$
     BEGIN

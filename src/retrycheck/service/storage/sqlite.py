@@ -92,10 +92,6 @@ class SqliteTransaction:
     def find_copy(self, table: str) -> str | None:
         return None
 
-    def has_lost_row(self, copy: str, keys: Sequence[object]) -> bool:
-        """SQLite fails the read of a page of zeros."""
-        return False
-
     def verify_structure(self, table: str | None) -> None:
         # The cache can hold a page that the disk has damaged since.
         self.query("PRAGMA shrink_memory")

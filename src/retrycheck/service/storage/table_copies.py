@@ -2,10 +2,7 @@
 
 from collections.abc import Callable, Sequence
 
-from retrycheck.service.storage.transactions import Row, StoreUnavailableError, Transaction
-
-# A client is told that such a row does not exist. Other missing rows count as damage, or are sent.
-_LOOKUP_TABLES = ("projects", "runs")
+from retrycheck.service.storage.transactions import Row, Transaction
 
 
 def query_table_or_copy(
@@ -19,8 +16,6 @@ def query_table_or_copy(
     rows = list(filter(is_intact, transaction.query_keys(sql, keys)))
     missing_keys = list(set(keys).difference(row[0] for row in rows))
     if missing_keys and (copy := transaction.find_copy(table)):
-        if table in _LOOKUP_TABLES and transaction.has_lost_row(copy, missing_keys):
-            raise StoreUnavailableError(f"the table {table} is damaged, and not yet repaired")
         sql = f"WITH {table} AS (SELECT * FROM {copy}) {sql}"
         rows += filter(is_intact, transaction.query_keys(sql, missing_keys))
     return rows

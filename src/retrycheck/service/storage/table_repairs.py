@@ -20,7 +20,7 @@ _DELETE_DUPLICATE_ROWS = """
         ) AS ranks WHERE rank > 1)
 """
 # A long value is stored in a TOAST table, and can be lost without its row.
-_DELETE_UNREADABLE_ROWS = """
+DELETE_UNREADABLE_ROWS = """
     DO $$
     DECLARE
         row_tid tid;
@@ -51,7 +51,7 @@ def rebuild_table(transaction: Transaction, table: str) -> None:
         ((key,),) = transaction.query(_PRIMARY_KEY_QUERY, table)
         transaction.query(_DELETE_DUPLICATE_ROWS.format(table=table, key=key))
         transaction.query(f"REINDEX TABLE {table}")
-        transaction.query(_DELETE_UNREADABLE_ROWS.format(table=table))
+        transaction.query(DELETE_UNREADABLE_ROWS.format(table=table))
 
 
 def verify_file(transaction: Transaction) -> None:

@@ -89,9 +89,6 @@ class Transaction(Protocol):
     def find_copy(self, table: str) -> str | None:
         """Return the name of the copy of `table`, if the store has one with all its columns."""
 
-    def has_lost_row(self, copy: str, keys: Sequence[object]) -> bool:
-        """Return whether zeros may hide one of the text `keys` of `copy`, before it is read."""
-
     def verify_structure(self, table: str | None) -> None:
         """Raise `MalformedFileError` if `table`, or any, is damaged in a SQLite file."""
 
@@ -124,9 +121,10 @@ class Session(Protocol):
 
 
 class TransactionGuard(Protocol):
-    """The acknowledgement log of a `Database`. `loss` is the message of a `DataLossError`."""
+    """The acknowledgement log of a `Database`."""
 
-    loss: str | None
+    def get_lasting_loss(self) -> str | None:
+        """Return the message of the `DataLossError` that a transaction would raise."""
 
     def run_transaction(
         self, session: Session, mode: Mode, function: Callable[[Transaction], _Result]
@@ -142,4 +140,4 @@ class TransactionGuard(Protocol):
 
     def generate_run_id(self) -> str: ...
 
-    def has_issued_run(self, run_id: str) -> bool: ...
+    async def has_issued_run(self, run_id: str) -> bool: ...

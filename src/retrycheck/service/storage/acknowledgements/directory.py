@@ -1,11 +1,13 @@
-"""The directory of a log, which the processes of one machine can share without a lock."""
+"""The directory of a log, which the processes of one machine can share."""
 
 import contextlib
+import fcntl
 import hashlib
 import logging
 import os
 import secrets
 import time
+from collections.abc import Iterator
 from pathlib import Path
 
 import msgspec
@@ -20,7 +22,7 @@ from retrycheck.service.storage.urls import SQLITE_PREFIX
 
 DIRECTORY_VARIABLE = "RETRYCHECK_LOG_DIR"
 
-_SEGMENT_SUFFIX, _CHECKPOINT_SUFFIX = ".segment", ".checkpoint"
+_SEGMENT_SUFFIX, _CHECKPOINT_SUFFIX, _RUNS_SUFFIX = ".segment", ".checkpoint", ".runs"
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -112,11 +114,35 @@ class LogDirectory:
         return Checkpoint()
 
     def write_checkpoint(self, identity: str, checkpoint: Checkpoint) -> None:
-        self._create_directory()
         content = msgspec.msgpack.encode(checkpoint)
-        with replace_file(self.path / f"{identity}{_CHECKPOINT_SUFFIX}") as file:
+        self._write_file(
+            f"{identity}{_CHECKPOINT_SUFFIX}", hashlib.sha256(content).digest() + content
+        )
+
+    @contextlib.contextmanager
+    def lock_copy(self) -> Iterator[None]:
+        """Raise `BlockingIOError` if another process is copying the store."""
+        descriptor = os.open(self.path, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            yield
+        finally:
+            os.close(descriptor)
+
+    def read_earlier_run_ids(self, identity: str) -> bytes | None:
+        """Return the identifiers that have no checksum, one on each line."""
+        with contextlib.suppress(FileNotFoundError):
+            return (self.path / f"{identity}{_RUNS_SUFFIX}").read_bytes()
+        return None
+
+    def write_earlier_run_ids(self, identity: str, content: bytes) -> None:
+        self._write_file(f"{identity}{_RUNS_SUFFIX}", content)
+
+    def _write_file(self, name: str, content: bytes) -> None:
+        self._create_directory()
+        with replace_file(self.path / name) as file:
             adopt_owner(file.fileno(), self.path)
-            file.write(hashlib.sha256(content).digest() + content)
+            file.write(content)
 
     def _create_directory(self) -> None:
         """It can also be deleted under a running server."""

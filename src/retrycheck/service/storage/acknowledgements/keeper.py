@@ -1,6 +1,7 @@
 """The log of a server, with its background work: checks, scrubs, copies and deletions."""
 
 import asyncio
+import contextlib
 import logging
 import shutil
 import time
@@ -42,6 +43,7 @@ _SUBJECT_COUNT = 10_000
 _ABSENCE_SECONDS = 5.0
 # The row of a dead server can outlast its row in `log_keepers`, but not by this much.
 _EARLIER_RELEASE_SECONDS = 10.0
+_RUN_ID_BATCH_SIZE = 10_000
 _COPY_ROW_COUNT = 100
 # A copy must leave space for the records of requests.
 _MIN_FREE_BYTES = 2**30
@@ -120,6 +122,11 @@ class LogKeeper(AcknowledgementLog):
         kept = {other.server_id: other for other in others if other.server_id not in replaced_ids}
         return state._replace(keepers=kept | {server.id: keeper})
 
+    async def has_issued_run(self, run_id: str) -> bool:
+        if self._has_checksum(run_id):
+            return True
+        return run_id.encode() in (await self._read_earlier_run_ids() or b"")
+
     async def wait_for_scrub(self, subject: object) -> None:
         """Return once every server has looked for the damaged `subject` in its log."""
         if self._subjects.get(subject):
@@ -175,12 +182,15 @@ class LogKeeper(AcknowledgementLog):
         is_copy_needed = self._is_copy_needed(state, logged_counts)
         # A server of an earlier release writes rows without a record.
         has_earlier_release = not state.server_ids <= state.keepers.keys()
-        self.is_complete = self.scrub_event.is_set() and not (is_copy_needed or has_earlier_release)
+        is_pending = is_copy_needed or has_earlier_release or not self._has_dropped_copies
+        self.is_complete = self.scrub_event.is_set() and not is_pending
         if not has_earlier_release:
             self._last_uniform_time = time.monotonic()
             if is_copy_needed:
-                await self._copy_store(state)
+                await self._copy_store_once()
             elif not self._has_dropped_copies:
+                if await self._read_earlier_run_ids() is None:
+                    await self._save_earlier_run_ids()
                 await self._scrub_database.run_unguarded(Mode.WRITE, drop_earlier_copies)
                 self._has_dropped_copies = True
         elif (
@@ -224,7 +234,9 @@ class LogKeeper(AcknowledgementLog):
     async def _delete_covered_segments(self, state: StoreState, logged_counts: Counts) -> None:
         """A backup lacks what the store had lost, so the store is compared with each one first."""
         backed_up = {i: s.backed_up_count for i, s in state.segments.items() if s.backed_up_at}
-        await asyncio.to_thread(self.close_segment_before, backed_up.keys() | self._damaged_ids)
+        await asyncio.to_thread(
+            self.recorder.close_obsolete_segment, backed_up.keys() | self._damaged_ids
+        )
         covered_ids = [
             segment_id
             for segment_id in backed_up.keys() & logged_counts.keys()
@@ -278,6 +290,18 @@ class LogKeeper(AcknowledgementLog):
             self._set_copy(StoreCopy(time.time()))
         return False
 
+    async def _copy_store_once(self) -> None:
+        """Another server of this directory may have made the copy, or deleted covered segments."""
+        with contextlib.suppress(BlockingIOError), self.directory.lock_copy():
+            await self.synchronize()
+            state, logged_counts = (
+                self.state,
+                await asyncio.to_thread(self._count_confirmed_records),
+            )
+            if state is not None and self._is_copy_needed(state, logged_counts):
+                await self._copy_store(state)
+                await self._save_earlier_run_ids()
+
     async def _copy_store(self, state: StoreState) -> None:
         """Log every row that the last backup may lack."""
         _LOGGER.info("copying the store into the acknowledgement log")
@@ -302,6 +326,22 @@ class LogKeeper(AcknowledgementLog):
         self._set_copy(StoreCopy(time.time(), covered, required))
         await self.synchronize()
         _LOGGER.info("copied the store into the acknowledgement log")
+
+    async def _read_earlier_run_ids(self) -> bytes | None:
+        return await asyncio.to_thread(self.directory.read_earlier_run_ids, self.identity or "")
+
+    async def _save_earlier_run_ids(self) -> None:
+        """The runs of an earlier release, or from before a reset, must not get 404 if lost."""
+
+        def list_run_ids(transaction: Transaction) -> set[bytes]:
+            batches = transaction.iter_row_batches("SELECT id FROM runs", _RUN_ID_BATCH_SIZE)
+            run_ids = (str(run_id) for batch in batches for (run_id,) in batch)
+            return {run_id.encode() for run_id in run_ids if not self._has_checksum(run_id)}
+
+        run_ids = await self._scrub_database.run_unguarded(Mode.SNAPSHOT, list_run_ids)
+        run_ids.update((await self._read_earlier_run_ids() or b"").split())
+        write_file = self.directory.write_earlier_run_ids
+        await asyncio.to_thread(write_file, self.identity or "", b"\n".join(run_ids))
 
     async def _wait_for_space(self) -> None:
         while shutil.disk_usage(self.directory.path).free < _MIN_FREE_BYTES:

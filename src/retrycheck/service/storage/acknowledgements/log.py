@@ -1,11 +1,9 @@
-"""Confirms a transaction only on a store that has every known record, and after its own record."""
+"""Compares the counts of the store with those of a log, and repairs the store if it is behind."""
 
 import asyncio
 import contextlib
 import hashlib
 import logging
-import os
-import threading
 import time
 from collections.abc import Callable, Collection
 from pathlib import Path
@@ -14,7 +12,7 @@ from typing import TypeVar
 import msgspec
 
 from retrycheck.client.names import generate_run_id
-from retrycheck.service.storage.acknowledgements import counts, merging, rows, segments
+from retrycheck.service.storage.acknowledgements import counts, merging
 from retrycheck.service.storage.acknowledgements.counts import Counts, Segment, StoreState, Summary
 from retrycheck.service.storage.acknowledgements.directory import Checkpoint, LogDirectory
 from retrycheck.service.storage.acknowledgements.memory import (
@@ -23,12 +21,11 @@ from retrycheck.service.storage.acknowledgements.memory import (
     RowMemory,
     StaleRowsError,
 )
+from retrycheck.service.storage.acknowledgements.recorder import Recorder, convert_file_error
 from retrycheck.service.storage.acknowledgements.recording import (
-    Changes,
     TableRows,
-    collect_changes,
 )
-from retrycheck.service.storage.database import TRANSACTION_TIMEOUT_SECONDS, Database
+from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.migrations import migrate_schema
 from retrycheck.service.storage.sqlite_files import rebuild_file
 from retrycheck.service.storage.transactions import (
@@ -42,9 +39,8 @@ from retrycheck.service.storage.transactions import (
     Transaction,
 )
 
-# A merge holds one segment in memory.
-_SEGMENT_BYTES = 16 * 2**20
 _MERGE_RETRY_SECONDS = 5.0
+_LOSS_DELAY_SECONDS = 3.0
 _RECENT_BYTES = 2**20
 _RUN_CHECKSUM_LENGTH = 6
 _LOGGER = logging.getLogger(__name__)
@@ -58,95 +54,49 @@ class AcknowledgementLog:
     def __init__(self, database: Database, path: Path, writer: str, is_required: bool) -> None:
         self.database = database
         self.directory = LogDirectory(path)
-        self.identity = self.directory.find_identity()
         self.checkpoint = Checkpoint()
         self.state: StoreState | None = None
         self.repaired_row_count = 0
         # Why the last synchronization left the store unusable.
         self.loss: str | None = None
+        self._logged_loss: str | None = None
+        self._loss_time = 0.0
         self._own_segment = Segment("", self.directory.id, writer, int(is_required))
-        self._memory = RowMemory()
+        self.recorder = Recorder(self.directory, self._own_segment)
         self._written_checkpoint: Checkpoint | None = None
-        # What the store had at its last confirmed transaction. Without it, nothing is confirmed.
-        self._summary: Summary | None = None
-        self._writer: segments.SegmentWriter | None = None
-        # Held from a record until its confirmation, so that the counts follow the commits.
-        self._writer_lock = threading.Lock()
         self._synchronization_lock = asyncio.Lock()
         self._synchronization_time = 0.0
         self._last_merge: tuple[list[Segment], float] = ([], 0.0)
         self._repairs: set[asyncio.Task[None]] = set()
         database.guard = self
 
+    @property
+    def identity(self) -> str | None:
+        return self.recorder.identity
+
     def close(self) -> None:
-        """No transaction may be running."""
-        self._close_segment()
+        self.recorder.close()
+
+    def run_transaction(
+        self, session: Session, mode: Mode, function: Callable[[Transaction], _Result]
+    ) -> _Result:
+        return self.recorder.run_transaction(session, mode, function)
 
     def generate_run_id(self) -> str:
         """Return an identifier by which a lost run differs from one that never existed."""
         prefix = generate_run_id()[:-_RUN_CHECKSUM_LENGTH]
         return prefix + _compute_run_checksum(self.identity or "", prefix)
 
-    def has_issued_run(self, run_id: str) -> bool:
+    async def has_issued_run(self, run_id: str) -> bool:
+        return self._has_checksum(run_id)
+
+    def _has_checksum(self, run_id: str) -> bool:
         prefix, checksum = run_id[:-_RUN_CHECKSUM_LENGTH], run_id[-_RUN_CHECKSUM_LENGTH:]
         identities = self.state.identities if self.state else []
         return any(checksum == _compute_run_checksum(row.id, prefix) for row in identities)
 
     async def wait_for_scrub(self, subject: object) -> None:
         """Only a server scrubs."""
-
-    def run_transaction(
-        self, session: Session, mode: Mode, function: Callable[[Transaction], _Result]
-    ) -> _Result:
-        start_time, expected = time.monotonic(), self._summary
-        summary: Summary | None = None
-        observed: TableRows = {}
-        record: TableRows = {}
-        is_locked = is_appended = False
-
-        def run_function(transaction: Transaction) -> _Result:
-            nonlocal summary, observed, record, is_locked, is_appended
-            if is_appended:
-                # The session repeats a commit that has failed.
-                self._close_segment()
-            is_appended = False
-            summary = counts.read_summary(transaction)
-            _check_summary(summary, expected)
-            verifier = MemoryVerifier(self._memory, transaction, start_time)
-            with collect_changes(changes := Changes(verifier)):
-                result = function(transaction)
-            observed = verifier.observed
-            if record := _build_record(transaction, changes):
-                if not is_locked and not self._writer_lock.acquire(
-                    timeout=TRANSACTION_TIMEOUT_SECONDS
-                ):
-                    raise StoreUnavailableError("an earlier commit has not been confirmed")
-                is_locked = True
-                self._append_record(transaction, record)
-                is_appended = True
-            return result
-
-        try:
-            result = session.run_transaction(mode, run_function)
-            if is_appended:
-                self._confirm_record()
-                is_appended = False
-        except StoreError as error:
-            if summary is None and type(error) is StoreError:
-                raise RepairNeededError(f"the store may have lost its schema: {error}") from error
-            raise
-        finally:
-            if is_appended:
-                self._close_segment()
-            if is_locked:
-                self._writer_lock.release()
-        assert summary is not None
-        self._memory.add_rows(observed)
-        self._memory.add_rows(record)
-        summary = summary._replace(record_count=summary.record_count + bool(record))
-        if (latest := self._summary) and latest[:2] == summary[:2]:
-            self._summary = max(latest, summary)
-        return result
 
     async def repair_store(self, error: RepairNeededError) -> None:
         """The repair goes on if the caller's request ends."""
@@ -171,17 +121,20 @@ class AcknowledgementLog:
                     await self._rebuild_file(error)
                     await self._synchronize_store()
                 except OSError as error:
-                    raise self._convert_error(error) from error
+                    raise convert_file_error(self.directory, error) from error
                 self._synchronization_time = start_time
+        if loss := self.get_lasting_loss():
+            if loss != self._logged_loss:
+                _LOGGER.error("%s", loss)
+            self._logged_loss = loss
+            raise DataLossError(loss)
         if self.loss is not None:
-            raise DataLossError(self.loss)
+            raise StoreUnavailableError("the store waits for the log of another server")
 
-    def close_segment_before(self, obsolete_ids: Collection[str]) -> None:
-        """Start a new segment if the current one is among `obsolete_ids`, or its file is gone."""
-        with self._writer_lock:
-            writer = self._writer
-            if writer and (writer.path.stem in obsolete_ids or not writer.path.exists()):
-                self._close_segment()
+    def get_lasting_loss(self) -> str | None:
+        """After a failover, the other servers need a moment for their merges."""
+        is_lasting = time.monotonic() >= self._loss_time + _LOSS_DELAY_SECONDS
+        return self.loss if is_lasting or not self._own_segment.is_required else None
 
     async def announce_check(self, state: StoreState) -> StoreState:
         """A server declares here that the store has all of its log."""
@@ -200,7 +153,7 @@ class AcknowledgementLog:
         await self.synchronize()
 
     async def _rebuild_file(self, error: MalformedFileError) -> None:
-        self._summary = None
+        self.recorder.summary = None
         try:
             logged_ids = await asyncio.to_thread(self._count_confirmed_records)
             await asyncio.to_thread(rebuild_file, error, logged_ids, self.identity is not None)
@@ -227,12 +180,12 @@ class AcknowledgementLog:
             self._last_merge = (_list_incomplete_segments(state), time.monotonic())
         if state.accepted_loss_count > self.checkpoint.accepted_loss_count:
             # The files of a head that another server wrote can be among what was lost.
-            self._memory.forget_projects()
-        await self._compare_memory(should_remember=not state.list_losses())
+            self.recorder.memory.forget_projects()
+        await self._compare_memory(["tokens"] if state.list_losses() else COMPLETE_TABLES)
         self.checkpoint = msgspec.structs.replace(
             self.checkpoint,
             segments=_combine_segments(self.checkpoint.segments, state.segments),
-            rows=self._memory.list_complete_tables(),
+            rows=self.recorder.memory.list_complete_tables(),
             accepted_loss_count=max(state.accepted_loss_count, self.checkpoint.accepted_loss_count),
         )
         if self.checkpoint != self._written_checkpoint:
@@ -243,7 +196,7 @@ class AcknowledgementLog:
             raise StoreUnavailableError("the store has lost commits during its repair")
         self.state = state = await self.announce_check(state)
         record_count = sum(segment.record_count for segment in state.segments.values())
-        self._summary = Summary(
+        self.recorder.summary = Summary(
             state.timeline, state.identities[0].id, record_count, is_complete=True
         )
         self._set_loss(_describe_losses(state))
@@ -257,8 +210,8 @@ class AcknowledgementLog:
         return bool(incomplete) and not is_repetition
 
     def _set_loss(self, loss: str | None) -> None:
-        if loss is not None and loss != self.loss:
-            _LOGGER.error("%s", loss)
+        if self.loss is None:
+            self._loss_time, self._logged_loss = time.monotonic(), None
         self.loss = loss
 
     async def _read_state(self) -> StoreState:
@@ -271,7 +224,7 @@ class AcknowledgementLog:
         return await self.database.run_unguarded(Mode.READ, counts.read_state)
 
     async def _select_identity(self) -> bool:
-        self._summary = None
+        self.recorder.summary = None
         own_id = self.identity or self.directory.find_identity()
         identity = await self.database.run_unguarded(Mode.WRITE, counts.select_identity, own_id)
         if identity is None:
@@ -284,14 +237,17 @@ class AcknowledgementLog:
         if own_id not in (None, identity):
             _LOGGER.warning("a restore has discarded the writes in %s", self.directory.path)
             await asyncio.to_thread(self._discard_log, str(own_id))
-        self.identity = identity
+        self.recorder.identity = identity
         return True
 
     def _discard_log(self, identity: str) -> None:
-        with self._writer_lock:
-            self._close_segment()
-            self.directory.set_aside_files(identity)
-        self.checkpoint, self._written_checkpoint, self._memory = Checkpoint(), None, RowMemory()
+        self.recorder.close()
+        self.directory.set_aside_files(identity)
+        self.checkpoint, self._written_checkpoint, self.recorder.memory = (
+            Checkpoint(),
+            None,
+            RowMemory(),
+        )
 
     def _count_confirmed_records(self) -> Counts:
         return self.directory.count_confirmed_records(self.identity) if self.identity else {}
@@ -305,8 +261,10 @@ class AcknowledgementLog:
         if saved != self._written_checkpoint:
             is_current = saved.accepted_loss_count >= known.accepted_loss_count
             if saved.accepted_loss_count > known.accepted_loss_count:
-                self._memory.forget_projects()
-            self._memory.add_rows(saved.rows if is_current else {}, should_replace_equal=False)
+                self.recorder.memory.forget_projects()
+            self.recorder.memory.add_rows(
+                saved.rows if is_current else {}, should_replace_equal=False
+            )
             self.checkpoint = Checkpoint(
                 _combine_segments(saved.segments, known.segments),
                 known.rows,
@@ -328,7 +286,7 @@ class AcknowledgementLog:
                 byte_count += self.directory.get_segment_path(segment_id).stat().st_size
             numbers = range(1, logged_counts[segment_id] + 1)
             recent_rows, _ = merging.read_segment(self.directory, segment_id, numbers)
-            self._memory.add_rows(recent_rows, should_replace_equal=False)
+            self.recorder.memory.add_rows(recent_rows, should_replace_equal=False)
 
     def _list_missing_segments(self, state: StoreState, logged_counts: Counts) -> list[Segment]:
         """Return the segments of which the store neither has nor expects a known record."""
@@ -343,19 +301,19 @@ class AcknowledgementLog:
                 missing.append(segment._replace(record_count=0, expected_count=count))
         return missing
 
-    async def _compare_memory(self, should_remember: bool) -> None:
+    async def _compare_memory(self, tables: Collection[str]) -> None:
         """Restore stale tokens and projects, and remember those that other processes wrote."""
         start_time = time.monotonic()
 
         def read_table(transaction: Transaction, table: str) -> TableRows:
-            verifier = MemoryVerifier(self._memory, transaction, start_time)
+            verifier = MemoryVerifier(self.recorder.memory, transaction, start_time)
             verifier.verify_keys(table, None)
             return verifier.observed
 
-        for table in COMPLETE_TABLES if should_remember else ():
+        for table in tables:
             try:
                 stored = await self.database.run_unguarded(Mode.READ, read_table, table)
-                self._memory.add_rows(stored)
+                self.recorder.memory.add_rows(stored)
             except StaleRowsError as error:
                 await self._restore_stale_rows(error)
 
@@ -364,64 +322,6 @@ class AcknowledgementLog:
         self.repaired_row_count += await merging.repair_rows(
             self.database, error.lost, rebuilt_tables
         )
-
-    def _append_record(self, transaction: Transaction, record: TableRows) -> None:
-        assert self.identity is not None
-        try:
-            if self._writer is not None and self._writer.get_byte_count() >= _SEGMENT_BYTES:
-                self._close_segment()
-            writer = self._writer = self._writer or self.directory.create_segment(self.identity)
-            segment = self._own_segment._replace(
-                id=writer.path.stem, record_count=writer.record_count
-            )
-            if not counts.count_record(transaction, segment):
-                raise RepairNeededError("the store has lost commits of this process")
-            writer.append_record(record)
-        except OSError as error:
-            if self._writer is not None and not self._writer.record_count:
-                self._writer.path.unlink(missing_ok=True)
-            self._close_segment()
-            raise self._convert_error(error) from error
-
-    def _confirm_record(self) -> None:
-        assert self._writer is not None
-        try:
-            self._writer.confirm_record()
-        except OSError as error:
-            raise self._convert_error(error) from error
-
-    def _close_segment(self) -> None:
-        writer, self._writer = self._writer, None
-        if writer is not None:
-            with contextlib.suppress(OSError):
-                writer.close()
-
-    def _convert_error(self, error: OSError) -> StoreUnavailableError:
-        reason = os.strerror(error.errno) if error.errno else error
-        return StoreUnavailableError(f"the acknowledgement log {self.directory.path}: {reason}")
-
-
-def _check_summary(summary: Summary, expected: Summary | None) -> None:
-    if (
-        expected is None
-        or not summary.is_complete
-        or summary.timeline != expected.timeline
-        or summary.identity != expected.identity
-        or summary.record_count < expected.record_count
-    ):
-        raise RepairNeededError("the store may have lost commits, and is being checked")
-
-
-def _build_record(transaction: Transaction, changes: Changes) -> TableRows:
-    record = {table: list(known_rows) for table, known_rows in changes.rows.items() if known_rows}
-    for table, keys in changes.keys.items():
-        found = rows.read_rows(transaction, table, keys)
-        if len(found) < len(keys):
-            # A damaged index can make a statement change another row than the one that it names.
-            raise StaleRowsError({table: []})
-        if found:
-            record.setdefault(table, []).extend(found.values())
-    return record
 
 
 def _combine_segments(earlier: dict[str, Segment], later: dict[str, Segment]) -> dict[str, Segment]:
