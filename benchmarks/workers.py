@@ -23,11 +23,11 @@ import psutil
 from benchmarks.company import generate_company
 from retrycheck.checker.local import run_check
 from retrycheck.cluster.credentials import SECRET_VARIABLE, Credentials, generate_secret
-from retrycheck.cluster.limits import count_usable_cores
 from retrycheck.cluster.partitioned.driver import create_partitioned_search
 from retrycheck.cluster.partitioned.store import LocalStore
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.cluster.scheduling.instructions import KeyedResult
+from retrycheck.forks import count_usable_cores
 from retrycheck.model.loader import ModelLoader
 from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.relations.index import ModelIndex

@@ -3,14 +3,18 @@
 import contextlib
 import os
 import signal
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Generator, Iterator
 from multiprocessing.connection import Connection, Pipe, wait
 from typing import NoReturn, cast
 
-from retrycheck.cluster.limits import count_usable_cores
-
 # The parent decodes all results, which it cannot do for more processes than this.
 _MAX_PROCESS_COUNT = 8
+
+
+def count_usable_cores() -> int:
+    if hasattr(os, "sched_getaffinity"):
+        return len(os.sched_getaffinity(0))
+    return os.cpu_count() or 1
 
 
 def map_in_forks(
@@ -21,8 +25,23 @@ def map_in_forks(
     `function` must be pure and take no lock. If a process cannot be started, is killed or raises
     an exception, this process computes the results that are missing.
     """
+    with contextlib.closing(poll_forks(function, count, None, core_count)) as results:
+        for index, result in enumerate(results):
+            yield result or function(index)
+
+
+def poll_forks(
+    function: Callable[[int], bytes],
+    count: int,
+    timeout_seconds: float | None,
+    core_count: int | None = None,
+) -> Generator[bytes | None, None, None]:
+    """Like `map_in_forks`, but also yield `None` whenever a wait times out.
+
+    A result that no process has delivered is empty, and left to the caller.
+    """
     process_count = min(core_count or count_usable_cores(), _MAX_PROCESS_COUNT, count)
-    pids: list[int] = []
+    parent_pid, pids = os.getpid(), list[int]()
     # The indexes whose results each connection has yet to deliver.
     pending: dict[Connection, Iterator[int]] = {}
     results: dict[int, bytes] = {}
@@ -34,12 +53,15 @@ def map_in_forks(
                 break
         for index in range(count):
             while index not in results and pending:
-                _receive_results(pending, results)
-            yield results.pop(index) if index in results else function(index)
+                _receive_results(pending, results, timeout_seconds)
+                if timeout_seconds is not None and index not in results:
+                    yield None
+            yield results.pop(index, b"")
     finally:
         for connection in pending:
             connection.close()
-        for pid in pids:
+        # A fork of the caller inherits this generator, but none of the processes.
+        for pid in pids if os.getpid() == parent_pid else ():
             # The kernel has reaped the process if the caller ignores `SIGCHLD`.
             with contextlib.suppress(ProcessLookupError, ChildProcessError):
                 os.kill(pid, signal.SIGKILL)
@@ -71,8 +93,12 @@ def _send_results(function: Callable[[int], bytes], indexes: range, writer: Conn
         os._exit(0)
 
 
-def _receive_results(pending: dict[Connection, Iterator[int]], results: dict[int, bytes]) -> None:
-    for connection in cast(list[Connection], wait(list(pending))):
+def _receive_results(
+    pending: dict[Connection, Iterator[int]],
+    results: dict[int, bytes],
+    timeout_seconds: float | None,
+) -> None:
+    for connection in cast(list[Connection], wait(list(pending), timeout_seconds)):
         try:
             result = connection.recv_bytes()
         except (EOFError, OSError):

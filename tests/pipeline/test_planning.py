@@ -35,13 +35,13 @@ def load_counters(increment=1):
 @pytest.fixture
 def analyzed_names(monkeypatch):
     """The services whose analysis has started. The event loop runs after each."""
-    names, iter_updated_queries = [], planner.iter_updated_queries
+    names, plan_service = [], planner.Planner._plan_service
 
-    def record_analysis(derived, profile, *arguments):
-        names.append(profile.service.name)
-        return iter_updated_queries(derived, profile, *arguments)
+    def record_analysis(self, plan, name, *arguments):
+        names.append(name)
+        return plan_service(self, plan, name, *arguments)
 
-    monkeypatch.setattr(planner, "iter_updated_queries", record_analysis)
+    monkeypatch.setattr(planner.Planner, "_plan_service", record_analysis)
     monkeypatch.setattr(planning, "_STEP_SECONDS", 0)
     monkeypatch.setattr(planning, "GRACE_CPU_SECONDS", 0)
     return names

@@ -20,7 +20,7 @@ from retrycheck.cluster.credentials import (
     CredentialsError,
     load_credentials,
 )
-from retrycheck.cluster.limits import count_usable_cores, get_memory_limit, raise_open_file_limit
+from retrycheck.cluster.limits import get_memory_limit, raise_open_file_limit
 from retrycheck.cluster.transport import (
     RefusedError,
     TransportError,
@@ -28,6 +28,7 @@ from retrycheck.cluster.transport import (
     bind_socket,
     connect,
 )
+from retrycheck.forks import count_usable_cores
 
 _DEFAULT_MEMORY_PERCENT = 60
 _PROBE_TIMEOUT_SECONDS = 1.0

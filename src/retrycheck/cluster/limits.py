@@ -20,12 +20,6 @@ def get_memory_limit() -> int:
     return min(limits)
 
 
-def count_usable_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
-
-
 def raise_open_file_limit() -> None:
     """The usual soft limit of 1,024 descriptors is too low for 1,000 workers."""
     soft_limit, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -15,9 +15,9 @@ from typing import TYPE_CHECKING
 
 from retrycheck.checker.local import check_by_rule
 from retrycheck.cluster.addresses import UNIX_PREFIX
-from retrycheck.cluster.limits import count_usable_cores
 from retrycheck.cluster.messages import describe_error, encode_fault, encode_raw
 from retrycheck.cluster.statistics import SearchProgress
+from retrycheck.forks import count_usable_cores
 from retrycheck.model.steps import iter_steps
 from retrycheck.slices.results import CheckTask, LocalResult
 

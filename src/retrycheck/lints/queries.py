@@ -34,23 +34,26 @@ def update_queries(
     changes: set[Subject],
 ) -> ServiceQueries:
     """`changes` holds the subjects that differ between the models of `derived` and of `old`."""
-    return dict(iter_updated_queries(derived, profile, old, changes))
+    service = profile.service.name
+    return {
+        name: update_operation_queries(derived, service, name, old.get(name), changes)
+        for name in profile.footprints
+    }
 
 
-def iter_updated_queries(
+def update_operation_queries(
     derived: DerivedRelations,
-    profile: ServiceProfile,
-    old: Mapping[str, tuple[Query, ...]],
+    service: str,
+    name: str,
+    old: tuple[Query, ...] | None,
     changes: set[Subject],
-) -> Iterator[tuple[str, tuple[Query, ...]]]:
-    for name in profile.footprints:
-        queries = (
-            old[name][index]
-            if name in old and changes.isdisjoint(old[name][index].reads)
-            else _run_query(derived, profile.service.name, name, index)
-            for index in range(len(ANALYSES))
-        )
-        yield name, tuple(queries)
+) -> tuple[Query, ...]:
+    return tuple(
+        old[index]
+        if old is not None and changes.isdisjoint(old[index].reads)
+        else _run_query(derived, service, name, index)
+        for index in range(len(ANALYSES))
+    )
 
 
 def iter_query_hazards(queries: ServiceQueries) -> Iterator[Hazard]:

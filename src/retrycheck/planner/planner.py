@@ -14,9 +14,10 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.analysis.memo import Memo
-from retrycheck.lints.queries import ServiceQueries, iter_updated_queries
+from retrycheck.lints.queries import Query, ServiceQueries, update_operation_queries
 from retrycheck.model.declarations import Model, Service
 from retrycheck.model.lists import is_padding
+from retrycheck.planner.forked_queries import iter_new_queries
 from retrycheck.premises.checks import Check, Layers, SharedSlice
 from retrycheck.premises.contexts import (
     ServiceContext,
@@ -240,16 +241,30 @@ class Planner:
         parent = parent or RunPlan(index, options, {}, {}, {}, derived)
         old_subjects = parent.subjects if parent.options == options else {}
         plan = RunPlan(index, options, {}, {}, {}, derived)
+        names = sorted(model.services, key=lambda name: f"{name}.")
+        stale = {
+            name: parent.queries.get(name, {})
+            for name in names
+            if not ((reads := old_subjects.get(name)) and changes.isdisjoint(reads))
+        }
+        profiles = index.relations.profiles
+        new_names = [o for n, old in stale.items() for o in profiles[n].footprints if o not in old]
+        new_queries = iter_new_queries(derived, new_names)
         try:
-            for name in sorted(model.services, key=lambda name: f"{name}."):
-                if (reads := old_subjects.get(name)) and changes.isdisjoint(reads):
-                    plan.services[name], plan.subjects[name] = parent.services[name], reads
-                    plan.queries[name] = parent.queries[name]
+            for name in names:
+                if name in stale:
+                    yield from self._plan_service(plan, name, stale[name], new_queries, changes)
                 else:
-                    yield from self._plan_service(plan, name, parent.queries.get(name, {}), changes)
+                    plan.services[name] = parent.services[name]
+                    plan.subjects[name], plan.queries[name] = (
+                        old_subjects[name],
+                        parent.queries[name],
+                    )
         except GeneratorExit:
             self._unfinished_plan = plan
             raise
+        finally:
+            new_queries.close()
         self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
         self._base_plan = self._base_plan or plan
         if parent is self._unfinished_plan:
@@ -257,12 +272,21 @@ class Planner:
         yield plan
 
     def _plan_service(
-        self, plan: RunPlan, name: str, old_queries: ServiceQueries, changes: set[Subject]
+        self,
+        plan: RunPlan,
+        name: str,
+        old_queries: ServiceQueries,
+        new_queries: Iterator[tuple[Query, ...] | None],
+        changes: set[Subject],
     ) -> Iterator[ServicePlan | None]:
+        """`new_queries` has those of the operations that `old_queries` lacks, in their order."""
         relations, reads = plan.index.relations, set[Subject]([("profiles", name)])
         queries = plan.queries[name] = {}
-        profile = relations.profiles[name]
-        for operation, updated in iter_updated_queries(plan.derived, profile, old_queries, changes):
+        for operation in relations.profiles[name].footprints:
+            old = old_queries.get(operation)
+            updated = old and update_operation_queries(plan.derived, name, operation, old, changes)
+            while not (updated := updated or next(new_queries)):
+                yield None
             queries[operation] = updated
             reads.update(*(query.reads for query in updated))
             yield None

@@ -8,7 +8,8 @@ no view knows counts as a read of the whole service.
 from __future__ import annotations
 
 import copy
-from collections.abc import Callable, Hashable, Iterator, Mapping
+from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
+from itertools import islice
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 from weakref import WeakKeyDictionary
 
@@ -116,7 +117,7 @@ def find_projection_changes(
     return changes
 
 
-def intern_subjects(subjects: set[Subject]) -> tuple[Subject, ...]:
+def intern_subjects(subjects: Collection[Subject]) -> tuple[Subject, ...]:
     if len(_SUBJECTS) > _MAX_SUBJECT_COUNT:
         _SUBJECTS.clear()
     return tuple(map(_SUBJECTS.setdefault, subjects, subjects))
@@ -160,6 +161,19 @@ class DerivedRelations:
             raise copy.copy(values)  # The entry must not keep a traceback.
         return values
 
+    def count_entries(self) -> int:
+        return len(self._entries)
+
+    def list_later_entries(self, count: int) -> list[tuple[Subject, _Entry]]:
+        """Return the entries that were computed since `count_entries` returned `count`."""
+        return list(islice(reversed(self._entries.items()), len(self._entries) - count))
+
+    def adopt_entries(self, entries: Iterable[tuple[Subject, _Entry]]) -> None:
+        """`entries` are those of a copy of this object."""
+        for key, entry in entries:
+            if key not in self._entries:
+                self._add_entry(key, *entry)
+
     def _compute_entry(self, key: Subject) -> _Entry:
         reads = set[Subject]()
         values: Mapping[Any, Any] | Exception
@@ -168,6 +182,11 @@ class DerivedRelations:
                 values = _DERIVATIONS[key[0]][1](create_view(self, reads), *key[1:])
         except Exception as error:
             values = error.with_traceback(None)
+        return self._add_entry(key, values, reads)
+
+    def _add_entry(
+        self, key: Subject, values: Mapping[Any, Any] | Exception, reads: Collection[Subject]
+    ) -> _Entry:
         entry = self._entries[key] = _Entry(values, intern_subjects(reads))
         for subject in entry.reads:
             self._readers.setdefault(subject, set()).add(key)

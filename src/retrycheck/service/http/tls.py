@@ -16,8 +16,9 @@ import ssl
 import time
 from collections.abc import Callable, Iterator
 
-from retrycheck.cluster.limits import count_usable_cores, raise_open_file_limit
+from retrycheck.cluster.limits import raise_open_file_limit
 from retrycheck.cluster.processes import POLL_SECONDS, SupervisedProcess, stop_processes
+from retrycheck.forks import count_usable_cores
 from retrycheck.service.http import tls_relay
 
 _MAX_PROCESS_COUNT = 4

@@ -1,0 +1,55 @@
+"""A plan whose queries ran in forks equals a serial one, also as the parent of an edit."""
+
+import itertools
+import os
+
+import psutil
+import pytest
+
+from benchmarks.company import generate_company, iter_edits
+from retrycheck import forks
+from retrycheck.model.loader import ModelLoader
+from retrycheck.planner import forked_queries
+from retrycheck.planner.planner import Planner, ServicePlan
+from retrycheck.schema.options import RunOptions
+
+
+@pytest.fixture
+def company(monkeypatch):
+    monkeypatch.setattr(forks, "count_usable_cores", lambda: 2)
+    monkeypatch.setattr(forked_queries, "MIN_OPERATION_COUNT", 50)
+    return generate_company(seed=3, scale=0.03, is_tangled=True)
+
+
+def plan_files(planner, loader, files):
+    plan = planner.plan_run(loader.load(files).model, RunOptions())
+    return plan, {name: service.context.hazards for name, service in plan.services.items()}
+
+
+def test_forks_give_the_hazards_and_the_derived_relations_of_one_process(company, monkeypatch):
+    loader, planner, pids = ModelLoader(), Planner(""), []
+    update = forked_queries.update_operation_queries
+    monkeypatch.setattr(
+        forked_queries,
+        "update_operation_queries",
+        lambda *arguments: pids.append(os.getpid()) or update(*arguments),
+    )
+    forked, hazards = plan_files(planner, loader, company.files)
+    assert pids == []
+    monkeypatch.setattr(forked_queries, "MIN_OPERATION_COUNT", 10**6)
+    serial, expected = plan_files(Planner(""), loader, company.files)
+    assert hazards == expected
+    assert any(hazards.values())
+    assert forked.derived.count_entries() == serial.derived.count_entries() > 0
+    for edit in itertools.islice(iter_edits(company, seed=3, weights={"new_forward": 1}), 2):
+        files = company.files | edit.changed_files
+        assert plan_files(planner, loader, files)[1] == plan_files(Planner(""), loader, files)[1]
+
+
+def test_stopped_planning_ends_its_forks(company):
+    model, others = ModelLoader().load(company.files).model, set(psutil.Process().children())
+    steps = Planner("").iter_planning_steps(model, RunOptions())
+    next(step for step in steps if isinstance(step, ServicePlan))
+    assert len(set(psutil.Process().children()) - others) == 2
+    steps.close()
+    assert set(psutil.Process().children()) <= others
