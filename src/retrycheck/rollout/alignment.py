@@ -1,18 +1,23 @@
 """Pairs the steps of two releases of an operation, and the bindings that they define."""
 
-from collections.abc import Callable, Iterator
+import itertools
+from collections.abc import Callable, Collection, Iterator
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from retrycheck.model.expressions import Binary, Unary
 from retrycheck.model.steps import (
     BLOCK_MEMBERS,
+    Call,
     If,
     Let,
     Lock,
+    Publish,
     Return,
     Step,
     Transaction,
+    get_blocks,
     get_expressions,
     get_step_target,
 )
@@ -27,6 +32,25 @@ _PAIR_SCORE = 2
 _NEGATED_OPERATORS = {"==": "!=", "!=": "=="}
 
 Alignment = list[tuple[int, int]]
+
+
+class MergeRules(NamedTuple):
+    """`is_same_route` tells whether two steps with different targets lead to the same work.
+
+    `list_ignored_values` returns the `values` of a step in which the releases may differ.
+    `assigned_columns` holds the pairs of a table and a column that both releases assign.
+    """
+
+    is_same_route: Callable[[Step, Step], bool]
+    list_ignored_values: Callable[[Step, Step], Collection[str]]
+    assigned_columns: Collection[tuple[str, str]]
+
+
+class _Form(NamedTuple):
+    """Steps with equal content have one `number`. `score` is that of a pair of them."""
+
+    number: int
+    score: int
 
 
 def get_block(step: Step, member: str) -> Steps:
@@ -45,14 +69,13 @@ def orient_branch(old: Step, new: Step) -> Step:
 
 
 class StepAligner:
-    """`is_same_route` tells whether two steps with different targets lead to the same work.
+    """The steps of both releases have unique indexes, which renaming their bindings keeps."""
 
-    The steps of each release have unique indexes, which renaming their bindings keeps.
-    """
-
-    def __init__(self, is_same_route: Callable[[Step, Step], bool]) -> None:
-        self._is_same_route = is_same_route
+    def __init__(self, rules: MergeRules) -> None:
+        self._rules = rules
         self._results: dict[tuple[int, int], tuple[int, Alignment]] = {}
+        self._forms: dict[int, _Form] = {}
+        self._form_numbers: dict[object, int] = {}
 
     def align_steps(self, old: Steps, new: Steps) -> Alignment:
         """Return the positions of a heaviest common subsequence."""
@@ -86,6 +109,39 @@ class StepAligner:
         return self._results[key]
 
     def _compute_result(self, old: Steps, new: Steps) -> tuple[int, Alignment]:
+        """Most edits leave both ends of a list as they are, and only the rest is searched."""
+        start = self._count_equal_steps(old, new)
+        end_count = self._count_equal_steps(old[start:][::-1], new[start:][::-1])
+        old_end, new_end = len(old) - end_count, len(new) - end_count
+        score, pairs = self._search_pairs(old[start:old_end], new[start:new_end])
+        score += sum(self._get_form(step).score for step in (*new[:start], *new[new_end:]))
+        return score, [
+            *((position, position) for position in range(start)),
+            *((start + row, start + column) for row, column in pairs),
+            *((old_end + offset, new_end + offset) for offset in range(end_count)),
+        ]
+
+    def _count_equal_steps(self, old: Steps, new: Steps) -> int:
+        pairs = zip(map(self._get_form, old), map(self._get_form, new), strict=False)
+        return sum(1 for _ in itertools.takewhile(lambda pair: pair[0] == pair[1], pairs))
+
+    def _get_form(self, step: Step) -> _Form:
+        if step.index not in self._forms:
+            blocks = tuple(tuple(map(self._get_form, block)) for block in get_blocks(step))
+            expressions = get_expressions(self._remove_ignored_values(step))
+            content = type(step), _get_subject(step), expressions, blocks
+            number = self._form_numbers.setdefault(content, len(self._form_numbers))
+            inner_score = sum(form.score for block in blocks for form in block)
+            self._forms[step.index] = _Form(number, _PAIR_SCORE + len(expressions) + inner_score)
+        return self._forms[step.index]
+
+    def _remove_ignored_values(self, step: Step) -> Step:
+        if not isinstance(step, Publish | Call):
+            return step
+        ignored = self._rules.list_ignored_values(step, step)
+        return replace(step, values={n: v for n, v in step.values.items() if n not in ignored})
+
+    def _search_pairs(self, old: Steps, new: Steps) -> tuple[int, Alignment]:
         scores = [[self._score_pair(old_step, step) for step in new] for old_step in old]
         # The best score of the steps from these two positions on.
         best = [[0] * (len(new) + 1) for _ in range(len(old) + 1)]
@@ -107,7 +163,9 @@ class StepAligner:
 
     def _score_pair(self, old: Step, new: Step) -> int:
         if type(old) is not type(new) or _get_subject(old) != _get_subject(new):
-            return _PAIR_SCORE * self._is_same_route(old, new)
+            return _PAIR_SCORE * self._rules.is_same_route(old, new)
+        if (form := self._get_form(old)) == self._get_form(new):
+            return form.score
         old = orient_branch(old, new)
         expressions = zip(get_expressions(old), get_expressions(new), strict=False)
         equal_count = sum(old_item == item for old_item, item in expressions)

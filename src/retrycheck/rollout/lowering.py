@@ -16,9 +16,10 @@ from retrycheck.model.expressions import (
     RowColumn,
 )
 from retrycheck.model.steps import Call, Insert, Publish, Step, Update, iter_steps, map_steps
+from retrycheck.rollout.alignment import MergeRules
 from retrycheck.rollout.extensions import needs_search
 from retrycheck.rollout.interfaces import Interfaces
-from retrycheck.rollout.merging import NULL, MergedSteps, MergeRules, is_choice, merge_steps
+from retrycheck.rollout.merging import NULL, MergedSteps, is_choice, merge_steps
 from retrycheck.rollout.operations import (
     collect_read_fields,
     find_operation,
@@ -85,8 +86,9 @@ def _iter_candidates(
                 steps = substitute_in_steps(new.steps, {InputField(n): NULL for n in fields})
                 candidates[new.name] = replace(new, steps=steps), new
     if releases.old.facts is not releases.new.facts:
-        for _, name, attribute in releases.new.facts:
-            if attribute == "routing" and is_rerouted(releases, name):
+        for path, value in releases.new.facts.items():
+            is_changed = path[2] in ("routing", "pool") and releases.old.facts.get(path) != value
+            if is_changed and is_rerouted(releases, name := path[1]):
                 pair = find_operation(releases.old, name), find_operation(releases.new, name)
                 candidates.setdefault(name, pair)
     yield from sorted(candidates.items())

@@ -5,7 +5,7 @@ Equal work stays one step, so that a check sees its repeat. Where the releases d
 """
 
 import itertools
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -38,7 +38,7 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
-from retrycheck.rollout.alignment import StepAligner, get_block, orient_branch
+from retrycheck.rollout.alignment import MergeRules, StepAligner, get_block, orient_branch
 from retrycheck.rollout.operations import (
     BASE_SUFFIX,
     Steps,
@@ -76,17 +76,6 @@ class Origin(NamedTuple):
     new_index: int | None
 
 
-class MergeRules(NamedTuple):
-    """`list_ignored_values` returns the `values` of a step in which the releases may differ.
-
-    `assigned_columns` holds the pairs of a table and a column that both releases assign.
-    """
-
-    is_same_route: Callable[[Step, Step], bool]
-    list_ignored_values: Callable[[Step, Step], Collection[str]]
-    assigned_columns: Collection[tuple[str, str]]
-
-
 class MergedSteps(NamedTuple):
     """`origins` is by index. `old_bindings` has the name in the base of each renamed binding.
 
@@ -117,7 +106,7 @@ def is_choice(expression: Expression) -> bool:
 class _StepMerger:
     def __init__(self, rules: MergeRules) -> None:
         self._rules = rules
-        self._aligner = StepAligner(rules.is_same_route)
+        self._aligner = StepAligner(rules)
         self._added_indexes = itertools.count(-1, -1)
         self._origins: dict[int, Origin] = {}
         # The index of the merged step, for each step of the base that is part of one.

@@ -18,8 +18,8 @@ from retrycheck.schema.requirements import get_service_name
 
 
 def iter_missed_rows(releases: Releases) -> Iterator[Hazard]:
-    pairs = releases.list_edited_operations()
-    for old_writer, writer in pairs if len(pairs) > 1 else ():
+    pairs = releases.edited_parties
+    for old_writer, writer in pairs:
         for table in sorted(_collect_rekeyed_tables(old_writer, writer, Insert)):
             for old, new in pairs:
                 is_peer = new is not writer and get_service_name(new.name) == get_service_name(

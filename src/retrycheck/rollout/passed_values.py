@@ -54,9 +54,8 @@ class _Difference(NamedTuple):
 
 
 def iter_misread_values(releases: Releases, interfaces: Interfaces) -> Iterator[Hazard]:
-    readers = releases.list_edited_operations()
-    has_two_parties = readers and len(releases.changed_operations) > 1
-    for difference in _iter_differences(releases, interfaces) if has_two_parties else ():
+    readers = releases.edited_parties
+    for difference in _iter_differences(releases, interfaces) if readers else ():
         for old, new in readers:
             is_checked = releases.is_checked(new.name) and releases.is_checked(difference.writer)
             given = _create_given(difference, old, new)

@@ -55,9 +55,10 @@ class Releases:
         pairs = {name: (old.get(name), new.get(name)) for name in sorted({*old, *new})}
         return {name: pair for name, pair in pairs.items() if not _has_same_code(*pair)}
 
-    def list_edited_operations(self) -> list[tuple[Operation, Operation]]:
-        """Return the two normal forms of each changed operation that both releases have."""
-        pairs = self.changed_operations.values()
+    @cached_property
+    def edited_parties(self) -> list[tuple[Operation, Operation]]:
+        """The two normal forms of each edited operation, if another operation changes with it."""
+        pairs = self.changed_operations.values() if len(self.changed_operations) > 1 else ()
         return [
             (normalize_operation(old), normalize_operation(new))
             for old, new in pairs
