@@ -41,7 +41,9 @@ def _list_errors(selection, excerpt, reports):
     """`reports` maps the members `report` and `base` of `excerpt` to the whole reports."""
     covered = set(excerpt["services"])
     for member, report in reports.items():
-        if excerpt.get(member) != report | _select_services(report, covered.__contains__):
+        # The check of a deployment depends on the base, and so is in no whole report.
+        content = {k: v for k, v in (excerpt.get(member) or {}).items() if k != "rollout"}
+        if content != report | _select_services(report, covered.__contains__):
             yield f"its {member} is not the whole one restricted to {sorted(covered)}"
     omitted = [_select_services(r, lambda name: name not in covered) for r in reports.values()]
     if omitted[0] != omitted[-1]:

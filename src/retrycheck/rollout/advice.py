@@ -2,10 +2,9 @@
 
 ADVICE = {
     "changed_key": (
-        "Keep the key for the inputs that the old release can have begun. First let the sender add "
-        "the new key as an `optional` field that is the same in every copy of a message, and use "
-        "the old key while that field is `null`. Or stop the old release and settle its inputs "
-        "first, and opt out."
+        "Keep the key of each input that the old release can have begun. First deploy a release "
+        "that stores the old key in a `bookkeeping` row before the call, and sends the stored one. "
+        "Store the new key in a later pull request."
     ),
     "changed_guard": (
         "Write both keys first: deploy a release that records and tests the old and the new guard "

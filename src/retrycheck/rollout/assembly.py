@@ -12,7 +12,7 @@ from retrycheck.model.facts import list_definitions
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.locations import OperationLocations
 from retrycheck.model.steps import Call, Publish, Step, Write, iter_steps, map_steps
-from retrycheck.rollout.declarations import merge_messages
+from retrycheck.rollout.declarations import merge_externals
 from retrycheck.rollout.interfaces import Interfaces
 from retrycheck.rollout.lowering import LoweredOperation
 from retrycheck.rollout.merging import NULL
@@ -56,7 +56,10 @@ class ModelAssembler:
         }
         compiled = dict(sorted(compiled.items()))
         services = {name: item.service for name, item in compiled.items()}
-        externals = dict(sorted((old.externals | new.externals).items()))
+        externals = {
+            name: merge_externals(old.externals.get(name, item), item)
+            for name, item in sorted((old.externals | new.externals).items())
+        }
         model = replace(
             new,
             topics=new.topics if self._topics == new.topics else self._topics,
@@ -95,7 +98,7 @@ class ModelAssembler:
         for channel, change in self._interfaces.message_changes.items():
             receivers = routes.list_receivers(channel)
             message = self._topics[channel.name] if channel.is_topic else receivers[0].input
-            merged = merge_messages(change.old, message, change.nullable_fields)
+            merged = change.merge_message(change.old, message)
             if merged != message:
                 self._topics |= {channel.name: merged} if channel.is_topic else {}
                 for operation in (*receivers, *(item for item, _ in routes.list_sends(channel))):

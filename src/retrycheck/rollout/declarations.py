@@ -1,12 +1,12 @@
 """Merges the declarations of two releases, so that they admit the rows and messages of both."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from retrycheck.model.declarations import FieldType, Message, Service, Table, Transition
-from retrycheck.model.expressions import Constant
-from retrycheck.model.steps import Insert, iter_steps
+from retrycheck.model.declarations import External, FieldType, Message, Service, Table, Transition
+from retrycheck.model.expressions import Constant, Expression
+from retrycheck.model.steps import Insert, Update, iter_steps
 from retrycheck.schema.values import Scalar
 
 _STRING_KINDS = ("string", "unique")
@@ -55,6 +55,26 @@ def merge_fields(
     return merged
 
 
+def remove_unwritten_literals(
+    old: Mapping[str, FieldType],
+    new: Mapping[str, FieldType],
+    writes: Sequence[Mapping[str, Expression]],
+) -> dict[str, FieldType]:
+    """Return the types of `new` without each literal that `old` lacks, and that no write can give.
+
+    A reader is deployed before its writer, and then never meets that literal in either release.
+    """
+    types = dict(new)
+    for name in old.keys() & new.keys():
+        values = [write[name] for write in writes if name in write]
+        if old[name].kind == new[name].kind == "list" and all(type(v) is Constant for v in values):
+            kept = (
+                x for x in new[name].literals if x in old[name].literals or Constant(x) in values
+            )
+            types[name] = replace(new[name], literals=tuple(kept) or new[name].literals)
+    return types
+
+
 def collect_conflicts(old: Mapping[str, FieldType], new: Mapping[str, FieldType]) -> set[str]:
     """Return the fields or columns whose two types have no common one."""
     return {name for name in old.keys() & new.keys() if not merge_types(old[name], new[name])}
@@ -71,10 +91,27 @@ def _get_list_name(field: str) -> str:
     return field.partition("[")[0].removesuffix(".length")
 
 
+def merge_externals(old: External, new: External) -> External:
+    """A provider does not change with a deployment: a further outcome is a fault of the base alone."""
+    outcomes = tuple(item for item in new.outcomes if item in old.outcomes)
+    failed = tuple(item for item in new.failed_outcomes if item in outcomes)
+    transient = tuple(item for item in new.transient_outcomes if item in old.transient_outcomes)
+    if old is new or len(failed) == len(outcomes):
+        return new
+    return replace(new, outcomes=outcomes, failed_outcomes=failed, transient_outcomes=transient)
+
+
 def list_inserts(service: Service | None, table_name: str) -> list[Insert]:
     operations = service.operations.values() if service else ()
     steps = (step for operation in operations for step in iter_steps(operation.steps))
     return [step for step in steps if isinstance(step, Insert) and step.table == table_name]
+
+
+def list_written_values(service: Service, table_name: str) -> list[Mapping[str, Expression]]:
+    steps = (step for item in service.operations.values() for step in iter_steps(item.steps))
+    writes = [s for s in steps if isinstance(s, Insert | Update) and s.table == table_name]
+    inserted = (write.values for write in writes if isinstance(write, Insert))
+    return [*inserted, *(write.assignments or {} for write in writes)]
 
 
 def map_column_defaults(old: Table, new: Table, new_inserts: list[Insert]) -> dict[str, Constant]:

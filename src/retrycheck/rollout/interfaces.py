@@ -4,16 +4,20 @@ from collections.abc import Collection
 from functools import cached_property
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from retrycheck.analysis.footprints import Channel, get_output_channel
 from retrycheck.model.declarations import Message, Operation, Table
-from retrycheck.model.expressions import BindingMember, Constant
+from retrycheck.model.expressions import BindingMember, Constant, Expression, InputField
 from retrycheck.model.steps import Call, Publish, Return, Step, iter_steps
 from retrycheck.rollout.declarations import (
     collect_conflicts,
     list_inserts,
+    list_written_values,
     map_column_defaults,
     merge_messages,
     merge_tables,
+    remove_unwritten_literals,
 )
 from retrycheck.rollout.merging import NULL
 from retrycheck.rollout.operations import (
@@ -31,12 +35,19 @@ class MessageChange(NamedTuple):
     """`nullable_fields` are read, and missing from the messages of one release.
 
     `filled_fields` are `null` or missing in all messages of one release, and in some of the other
-    not.
+    not. `sent_values` has the `values` of each send of the edit. `unsent_fields` are new, and `null`
+    in all of them.
     """
 
     old: Message
     nullable_fields: frozenset[str]
     filled_fields: frozenset[str]
+    sent_values: list[dict[str, Expression]]
+    unsent_fields: frozenset[str]
+
+    def merge_message(self, old: Message, new: Message) -> Message:
+        fields = remove_unwritten_literals(old.fields, new.fields, self.sent_values)
+        return merge_messages(old, replace(new, fields=fields), self.nullable_fields)
 
 
 class TableChange(NamedTuple):
@@ -75,20 +86,27 @@ class Interfaces:
 
     def merge_input(self, old: Operation | None, new: Operation) -> Message:
         """Return the input of `new` in the model of both releases."""
-        nullable: Collection[str] = ()
         old_message = old.input if old else new.input
-        if new.poll is not None:
-            changes = self.get_table_changes(get_service_name(new.name))
-            if table_change := changes.get(new.poll.table):
-                old_message = Message(old_message.fields | table_change.table.columns, ())
-        elif (channel := get_channel_of(new)) and (change := self.message_changes.get(channel)):
-            old_message, nullable = old.input if old else change.old, change.nullable_fields
-        return merge_messages(old_message, new.input, nullable)
+        if change := self._find_input_change(new):
+            return change.merge_message(old.input if old else change.old, new.input)
+        changes = self.get_table_changes(get_service_name(new.name))
+        if new.poll is not None and (table_change := changes.get(new.poll.table)):
+            columns = table_change.table.columns
+            old_message = replace(old_message, fields=old_message.fields | columns)
+            new = replace(new, input=replace(new.input, fields=new.input.fields | columns))
+        return merge_messages(old_message, new.input, ())
+
+    def map_unsent_fields(self, operation: Operation) -> dict[Expression, Expression]:
+        change = self._find_input_change(operation)
+        return {InputField(name): NULL for name in change.unsent_fields} if change else {}
+
+    def _find_input_change(self, operation: Operation) -> MessageChange | None:
+        channel = get_channel_of(operation)
+        return self.message_changes.get(channel) if channel else None
 
     def reads_missing_value(self, operation: Operation) -> bool:
         """Tell whether `operation` reads a field or a column that one release does not write."""
-        channel = get_channel_of(operation)
-        change = self.message_changes.get(channel) if channel else None
+        change = self._find_input_change(operation)
         if change and change.filled_fields & collect_read_fields(operation):
             return True
         tables = self.get_table_changes(get_service_name(operation.name))
@@ -157,13 +175,15 @@ class Interfaces:
         # An outside sender is no part of the deployment.
         partial = frozenset(old_filled ^ filled if old_sends and sends else ())
         missing = partial & (old.fields.keys() ^ new.fields.keys())
-        return MessageChange(old, missing & read, partial)
+        unsent = frozenset(new.fields.keys() - old.fields.keys() - filled if sends else ())
+        return MessageChange(old, missing & read, partial, [s.values for _, s in sends], unsent)
 
     def _compare_tables(self, service_name: str) -> dict[str, TableChange]:
         old, new = (m.services.get(service_name) for m in (self._releases.old, self._releases.new))
         changes = {}
-        for name, table in new.tables.items() if old and new else ():
-            assert old is not None
+        if old is None or new is None:
+            return {}
+        for name, table in new.tables.items():
             if (old_table := old.tables.get(name, table)) != table:
                 old_inserts, inserts = list_inserts(old, name), list_inserts(new, name)
                 defaults = map_column_defaults(old_table, table, inserts)
@@ -173,7 +193,12 @@ class Interfaces:
                     (*(added if old_inserts else ()), *(removed if inserts else ()))
                 )
                 conflicts = frozenset(collect_conflicts(old_table.columns, table.columns))
-                merged = merge_tables(old_table, table, nullable)
+                initial = [
+                    {c: Constant(v)} for c, values in table.initial_values.items() for v in values
+                ]
+                writes = [*list_written_values(new, name), *initial]
+                columns = remove_unwritten_literals(old_table.columns, table.columns, writes)
+                merged = merge_tables(old_table, replace(table, columns=columns), nullable)
                 changes[name] = TableChange(merged, nullable, defaults, conflicts)
         return changes
 

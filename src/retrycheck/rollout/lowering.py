@@ -127,6 +127,8 @@ def _lower_operation(
     service_name = get_service_name(new.name)
     old_service, service = releases.old.services[service_name], releases.new.services[service_name]
     old = normalize_operation(_add_column_defaults(old, interfaces))
+    if unsent := interfaces.map_unsent_fields(new):
+        new = replace(new, steps=substitute_in_steps(new.steps, unsent))
     new = normalize_operation(new)
 
     def is_same_route(old_step: Step, step: Step) -> bool:
