@@ -23,8 +23,8 @@ EDITS = Path(__file__).with_name("edits")
 OPTIONS = RunOptions()
 
 
-def load_edit(name):
-    _, *lines = (EDITS / f"{name}.diff").read_text().splitlines(keepends=True)
+def load_edit(name, replacement=("", "")):
+    _, *lines = (EDITS / f"{name}.diff").read_text().replace(*replacement).splitlines(keepends=True)
     return [load_text("".join(line[1:] for line in lines if line[0] != sign)) for sign in "+-"]
 
 
@@ -41,8 +41,8 @@ class StalledExecutor(InlineExecutor):
 class Deployment:
     """Has the reports of a base and its edit. `executor` runs only the further checks."""
 
-    def __init__(self, name):
-        self.base, self.edit = load_edit(name)
+    def __init__(self, *arguments):
+        self.base, self.edit = load_edit(*arguments)
         self.pipeline, self.cache, self.executor = Pipeline(), MemoryCache(), InlineExecutor()
         self.control = None
         self.base_report, self.report = (
@@ -107,6 +107,11 @@ def test_second_check_takes_every_result_from_the_cache():
     assert deployment.executor.tasks
     deployment.pipeline, deployment.executor = Pipeline(), InlineExecutor()
     assert (deployment.check_rollout(), deployment.executor.tasks) == (rollout, [])
+
+
+def test_edit_that_fails_alone_gets_no_search():
+    deployment = Deployment("key_gets_prefix", ("[charge, input.order_id]", "fresh()"))
+    assert (deployment.check_rollout(), deployment.executor.tasks) == (None, [])
 
 
 def test_limit_is_a_regression():

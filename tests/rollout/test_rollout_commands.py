@@ -1,5 +1,6 @@
 """Each case has a base, and an edit whose first line has its model-labelled exit codes."""
 
+import functools
 import json
 import re
 from pathlib import Path
@@ -144,16 +145,18 @@ def test_project_checks_an_edit_against_its_head(run_with_service):
 
 
 def test_base_without_its_model_is_a_weakening(run_with_service, tmp_path):
-    run_command(
-        "check", "base.yaml", "--jobs=1", "--output", tmp_path / "base.json", cwd=CHANGED_KEY
-    )
+    # No other run has these files, and so none has checked their deployment.
+    for name in ("edit.yaml", "base.yaml"):
+        (tmp_path / name).write_text(f"{(CHANGED_KEY / name).read_text()}# {tmp_path}\n")
+    run_with_service = functools.partial(run_with_service, cwd=tmp_path)
+    run_with_service("check", "base.yaml", "--jobs=1", "--output=base.json")
     run_id, base_id = (
         run_with_service("submit", name, "--no-wait").stdout.strip()
         for name in ("edit.yaml", "base.yaml")
     )
     for arguments in (
-        ("check", "edit.yaml", "--jobs=1", "--base", tmp_path / "base.json"),
-        ("submit", "edit.yaml", "--base", tmp_path / "base.json"),
+        ("check", "edit.yaml", "--jobs=1", "--base=base.json"),
+        ("submit", "edit.yaml", "--base=base.json"),
         ("report", run_id, "--base", base_id),
     ):
         result = run_with_service(*arguments, "--format=json")

@@ -9,7 +9,7 @@ from retrycheck.model.loader import LoadedModel
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.chunks import create_chunk
 from retrycheck.report.header import END_OF_HEADER, START_OF_ROLLOUT
-from retrycheck.report.reading import LazyReport
+from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.rollout.checks import RolloutCheck, is_final, is_proven
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.report import Rollout
@@ -29,14 +29,29 @@ async def check_rollout(
     check = RolloutCheck(base, edit, options)
     if check.mixed is None:
         return check.build_rollout()
-    reports = open_reports(await run_model(check.mixed), report)
-    if is_proven(rollout := check.build_rollout(reports)):
+
+    async def open_base_report() -> LazyReport:
+        return _open_report(base_report or await run_model(base))
+
+    new, old = _open_report(report), None
+    if disproven_ids := check.list_disproven_ids(new):
+        old = await open_base_report()
+        if any(_is_proven_in(old, obligation_id) for obligation_id in disproven_ids):
+            # The gate fails for the edit alone, and its answer does not wait for further findings.
+            return check.build_rollout()
+    mixed = _open_report(await run_model(check.mixed))
+    if is_proven(rollout := check.build_rollout((mixed, new))):
         return rollout
-    return check.build_rollout((*reports, *open_reports(base_report or await run_model(base))))
+    return check.build_rollout((mixed, new, old or await open_base_report()))
 
 
-def open_reports(*reports: RenderedReport) -> tuple[LazyReport, ...]:
-    return tuple(LazyReport(report.join_chunks()) for report in reports)
+def _open_report(report: RenderedReport) -> LazyReport:
+    return LazyReport(report.join_chunks())
+
+
+def _is_proven_in(report: LazyReport, obligation_id: str) -> bool:
+    obligation = report.find_obligations(get_operation_name(obligation_id)).get(obligation_id)
+    return obligation is not None and obligation.verdict == "proven"
 
 
 def add_rollout(report: RenderedReport, rollout: Rollout | None) -> RenderedReport:

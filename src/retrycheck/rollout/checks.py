@@ -44,20 +44,26 @@ class RolloutCheck:
             assembler = ModelAssembler(base, edit, releases, interfaces, self._lowered)
             self.mixed = assembler.build_model()
 
+    def list_disproven_ids(self, report: LazyReport) -> list[str]:
+        """Return the obligations of the operations that need a search which `report` disproves."""
+        obligations = (o for name in self._lowered for o in report.find_obligations(name).values())
+        return [item.id for item in obligations if item.effective_verdict == "disproven"]
+
     def build_rollout(self, reports: tuple[LazyReport, ...] = ()) -> Rollout | None:
         """Return `None` if the steps alone show that the edit is safe.
 
-        With `mixed`, `reports` holds its report and the edit's. Without the base's as a third, each
-        finding of the base counts as new.
+        `reports` holds that of `mixed` and the edit's. Without the base's as a third, each finding
+        of the base counts as new. Without any, the result has only what the steps show.
         """
         failures = defaultdict[str, Failures](lambda: Failures([], []))
         for hazard in self._hazards:
             failures[hazard.operation].hazards.append(hazard)
         notes, writer = [], None
-        if self.mixed is not None:
+        names = set(failures)
+        if self.mixed is not None and reports:
             notes = self._add_issues(failures, reports)
             writer = TraceWriter(self._base, self.mixed, self._lowered, self._releases.base_names)
-        names = {*failures, *(item.subject for item in self._lowered.values())}
+            names.update(failures, (item.subject for item in self._lowered.values()))
         obligations, advice = [], {}
         for name in sorted(name for name in names if name in failures or self._is_selected(name)):
             obligation = build_obligation(name, failures[name], self._edit, self._options, writer)
