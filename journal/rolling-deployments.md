@@ -94,7 +94,8 @@ The first version followed the routes of every pair of sends while it aligned. E
 a topic with many publishers, whose load takes about as long.
 
 A sub-model of the edited services would plan faster, but its slices differ from the edit's, and it hides the receivers. So the whole lowered model runs with the
-options of the edit, and the planner derives its plan from the edit's. COUNT_PLAN
+options of the edit, and the planner derives its plan from the edit's. On three tenths of the company, each of 7 edits then planned one service again, in about the time of the edit's own plan
+(0.6 to 7.9 CPU-seconds; 15.5 from nothing). The whole company was not measured with a search.
 
 On a tenth of the company, `check --base` of a seeded bug took 2.5 to 72 s, since the lowered model has each finding of the edit again. The gate fails for those edits
 anyway, so they now get no search.

@@ -92,7 +92,7 @@ def _get_list_name(field: str) -> str:
 
 
 def merge_externals(old: External, new: External) -> External:
-    """A provider does not change with a deployment: a further outcome is a fault of the base alone."""
+    """A provider does not change with a deployment, so the base alone mishandles a new outcome."""
     outcomes = tuple(item for item in new.outcomes if item in old.outcomes)
     failed = tuple(item for item in new.failed_outcomes if item in outcomes)
     transient = tuple(item for item in new.transient_outcomes if item in old.transient_outcomes)

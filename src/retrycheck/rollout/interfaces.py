@@ -35,8 +35,8 @@ class MessageChange(NamedTuple):
     """`nullable_fields` are read, and missing from the messages of one release.
 
     `filled_fields` are `null` or missing in all messages of one release, and in some of the other
-    not. `sent_values` has the `values` of each send of the edit. `unsent_fields` are new, and `null`
-    in all of them.
+    not. `sent_values` has the `values` of each send of the edit. `unsent_fields` are new, and
+    `null` in all of them.
     """
 
     old: Message
