@@ -1,5 +1,6 @@
 """A store loses confirmed commits under real servers, and their logs restore or name them."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -23,7 +24,7 @@ from tests.support.api import Api
 from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.nodes import Deployment
 from tests.support.postgres import PostgresServer
-from tests.support.stores import Store
+from tests.support.stores import LoggedStore, Store
 
 BLOCK_FILE_CHECK = """
 import threading
@@ -310,6 +311,15 @@ def test_restore_that_discards_later_writes_returns_to_the_backup(deployment, tm
     assert api.call("GET", "/v1/projects/{project}", project="freight")[1]["version"] == 2
 
 
+def test_run_that_a_stale_page_shows_as_unfinished_is_restored_before_a_scrub(tmp_path):
+    with contextlib.closing(LoggedStore(f"sqlite:{tmp_path / 'store'}").run_maintenance()) as store:
+        run_id = store.finish_run([b"report"])
+        store.query("UPDATE runs SET state = 'queued', finished_at = NULL")
+        asyncio.run(store.log.synchronize())
+        with contextlib.closing(Store(store.url)) as other_server:
+            assert (other_server.claim_runs(), other_server.read_report(run_id)) == ([], b"report")
+
+
 def test_start_does_not_wait_for_the_check_of_the_file(sqlite_deployment):
     server = sqlite_deployment.start_server(prelude=BLOCK_FILE_CHECK)
     AcknowledgedWrites(sqlite_deployment, server).verify_writes(server)
@@ -374,9 +384,12 @@ def test_log_of_another_store_is_not_merged(sqlite_deployment, tmp_path):
             assert (store.count_rows("runs"), store.count_rows("tokens")) == (1, 1)
 
 
-@pytest.mark.parametrize("damage", ["zeros", "lost write", "zeros in long values"])
+@pytest.mark.parametrize(
+    "damage", ["zeros", "lost write", "zeros in long values", "zeros in the counts too"]
+)
 def test_damaged_pages_of_a_stock_postgres_are_restored(tmp_path, damage):
     names = "'tokens', 'projects', 'components', 'runs', 'blobs', 'report_pages'"
+    names += ", 'log_segments', 'store_identities'" * (damage == "zeros in the counts too")
     column = "reltoastrelid" if damage == "zeros in long values" else "oid"
     query = (
         f"SELECT current_setting('data_directory') || '/' || pg_relation_filepath({column}) "

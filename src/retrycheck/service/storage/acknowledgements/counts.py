@@ -4,6 +4,7 @@ import secrets
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
+from retrycheck.service.storage.table_repairs import rebuild_table
 from retrycheck.service.storage.transactions import Transaction
 
 # Stands in `directory_id` for rows that no segment has: those of an earlier release or its backup.
@@ -192,7 +193,7 @@ def raise_counts(transaction: Transaction, segments: Iterable[Segment]) -> None:
 
 def expect_records(transaction: Transaction, segments: Iterable[Segment]) -> None:
     """The counts of `segments` may only be hidden by a damaged page."""
-    transaction.verify_structure("log_segments")
+    rebuild_table(transaction, "log_segments")
     raise_counts(transaction, segments)
 
 

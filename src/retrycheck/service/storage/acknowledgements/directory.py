@@ -14,6 +14,7 @@ import msgspec
 import platformdirs
 
 from retrycheck.service.durable_files import adopt_owner, replace_file, sync_directory
+from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.storage.acknowledgements import segments
 from retrycheck.service.storage.acknowledgements.counts import Counts, Segment
 from retrycheck.service.storage.acknowledgements.recording import TableRows
@@ -69,8 +70,12 @@ class LogDirectory:
 
     def __init__(self, path: Path) -> None:
         self.path = path.absolute()
-        self._create_directory()
-        self.id = _read_or_create_id(self.path / "id")
+        try:
+            self._create_directory()
+            self.id = _read_or_create_id(self.path / "id")
+        except OSError as error:
+            message = f"cannot keep the acknowledgement log in {self.path}; give --log-dir: {error}"
+            raise ConfigurationError(message) from error
         self._confirmed_counts: dict[Path, tuple[int, int]] = {}
 
     def find_identity(self) -> str | None:

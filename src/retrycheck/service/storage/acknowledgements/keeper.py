@@ -89,6 +89,9 @@ class LogKeeper(AcknowledgementLog):
 
     async def announce_check(self, state: StoreState) -> StoreState:
         now, server = time.monotonic(), self._server
+        if self.state is not None and self.state.timeline != state.timeline:
+            # A scrub may be waiting for the previous primary.
+            self._scrub_database.interrupt_calls(minimum_seconds=0)
         self._check_count += state.is_asynchronous
         keeper = Keeper(
             *(server.id, self.directory.id, server.name, state.timeline * state.is_asynchronous),

@@ -181,7 +181,9 @@ class AcknowledgementLog:
         if state.accepted_loss_count > self.checkpoint.accepted_loss_count:
             # The files of a head that another server wrote can be among what was lost.
             self.recorder.memory.forget_projects()
-        await self._compare_memory(["tokens"] if state.list_losses() else COMPLETE_TABLES)
+        await self._compare_memory(
+            ["tokens"] if state.list_losses() else [*COMPLETE_TABLES, "runs"]
+        )
         self.checkpoint = msgspec.structs.replace(
             self.checkpoint,
             segments=_combine_segments(self.checkpoint.segments, state.segments),
@@ -302,12 +304,15 @@ class AcknowledgementLog:
         return missing
 
     async def _compare_memory(self, tables: Collection[str]) -> None:
-        """Restore stale tokens and projects, and remember those that other processes wrote."""
+        """Restore stale rows, and remember the tokens and projects that other processes wrote."""
         start_time = time.monotonic()
 
         def read_table(transaction: Transaction, table: str) -> TableRows:
             verifier = MemoryVerifier(self.recorder.memory, transaction, start_time)
-            verifier.verify_keys(table, None)
+            if table == "runs":
+                verifier.verify_unfinished_runs()
+            else:
+                verifier.verify_keys(table, None)
             return verifier.observed
 
         for table in tables:

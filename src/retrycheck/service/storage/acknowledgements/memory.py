@@ -99,6 +99,12 @@ class MemoryVerifier:
         ]
         _refuse_lost_rows(table, lost)
 
+    def verify_unfinished_runs(self) -> None:
+        """Another server would execute a run again that a stale page shows as unfinished."""
+        stored = self._transaction.query("SELECT id FROM runs WHERE finished_at IS NULL")
+        known = self._select_rows(self._memory.list_entries("runs", [row[0] for row in stored]))
+        _refuse_lost_rows("runs", [row for row in known if row["finished_at"] is not None])
+
     def verify_unused_keys(self, keys: Collection[tuple[str, str]]) -> None:
         _refuse_lost_rows("runs", self._select_rows(self._memory.list_runs_by_key(keys)))
 
