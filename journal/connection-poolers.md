@@ -24,6 +24,8 @@ that parameter, and refuses the new primary for as long as the pooler runs.
 
 The 15 s of a single pooler are its `server_login_retry`, which no client can shorten.
 
+`tests/service/test_poolers.py` requires that the first transaction after a promotion succeeds, in both orders and both modes.
+
 ## Transaction mode
 
 The documents excluded it, but nothing refused it. That was worse than the errors above suggest. `synchronous_commit = on` was set for the session, so a transaction could run on
