@@ -127,7 +127,7 @@ def _reaches_work(relations: Relations, name: str, receiver: str | None) -> bool
     """The work of `receiver`, which tests the copy of the other side, does not count."""
     starts = Attempt(relations, name).list_sites()
     sites = iter_reached_sites(starts, lambda site: site.attempt.name != receiver)
-    return bool(map_work(site for site in sites if site.attempt.name != receiver))
+    return any(map_work([site]) for site in sites if site.attempt.name != receiver)
 
 
 def _iter_later_attempts(first: Attempt, name: str) -> Iterator[Attempt]:

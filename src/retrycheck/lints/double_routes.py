@@ -2,14 +2,13 @@
 
 import functools
 import itertools
-from collections.abc import Hashable, Iterable, Iterator, Mapping
+from collections.abc import Hashable, Iterator, Mapping
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
-from retrycheck.analysis.footprints import is_send
-from retrycheck.analysis.reachability import collect_reached_steps
-from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites
-from retrycheck.lints.repeated_jobs import list_subscribers, sort_subscribers
+from retrycheck.analysis.footprints import get_output_channel, is_send
+from retrycheck.lints.attempts import Attempt, Site
+from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, list_failure_sites, map_relayed_work
+from retrycheck.lints.repeated_jobs import group_subscribers, sort_subscribers
 from retrycheck.lints.repeated_work import (
     Work,
     collect_keys,
@@ -17,18 +16,14 @@ from retrycheck.lints.repeated_work import (
     have_different_literals,
     is_same_work,
     iter_repeats,
-    list_marks,
     map_work,
 )
-from retrycheck.lints.resends import get_outcomes, iter_repeat_hazards
+from retrycheck.lints.resends import iter_repeat_hazards
+from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
 from retrycheck.lints.version_guards import is_increment
-from retrycheck.model.expressions import Binding, BindingMember, Expression, Fresh
 from retrycheck.model.steps import (
     Call,
-    Insert,
     Publish,
-    Step,
-    Update,
     Write,
     get_step_target,
     map_iterations,
@@ -44,11 +39,11 @@ def iter_double_routes(
 ) -> Iterator[Hazard]:
     footprint = profile.footprints[name]
     if footprint.sends:
-        yield from _iter_own_routes(relations, profile, name)
-        yield from _iter_local_routes(relations, profile, name)
+        yield from guard_fan_out(_iter_own_routes(relations, profile, name), name, "works_once")
+        yield from guard_fan_out(_iter_local_routes(relations, profile, name), name, "works_once")
     topic = profile.service.operations[name].topic
     if topic and (footprint.sends or footprint.externals):
-        yield from _iter_shared_failures(relations, name, topic)
+        yield from guard_fan_out(_iter_shared_failures(relations, name, topic), name, "works_once")
 
 
 def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
@@ -67,7 +62,7 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
         return
     attempt = Attempt(relations, name)
     get_work = functools.cache(lambda site: map_relayed_work([site]))
-    after_failure = _list_failure_sites(attempt)
+    after_failure = list_failure_sites(attempt)
     for pair in pairs:
         first, second = (Site(attempt, step) for step in pair)
         own, other = map(collect_payload, (first, second))
@@ -97,8 +92,19 @@ def _iter_local_routes(
         return
     attempt = Attempt(relations, name)
     originals = map_work(site for site in attempt.list_sites() if isinstance(site.step, Write))
-    for send in attempt.list_sites() if originals else ():
+    channels = {
+        profile.footprints[other].input_channel
+        for group in originals.values()
+        if group[0].column
+        for other in _list_incrementing_operations(profile, group[0])
+        if other != name
+    }
+    for send in attempt.list_sites() if channels else ():
         if not is_send(send.step) or send.step.compensates:
+            continue
+        channel = get_output_channel(send.step)
+        sources = (map_field_sources(relations, each, ANY_FIELD) for each in sorted(channels))
+        if channel not in channels and not any(channel in each for each in sources):
             continue
         cause = f"It does its work and also sends its input to {get_step_target(send.step)}"
         for repeat in iter_repeats(originals, map_relayed_work([send]), is_same_work):
@@ -107,6 +113,18 @@ def _iter_local_routes(
             if repeat.first.column and can_repeat:
                 keys = collect_keys(first) & collect_keys(second, {attempt})
                 yield from iter_repeat_hazards(name, cause, repeat._replace(shared_keys=keys))
+
+
+def _list_incrementing_operations(profile: ServiceProfile, work: Work) -> list[str]:
+    table = get_step_target(work.site.step)
+    return [
+        name
+        for name, _ in profile.table_writers[table]
+        for step in profile.footprints[name].steps
+        if isinstance(step, Write) and step.table == table
+        if (value := get_assignments(step).get(work.column))
+        if is_increment(profile.get_data_flow(name), work.column, value)
+    ]
 
 
 def _is_acyclic(site: Site) -> bool:
@@ -126,60 +144,15 @@ def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterat
 
 
 def _map_failure_work(relations: Relations, name: str) -> dict[Hashable, list[Work]]:
-    return map_relayed_work(_list_failure_sites(Attempt(relations, name)))
+    return map_relayed_work(list_failure_sites(Attempt(relations, name)))
 
 
-@derive_relation(level=1)
+@derive_relation(level=WORK_LEVEL)
 def _list_failure_labels(relations: Relations, name: str) -> Mapping[None, list[Hashable]]:
     return {None: list(_map_failure_work(relations, name))}
 
 
-@derive_relation(level=2)
+@derive_relation(level=WORK_LEVEL + 1)
 def _group_by_failure_work(relations: Relations, topic: str) -> Mapping[Hashable, list[str]]:
     """Only subscribers whose work has a common label can repeat it."""
-    groups: dict[Hashable, list[str]] = {}
-    for name in list_subscribers(relations, topic):
-        for label in _list_failure_labels(relations, name)[None]:
-            groups.setdefault(label, []).append(name)
-    return groups
-
-
-def map_relayed_work(starts: Iterable[Site]) -> dict[Hashable, list[Work]]:
-    return map_work(iter_reached_sites(starts, _is_relay))
-
-
-def _is_relay(site: Site) -> bool:
-    """A receiver that has done work of its own reports that, and does not pass its input on."""
-    attempt, step = site
-    if attempt.source is None or not is_send(step):
-        return True
-    poll, marks = attempt.operation.poll, list_marks(attempt.flow, step)
-    return site in _list_failure_sites(attempt) or all(
-        is_send(each)
-        or each in marks
-        or _maps_identifier(attempt.flow, each)
-        or (poll and poll.table == get_step_target(each))
-        for _, each in attempt.list_sites()
-        if is_marked_as_work(each)
-    )
-
-
-def _maps_identifier(flow: DataFlow, step: Step) -> bool:
-    """Tell whether `step` inserts nothing but generated values."""
-    values = step.values.values() if isinstance(step, Insert) else ()
-    return {type(flow.resolve_binding(value)) for value in values} == {Fresh}
-
-
-def _list_failure_sites(attempt: Attempt) -> list[Site]:
-    """Return the steps that cannot run if each call succeeds and each update matches."""
-    known: dict[Expression, str | bool] = {}
-    for step in attempt.flow.steps:
-        if isinstance(step, Call) and step.binding:
-            outcomes = get_outcomes(attempt.relations, step)
-            known[BindingMember(step.binding, "outcome")] = (
-                "ok" if "ok" in outcomes else outcomes[0]
-            )
-        elif isinstance(step, Update) and step.binding:
-            known[Binding(step.binding)] = True
-    reached = collect_reached_steps(attempt.flow, known)
-    return [site for site in attempt.list_sites() if site.step.index not in reached]
+    return group_subscribers(relations, topic, _list_failure_labels)

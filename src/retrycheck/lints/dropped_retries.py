@@ -4,9 +4,9 @@ from collections.abc import Iterator
 
 from retrycheck.analysis.footprints import can_reach_end
 from retrycheck.analysis.reachability import collect_reached_steps
-from retrycheck.lints.attempts import Attempt, Row, Site, iter_reached_sites
+from retrycheck.lints.attempts import Attempt, Row, Site
+from retrycheck.lints.fan_out import get_outcomes, guard_fan_out, iter_all_sites
 from retrycheck.lints.remote_marks import bind_marked_row
-from retrycheck.lints.resends import get_outcomes
 from retrycheck.model.expressions import BindingMember
 from retrycheck.model.steps import Call, Delete, Insert, Read, Step, Write, iter_steps
 from retrycheck.relations.index import Relations
@@ -23,7 +23,8 @@ def iter_dropped_retries(
             if not step.calls_operation:
                 faults += relations.externals[step.target].transient_outcomes
             for fault in faults:
-                yield from _check_retries(Attempt(relations, name), step, fault)
+                hazards = _check_retries(Attempt(relations, name), step, fault)
+                yield from guard_fan_out(hazards, name, "owns_marks")
 
 
 def _check_retries(attempt: Attempt, call: Call, fault: str) -> Iterator[Hazard]:
@@ -41,7 +42,7 @@ def _check_retries(attempt: Attempt, call: Call, fault: str) -> Iterator[Hazard]
     starts = [s for s in attempt.list_sites() if s.step.index in indexes]
     retries = [
         site
-        for site in iter_reached_sites(starts)
+        for site in iter_all_sites(starts)
         if isinstance(site.step, Call) and site.step.target == call.target
     ]
     writes = [

@@ -1,7 +1,7 @@
 """Calls of an external that can overtake the call which creates their subject."""
 
 from collections.abc import Iterator
-from itertools import product, starmap
+from itertools import islice, product, starmap
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -74,7 +74,7 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
         return
     for call in _iter_calls(relations, profile, name):
         for outcome in () if call.step.bookkeeping else _list_ignored_outcomes(relations, call):
-            for creator in _iter_creators(relations, call, outcome):
+            for creator in _select_creators(relations, call, outcome):
                 target, other = call.step.target, creator.name
                 reason = (
                     f"It can call {target} before the call of {other}, and then settles its "
@@ -148,6 +148,15 @@ def _is_log_write(profile: ServiceProfile, name: str, step: Step) -> bool:
             if other != name and step.table in footprint.accessed_tables
         )
     )
+
+
+def _select_creators(
+    relations: Relations, call: _ExternalCall, outcome: str
+) -> list[_ExternalCall]:
+    """The first creator in another operation stands for all: `_check_order` treats them alike."""
+    own = _iter_calls(relations, call.profile, call.name)
+    others = (each for each in _iter_creators(relations, call, outcome) if each.name != call.name)
+    return [*islice(others, 1), *(each for each in own if _can_create_subject(call, each, outcome))]
 
 
 def _iter_creators(

@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import is_marked_as_work
-from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites
+from retrycheck.lints.attempts import Attempt, Site
+from retrycheck.lints.fan_out import FanOutError, iter_all_sites
 from retrycheck.lints.repeated_work import AMOUNT, map_work
 from retrycheck.lints.version_guards import (
     VersionGuard,
@@ -56,7 +57,10 @@ def _needs_each_amount(
         if not is_row_of_input(Site(attempt, write))
         for field in guard.flow.collect_fields(get_assignments(write).values())
     }
-    sites = list(iter_reached_sites([Site(attempt, step)]))
+    try:
+        sites = list(iter_all_sites([Site(attempt, step)]))
+    except FanOutError:
+        return True
     work = [each for group in map_work(sites).values() for each in group]
     records = [each.site for each in work if isinstance(each.site.step, Call)]
     records += (Site(attempt, step),) if isinstance(step, Publish) else ()

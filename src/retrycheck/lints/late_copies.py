@@ -11,9 +11,9 @@ from retrycheck.lints.attempts import (
     ComputedValue,
     OpaqueValue,
     Site,
-    iter_reached_sites,
 )
 from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.fan_out import guard_fan_out, iter_all_sites
 from retrycheck.lints.repeated_work import collect_keys, list_marks, map_work
 from retrycheck.lints.successors import iter_successors
 from retrycheck.model.expressions import Fresh
@@ -24,6 +24,10 @@ from retrycheck.slices.values import Hazard
 
 
 def iter_late_copies(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
+    return guard_fan_out(_iter_hazards(relations, finder, name), name, "shares_job_key")
+
+
+def _iter_hazards(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
     operation = finder.get_profile(name).service.operations[name]
     if not operation.topic or not _uses_retention(relations, finder, name):
         return
@@ -62,7 +66,7 @@ def _uses_retention(relations: Relations, finder: RouteFinder, name: str) -> boo
 
 def _collect_expiring_targets(relations: Relations, name: str) -> set[str]:
     """Return the targets of the work of `name` that only keys with `retention` deduplicate."""
-    groups = map_work(iter_reached_sites(Attempt(relations, name).list_sites())).values()
+    groups = map_work(iter_all_sites(Attempt(relations, name).list_sites())).values()
     return {
         get_step_target(work.site.step)
         for group in groups

@@ -6,8 +6,8 @@ from itertools import combinations
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.footprints import is_send
 from retrycheck.lints.attempts import Attempt, Site
-from retrycheck.lints.double_routes import map_relayed_work
 from retrycheck.lints.effects import get_deduplication_key
+from retrycheck.lints.fan_out import guard_fan_out, map_relayed_work
 from retrycheck.lints.payments import is_payment, is_same_payment
 from retrycheck.lints.repeated_work import Work, iter_repeats
 from retrycheck.lints.resends import iter_repeat_hazards
@@ -35,8 +35,8 @@ def iter_loop_sends(relations: Relations, profile: ServiceProfile, name: str) ->
         if (own.loop, own.position, other.position) == (other.loop, 0, 1) and (
             get_step_target(first.step) == get_step_target(second.step)
         ):
-            yield from _iter_merged_elements(first, own)
-            yield from _iter_repeated_totals(first, second, own)
+            yield from guard_fan_out(_iter_merged_elements(first, own), name, "owns_marks")
+            yield from guard_fan_out(_iter_repeated_totals(first, second, own), name, "works_once")
 
 
 def _iter_merged_elements(send: Site, iteration: Iteration) -> Iterator[Hazard]:

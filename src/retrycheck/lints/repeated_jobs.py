@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Iterator
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.continuations import collect_polled_columns, map_effect_times
@@ -67,6 +67,18 @@ def iter_repeated_jobs(relations: Relations, finder: RouteFinder, name: str) -> 
 def list_subscribers(relations: Relations, topic: str) -> list[str]:
     services = sorted(relations.subscribing_services.get(topic, ()))
     return [each for s in services for each in relations.profiles[s].subscribers[topic]]
+
+
+def group_subscribers(
+    relations: Relations,
+    topic: str,
+    list_labels: Callable[[Relations, str], Mapping[None, Iterable[Hashable]]],
+) -> dict[Hashable, list[str]]:
+    groups: dict[Hashable, list[str]] = {}
+    for name in list_subscribers(relations, topic):
+        for label in list_labels(relations, name)[None]:
+            groups.setdefault(label, []).append(name)
+    return groups
 
 
 def sort_subscribers(relations: Relations, topic: str, names: set[str]) -> list[str]:

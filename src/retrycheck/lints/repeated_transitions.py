@@ -7,7 +7,7 @@ from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import get_key
 from retrycheck.analysis.reachability import collect_reached_steps, decide_condition
 from retrycheck.lints.attempts import Attempt, Site, map_literals
-from retrycheck.lints.double_routes import map_relayed_work
+from retrycheck.lints.fan_out import guard_fan_out, map_relayed_work
 from retrycheck.lints.repeated_work import Work, collect_keys
 from retrycheck.lints.unwritten_rows import collect_shareable_fields
 from retrycheck.model.expressions import BindingMember, Constant, Expression, RowColumn
@@ -22,6 +22,10 @@ def iter_repeated_transitions(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
     """A return without opposite work only requeues the row, whose work is then meant to repeat."""
+    return guard_fan_out(_iter_hazards(relations, profile, name), name, "owns_marks")
+
+
+def _iter_hazards(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
     footprint = profile.footprints[name]
     for update in footprint.steps if footprint.sends or footprint.externals else ():
         if not isinstance(update, Update) or update.bookkeeping:

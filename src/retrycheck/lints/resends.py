@@ -14,6 +14,7 @@ from retrycheck.analysis.footprints import (
 )
 from retrycheck.analysis.reachability import KnownValues, collect_reached_steps, collect_statuses
 from retrycheck.lints.attempts import Attempt, Row, Site, iter_reached_sites, list_tests
+from retrycheck.lints.fan_out import get_outcomes, guard_fan_out, iter_all_sites
 from retrycheck.lints.payments import iter_provider_switches
 from retrycheck.lints.repeated_work import (
     Repeat,
@@ -63,12 +64,13 @@ class Resends:
         self._profile = profile
         self._get_timed_tables = functools.cache(functools.partial(collect_timed_tables, profile))
         self._list_row_sends = functools.cache(functools.partial(_list_row_sends, profile))
-        self._map_work = functools.cache(lambda site: map_work(iter_reached_sites([site])))
+        self._map_work = functools.cache(lambda site: map_work(iter_all_sites([site])))
 
     def iter_hazards(self, name: str) -> Iterator[Hazard]:
         for step in self._profile.footprints[name].steps:
             if isinstance(step, Call) and step.on_timeout is not None and not step.bookkeeping:
-                yield from self._iter_fallbacks(Attempt(self._relations, name), step)
+                fallbacks = self._iter_fallbacks(Attempt(self._relations, name), step)
+                yield from guard_fan_out(fallbacks, name, "works_once")
             elif isinstance(step, Write):
                 yield from self._iter_row_resends(name, step)
 
@@ -118,7 +120,8 @@ class Resends:
                 if successor.is_timed or (
                     write.attempt.source is None and self._can_resend(successor)
                 ):
-                    yield from self._iter_successor_repeats(write, firsts, successor, timed)
+                    repeats = self._iter_successor_repeats(write, firsts, successor, timed)
+                    yield from guard_fan_out(repeats, name, "shares_job_key")
 
     def _list_resenders(self, name: str, write: Write, names: list[str]) -> list[str]:
         """Return those of `names` that can take part in a resend for `name` without a timer."""
@@ -251,12 +254,6 @@ def _can_replace_work(original: Work, repeat: Work) -> bool:
     return (has_same_names and _calls_external(repeat.site)) or can_be_same_work(original, repeat)
 
 
-def get_outcomes(relations: Relations, call: Call) -> tuple[str, ...]:
-    if call.calls_operation:
-        return relations.profiles[get_service_name(call.target)].callees[call.target].outcomes
-    return relations.externals[call.target].outcomes
-
-
 def _calls_external(site: Site) -> bool:
     return isinstance(site.step, Call) and not site.step.calls_operation
 
@@ -344,7 +341,7 @@ def _follows_reply(write: Site, successor: Successor, timed: set[str], original:
     if not (names := {each.name for each in successor.attempts} - timed):
         return False
     informed, uninformed = (
-        {each.attempt.name for each in iter_reached_sites(s for s in sites if is_send(s.step))}
+        {each.attempt.name for each in iter_all_sites(s for s in sites if is_send(s.step))}
         - {each.attempt.name for each in sites}
         for sites in (replies, guesses)
     )

@@ -1,15 +1,15 @@
 """Two subscribers that each move the amount of one message: see "Double routes" in the docs."""
 
 import functools
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterator, Mapping
 from itertools import islice, product
 
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.reachability import UNLISTED_VALUE, collect_reached_steps
 from retrycheck.lints.attempts import Attempt, Site, list_tests
-from retrycheck.lints.double_routes import map_relayed_work
+from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, map_relayed_work
 from retrycheck.lints.payments import is_payment, is_same_payment
-from retrycheck.lints.repeated_jobs import list_subscribers
+from retrycheck.lints.repeated_jobs import group_subscribers, list_subscribers, sort_subscribers
 from retrycheck.lints.repeated_work import (
     Work,
     is_declared_apart,
@@ -21,6 +21,7 @@ from retrycheck.model.expressions import Binary, Constant, Expression, InputFiel
 from retrycheck.model.steps import Call, Publish, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
@@ -35,11 +36,15 @@ class SiblingPayments:
         self._get_payments = functools.cache(self._map_payments)
 
     def iter_hazards(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
-        topic = profile.service.operations[name].topic
-        if topic is None:
+        if topic := profile.service.operations[name].topic:
+            yield from guard_fan_out(self._iter_repeats(name, topic), name, "works_once")
+
+    def _iter_repeats(self, name: str, topic: str) -> Iterator[Hazard]:
+        if not (_has_siblings(self._relations, topic)[None] and self._get_payments(name)):
             return
-        siblings = [each for each in list_subscribers(self._relations, topic) if each != name]
-        for sibling in siblings if siblings and self._get_payments(name) else ():
+        by_label = _group_by_payment(self._relations, topic)
+        siblings = {each for label in self._get_payments(name) for each in by_label.get(label, ())}
+        for sibling in sort_subscribers(self._relations, topic, siblings - {name}):
             originals, repeats = map(self._get_payments, (sibling, name))
             for repeat in iter_repeats(originals, repeats, _is_same_call):
                 is_settled = repeat.shared_keys or is_declared_apart(repeat)
@@ -65,6 +70,21 @@ class SiblingPayments:
             for label, group in by_label.items()
         }
         return {label: group for label, group in payments.items() if group}
+
+
+@derive_relation()
+def _has_siblings(relations: Relations, topic: str) -> Mapping[None, bool]:
+    return {None: len(list_subscribers(relations, topic)) > 1}
+
+
+@derive_relation(level=WORK_LEVEL)
+def _list_payment_labels(relations: Relations, name: str) -> Mapping[None, list[Hashable]]:
+    return {None: list(SiblingPayments(relations)._map_payments(name))}
+
+
+@derive_relation(level=WORK_LEVEL + 1)
+def _group_by_payment(relations: Relations, topic: str) -> Mapping[Hashable, list[str]]:
+    return group_subscribers(relations, topic, _list_payment_labels)
 
 
 def _sends_field(work: Work) -> bool:
