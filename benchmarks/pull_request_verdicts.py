@@ -34,7 +34,6 @@ class Obligation(msgspec.Struct):
     check_cause: str | None = None
     findings: list[Finding] = []
     blockers: list[Blocker] = []
-    blocker_set: str | None = None
 
     def list_misses(self) -> list[str]:
         """Return each check, its own or a blocker's, that ended early, with the cause."""
@@ -56,6 +55,7 @@ class Report(msgspec.Struct):
     obligations: list[Obligation]
     shared_blockers: dict[str, Blocker] = {}
     blocker_sets: dict[str, list[str]] = {}
+    blocker_set_ids: dict[str, tuple[str]] = {}
 
 
 def read_obligations(path: Path) -> dict[str, Obligation]:
@@ -64,7 +64,8 @@ def read_obligations(path: Path) -> dict[str, Obligation]:
         key: [report.shared_blockers[i] for i in ids] for key, ids in report.blocker_sets.items()
     }
     for obligation in report.obligations:
-        obligation.blockers = sets.get(obligation.blocker_set or "", obligation.blockers)
+        for set_id in report.blocker_set_ids.get(obligation.id, ()):
+            obligation.blockers = sets[set_id]
     return {obligation.id: obligation for obligation in report.obligations}
 
 

@@ -9,6 +9,7 @@ from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.report import blockers, totals
+from retrycheck.report.comparison import shared_blockers
 from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.formats import github, junit, markdown, sarif
 from retrycheck.report.formats.terminal import Terminal
@@ -85,12 +86,30 @@ def test_gate_decides_as_with_whole_lists(render, monkeypatch, edit):
     assert list_changes(report, base) == list_changes(whole_report, whole_base)
 
 
-def test_gate_that_does_not_know_sets_fails_for_a_new_blocker(render):
-    def ignore_sets(content):
-        return LazyReport(content.replace(b'"blocker_set"', b'"unknown_member"'))
+@pytest.mark.parametrize("edit", EDITS)
+def test_one_obligation_stands_for_many_with_the_same_new_blockers(render, monkeypatch, edit):
+    def list_changes():
+        changes = compare_reports(LazyReport(render()), LazyReport(render(edit))).changes
+        return {(c.id, c.kind, c.is_regression): c.causes for c in changes}
 
-    comparison = compare_reports(ignore_sets(render()), ignore_sets(render("new receiver")))
-    assert "sender0.send/idempotency" in {change.id for change in comparison.regressions}
+    every = list_changes()
+    monkeypatch.setattr(shared_blockers, "MAX_COMPARED_COUNT", 0)
+    few = list_changes()
+    assert few.keys() <= every.keys()
+    assert {key[1:] for key in few} == {key[1:] for key in every}
+    if edit == "new receiver":
+        assert [key[0] for key in few if key[0].startswith("sender")] == [
+            "sender0.send/idempotency"
+        ]
+        assert "4 more obligations" in few["sender0.send/idempotency", "worse", True][-1]
+
+
+def test_further_blocker_leaves_the_bytes_of_the_blocked_obligations_equal(render):
+    base, report = (LazyReport(render(edit)) for edit in (None, "new finding"))
+    pairs = zip(base.encoded_obligations, report.encoded_obligations, strict=True)
+    assert all(old == new for old, new in pairs if b'{"id":"sender' in bytes(new))
+    contents = set(report.list_obligation_contents()) - set(base.list_obligation_contents())
+    assert sum(content.startswith(b'{"id":"sender') for content in contents) == SENDER_COUNT
 
 
 @pytest.mark.parametrize("edit", EDITS)

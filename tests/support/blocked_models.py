@@ -41,7 +41,7 @@ def _rename_table(services):
 
 _ENTRY = {"requirement": "idempotency", "target": "totals", "reason": "an estimate"}
 EDITS = {
-    "new receiver": lambda services: services.update(late=create_receiver()),
+    "new receiver": lambda services: services.update(third=create_receiver()),
     "new finding": _add_finding,
     "accept": lambda services: _get_operation(services).update(accept=[_ENTRY]),
     "fix": lambda services: _get_operation(services)["steps"][0].update(set={"total": 1}),

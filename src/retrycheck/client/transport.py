@@ -93,7 +93,7 @@ class Transport:
         self._headers = {
             "Authorization": f"Bearer {token}",
             "Content-Type": "application/json",
-            "User-Agent": "retrycheck",
+            "User-Agent": "retrycheck/2",
         }
         self._retry_seconds = retry_seconds
         self._report_retry = report_retry

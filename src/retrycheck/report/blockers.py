@@ -22,8 +22,7 @@ from retrycheck.report.chunks import (
     iter_entry_contents,
 )
 from retrycheck.report.digests import abbreviate_digest, compute_short_digest
-from retrycheck.schema.findings import AcceptEntry, BlockerReport
-from retrycheck.schema.goals import FindingKey
+from retrycheck.schema.findings import BLOCKER_SET_KEY, AcceptEntry, BlockerReport
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.report import ObligationReport
 from retrycheck.slices.blockers import Blocker
@@ -37,12 +36,15 @@ _CAUSES_OF_FINDINGS = ("absent_facts", "unconfirmed", "dependency")
 _BlockerSets = frozenset[frozenset[Blocker]]
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class BlockerSet:
     """`members` has the JSON of each blocker, by its identifier. `id` is a digest of those."""
 
     id: str
     members: dict[str, bytes]
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, BlockerSet) and self.id == other.id
 
     def __hash__(self) -> int:
         return hash(self.id)
@@ -138,29 +140,27 @@ def _encode_blocker(blocker: BlockerReport) -> tuple[str, bytes]:
 
 
 def abridge_blockers(obligation: ObligationReport) -> ObligationReport:
-    """Return `obligation` as a report stores it.
-
-    One entry stands for the set, so that a gate which does not know sets fails if this one changes.
-    """
+    """Return `obligation` as a report stores it, in bytes that a further blocker leaves equal."""
     if len(obligation.blockers) <= MAX_LISTED_BLOCKER_COUNT:
         return obligation
-    set_id = get_blocker_set(obligation.blockers).id
-    entry = BlockerReport(obligation.id, "unknown", "", (FindingKey("blocker-set", set_id),))
-    return replace(obligation, blockers=(entry,), blocker_set=set_id)
+    entry = BlockerReport(obligation.id, "unknown", "", (BLOCKER_SET_KEY,))
+    return replace(obligation, blockers=(entry,))
 
 
-def encode_blocker_sets(sets: Collection[BlockerSet]) -> list[ReportChunk]:
-    """Return the members `shared_blockers` and `blocker_sets`."""
-    if not sets:
+def encode_blocker_sets(citations: Collection[tuple[str, BlockerSet]]) -> list[ReportChunk]:
+    """Return the members that hold the set of each obligation of `citations`."""
+    if not citations:
         return []
-    blockers = dict[str, bytes]()
-    for each in sets:
+    sets, blockers = {each.id: each for _, each in citations}, dict[str, bytes]()
+    for each in sets.values():
         blockers |= each.members
-    lists = sorted((each.id, msgspec.json.encode(list(each.members))) for each in sets)
+    lists = ((key, msgspec.json.encode(list(sets[key].members))) for key in sorted(sets))
+    set_ids = sorted((name, msgspec.json.encode([each.id])) for name, each in citations)
     chunks = list[ReportChunk]()
     for name, contents in (
         ("shared_blockers", iter_entry_contents(sorted(blockers.items()), _MEAN_BLOCKER_COUNT)),
         ("blocker_sets", iter_entry_contents(lists, mean_group_count=1)),
+        ("blocker_set_ids", iter_entry_contents(set_ids)),
     ):
         chunks += (create_member_chunk(name), *map(create_chunk, (*contents, b"}")))
     return chunks

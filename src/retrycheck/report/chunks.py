@@ -57,12 +57,13 @@ def iter_entry_contents(
 
 
 class ChunkIndex(NamedTuple):
-    """`services` have obligations or a summary in the chunk, and those cite `blocker_sets`.
+    """`services` have obligations or a summary in the chunk.
 
     A report without the chunk is still valid JSON if `is_optional`. That is false for the chunks
     around the lists of obligations and summaries, and for the first chunk of each list.
-    A chunk of the role `entries` has the steps of the services `entry_names`, or the blocker sets
-    with those names. It belongs to the object that the last chunk of another role has opened.
+    A chunk of the role `entries` has the steps of the services `entry_names`, or the `blocker_sets`
+    that their obligations cite, or else the sets with those names. It belongs to the object that
+    the last chunk of another role has opened.
     """
 
     services: frozenset[str] = frozenset()
@@ -76,7 +77,6 @@ class ChunkIndex(NamedTuple):
 class _Obligation(msgspec.Struct):
     id: str
     verdict: str
-    blocker_set: str | None = None
 
 
 class _Summary(msgspec.Struct):
@@ -98,7 +98,6 @@ def index_chunk(content: bytes) -> ChunkIndex:
             frozenset(get_service_name(o.id) for o in obligations),
             frozenset(get_service_name(o.id) for o in obligations if o.verdict != "proven"),
             has_separator,
-            frozenset(o.blocker_set for o in obligations if o.blocker_set),
         )
     with contextlib.suppress(msgspec.DecodeError):
         summaries = _SUMMARIES_DECODER.decode(b"{%b}" % items)
@@ -108,5 +107,7 @@ def index_chunk(content: bytes) -> ChunkIndex:
     with contextlib.suppress(msgspec.DecodeError):
         entries = _ENTRIES_DECODER.decode(b"{%b}" % content.removeprefix(ENTRY_SEPARATOR))
         names = frozenset(map(get_service_name, entries))
-        return ChunkIndex(is_optional=True, role="entries", entry_names=names)
+        cited = (items[0] for name, items in entries.items() if "/" in name and items)
+        sets = frozenset(msgspec.json.decode(item, type=str) for item in cited)
+        return ChunkIndex(is_optional=True, blocker_sets=sets, role="entries", entry_names=names)
     return ChunkIndex()

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from retrycheck.report.header import START_OF_ROLLOUT, ReportHeader
 from retrycheck.report.header import InvalidReportError as InvalidReportError
 from retrycheck.schema.findings import (
+    BLOCKER_SET_KEY,
     AcceptEntry,
     BlockerReport,
     ExposedSteps,
@@ -61,6 +62,7 @@ class _Outline(ReportHeader, frozen=True, kw_only=True):
     root_causes: tuple[RootCause, ...] = ()
     shared_blockers: dict[str, BlockerReport] = {}
     blocker_sets: dict[str, tuple[str, ...]] = {}
+    blocker_set_ids: dict[str, tuple[str]] = {}
 
 
 class ObligationVerdict(msgspec.Struct):
@@ -75,17 +77,22 @@ class _BlockerResolver:
 
     def __init__(self, report: Report | _Outline) -> None:
         self._blockers, self._sets = report.shared_blockers, report.blocker_sets
+        self._set_ids = report.blocker_set_ids
         self._lists: dict[str, tuple[BlockerReport, ...]] = {}
 
     def resolve_blockers(self, obligation: ObligationReport) -> ObligationReport:
-        if (set_id := obligation.blocker_set) is None:
+        if [blocker.findings for blocker in obligation.blockers[:1]] != [(BLOCKER_SET_KEY,)]:
             return obligation
-        if set_id not in self._lists:
-            try:
+        return replace(obligation, blockers=self.get_blockers(obligation.id))
+
+    def get_blockers(self, obligation_id: str) -> tuple[BlockerReport, ...]:
+        try:
+            (set_id,) = self._set_ids[obligation_id]
+            if set_id not in self._lists:
                 self._lists[set_id] = tuple(self._blockers[key] for key in self._sets[set_id])
-            except KeyError as error:
-                raise InvalidReportError(f"the report lacks the blockers {error}") from error
-        return replace(obligation, blockers=self._lists[set_id])
+        except KeyError as error:
+            raise InvalidReportError(f"the report lacks the blockers {error}") from error
+        return self._lists[set_id]
 
 
 class LazyReport:
@@ -105,6 +112,7 @@ class LazyReport:
         self.exempt_steps = outline.exempt_steps
         self.unchecked_steps = outline.unchecked_steps
         self.root_causes = outline.root_causes
+        self.blocker_set_ids = outline.blocker_set_ids
         self._resolver = _BlockerResolver(outline)
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
@@ -157,6 +165,18 @@ class LazyReport:
         obligations = {item.id: self._resolver.resolve_blockers(item) for item in decoded}
         self._decoded_obligations |= obligations
         return obligations
+
+    def get_shared_blockers(self, obligation_id: str) -> tuple[BlockerReport, ...]:
+        """Return the blockers of an obligation of `blocker_set_ids`, without decoding it."""
+        return self._resolver.get_blockers(obligation_id)
+
+    def list_obligation_contents(self) -> list[bytes]:
+        """Return, for each of `encoded_obligations`, bytes that also identify its blockers."""
+        if not self.blocker_set_ids:
+            return list(map(bytes, self.encoded_obligations))
+        pairs = zip(self.encoded_obligations, self._verdicts, strict=True)
+        set_ids = self.blocker_set_ids
+        return [b"%b%b" % (raw, set_ids.get(each.id, ("",))[0].encode()) for raw, each in pairs]
 
     def get_obligation(self, obligation_id: str) -> ObligationReport:
         return self._decoded_obligations.get(obligation_id) or self.obligations[obligation_id]

@@ -43,7 +43,7 @@ class Totals:
     open_ids: Counter[str] = field(default_factory=Counter)
     findings: Counter[tuple[str, tuple[FindingKey, ...]]] = field(default_factory=Counter)
     blockers: Counter[Blocker] = field(default_factory=Counter)
-    blocker_sets: Counter[BlockerSet] = field(default_factory=Counter)
+    blocker_sets: Counter[tuple[str, BlockerSet]] = field(default_factory=Counter)
     blocked_counts: Counter[str] = field(default_factory=Counter)
     blocker_reasons: Counter[tuple[str, Verdict, str]] = field(default_factory=Counter)
     duplicates: Counter[StepReference] = field(default_factory=Counter)
@@ -110,12 +110,12 @@ def count_totals(
     blockers: Collection[Blocker] = (),
 ) -> Totals:
     causes = {cause for item in obligations for cause in (item.cause, item.check_cause)}
-    blocker_sets, blocked_counts = Counter[BlockerSet](), Counter[str]()
+    blocker_sets, blocked_counts = Counter[tuple[str, BlockerSet]](), Counter[str]()
     for reports, group in iter_blocker_groups(obligations):
         causes.update(blocker.cause for blocker in reports)
         blocked_counts.update({b.goal: len(group) for b in reports if not b.is_accepted})
         if len(reports) > MAX_LISTED_BLOCKER_COUNT:
-            blocker_sets[get_blocker_set(reports)] = 1
+            blocker_sets.update((item.id, get_blocker_set(reports)) for item in group)
     return Totals(
         verdicts=Counter((item.verdict, item.effective_verdict) for item in obligations),
         causes=Counter(causes),

@@ -64,7 +64,7 @@ def list_differing_issues(
     reports: Sequence[LazyReport], names: Collection[str]
 ) -> list[list[Issue]]:
     """Return the issues of the operations `names`, and of the obligations that differ."""
-    contents = [list(map(bytes, report.encoded_obligations)) for report in reports]
+    contents = [report.list_obligation_contents() for report in reports]
     shared = set(contents[0]).intersection(*contents[1:])
     issues = []
     for report, items in zip(reports, contents, strict=True):

@@ -13,6 +13,8 @@ from retrycheck.schema.verdicts import Verdict
 
 # The kind of a finding across operations. Its target is the topic or callee that gets the repeat.
 CHAIN_KIND = "repeated-message"
+# The finding of the entry that stands for the blockers of a set.
+BLOCKER_SET_KEY = FindingKey("blocker-set", "")
 
 # A verdict, less the findings that `accept` covers.
 EffectiveVerdict = Literal["proven", "accepted", "unknown", "disproven"]

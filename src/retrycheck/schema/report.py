@@ -59,8 +59,7 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     keeps the obligation's own check from being proven or complete. `check_digest` identifies the
     input of that check, and is empty for a proof. If the check takes values for granted that a
     failed dependency puts in doubt, `assuming_steps` identifies the steps that rest on them.
-    `named_digest` is `check_digest` in a form to which a comparison can apply its renames. With a
-    `blocker_set`, the JSON lacks the blockers, and `report.reading` takes them from that set.
+    `named_digest` is `check_digest` in a form to which a comparison can apply its renames.
     `intent` is set for the obligation of an external or a flow.
     """
 
@@ -88,7 +87,6 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     check_digest: str = ""
     named_digest: NamedDigest | None = None
     assuming_steps: tuple[NamedDigest, ...] | None = None
-    blocker_set: str | None = None
     intent: IntentSummary | None = None
 
     @property
@@ -131,7 +129,8 @@ class Report(Record, frozen=True):
     `declarations` has those of the topics and externals. `effective_summary` counts the
     obligations by their effective verdict, and is `None` in a report without findings.
     `earlier_model_hash` is the hash that earlier releases gave the model, if it differs. Each of
-    `blocker_sets` lists keys of `shared_blockers`.
+    `blocker_sets` lists keys of `shared_blockers`. `blocker_set_ids` has the set of each obligation
+    whose JSON lacks its blockers, and `report.reading` restores them.
     """
 
     format: int
@@ -155,3 +154,4 @@ class Report(Record, frozen=True):
     root_causes: tuple[RootCause, ...] = ()
     shared_blockers: dict[str, BlockerReport] = {}
     blocker_sets: dict[str, tuple[str, ...]] = {}
+    blocker_set_ids: dict[str, tuple[str]] = {}

@@ -77,12 +77,16 @@ def _iter_frames(
     pages: Sequence[Page], services: set[str], changed_entries: set[_EntryKey]
 ) -> Iterator[bytes]:
     pages = [p for p in pages if p.has_header_chunks or not services.isdisjoint(p.services)]
-    indexes = (chunk.index for page in pages for chunk in page.chunks)
+    chunks = list(_iter_keyed_chunks(pages))
     names = services.union(
-        *(i.blocker_sets for i in indexes if not services.isdisjoint(i.services))
+        *(
+            chunk.index.blocker_sets
+            for key, chunk in chunks
+            if key in changed_entries or not services.isdisjoint(chunk.index.entry_names)
+        )
     )
     follows_entries = False
-    for key, chunk in _iter_keyed_chunks(pages):
+    for key, chunk in chunks:
         index = chunk.index
         if index.role == "entries":
             if key in changed_entries or not names.isdisjoint(index.entry_names):

@@ -7,7 +7,8 @@ const blockerSets = new Map(
   Object.entries(report.blocker_sets ?? {}).map(([id, keys]) => [id, keys.map((key) => report.shared_blockers[key])]),
 );
 for (const obligation of report.obligations) {
-  if (obligation.blocker_set) obligation.blockers = blockerSets.get(obligation.blocker_set);
+  const [setId] = report.blocker_set_ids?.[obligation.id] ?? [];
+  if (setId) obligation.blockers = blockerSets.get(setId);
 }
 const services = Object.values(report.services);
 const operations = new Map(services.flatMap((service) => Object.entries(service.operations)));

@@ -30,9 +30,14 @@ _CONCURRENT_COMPARISON_COUNT = 2
 _ID_PREFIX = "retrycheck.outdated-client/upgrade-to-see-all-"
 
 
-def is_outdated_client(request: web.Request) -> bool:
-    """Earlier clients send no `User-Agent`, and accept only Zstandard."""
+def is_outdated_client(request: web.Request, pages: Sequence[Page]) -> bool:
+    """The first clients send no `User-Agent`, and accept only Zstandard.
+
+    Those without a version in it cannot read the sets of blockers that `pages` may have.
+    """
     headers = request.headers
+    if headers.get(hdrs.USER_AGENT) == "retrycheck":
+        return any(chunk.index.blocker_sets for page in pages for chunk in page.chunks)
     return hdrs.USER_AGENT not in headers and headers.get(hdrs.ACCEPT_ENCODING) == "zstd"
 
 
