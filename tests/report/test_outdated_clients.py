@@ -1,8 +1,11 @@
 """The excerpts for a client of an earlier release, whose own comparison misses regressions."""
 
+import json
+
 import pytest
 
 from tests.support.api import Api
+from tests.support.blocked_models import EDITS, create_blocked_document
 from tests.support.bug_cases import BUG_DIRECTORY
 
 EXCERPT = "/v1/runs/{run_id}/excerpt"
@@ -54,3 +57,20 @@ def test_weakening_under_a_selection_is_refused(cluster):
     case = "mark_moves_to_edited_step"
     status, reply = fetch_excerpt(cluster, case, OUTDATED_HEADERS, select=["*/idempotency"])
     assert (status, reply.get("code")) == (422, "outdated_client")
+
+
+@pytest.mark.parametrize(
+    ("agent", "has_obligation"), [("retrycheck", True), ("retrycheck/2", False)]
+)
+def test_client_that_cannot_read_blocker_sets_gets_the_regression(cluster, agent, has_obligation):
+    api, run_ids = Api(cluster.url, cluster.token), []
+    document = create_blocked_document(sender_count=1, receiver_count=12)
+    for _ in range(2):
+        _, run = api.call("POST", "/v1/runs", {"files": {"model.yaml": json.dumps(document)}})
+        api.get_report(run["id"])
+        run_ids.append(run["id"])
+        EDITS["new receiver"](document["services"])
+    headers = {"User-Agent": agent}
+    _, excerpt = api.call("POST", EXCERPT, {"base": run_ids[0]}, headers, run_id=run_ids[1])
+    ids = {obligation["id"] for obligation in excerpt["report"]["obligations"]}
+    assert (ID_PREFIX + "regressions" in ids) == has_obligation

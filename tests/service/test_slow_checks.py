@@ -22,6 +22,21 @@ from retrycheck.checker import layers
 
 layers._DISPROVEN_LIMITS = layers.FULL_LIMITS
 """
+# The selection also starts the checks of other operations, which can have counterexamples too.
+LOG_INTERIM_RESULT = """
+import pathlib
+from retrycheck.cluster.scheduling.scheduler import Scheduler
+
+handle_outcome = Scheduler._handle_outcome
+
+def log_interim_result(self, worker, check, outcome):
+    handle_outcome(self, worker, check, outcome)
+    goal = check.interim_result and check.interim_result.get_counterexample().goal
+    if goal and (goal.operation, goal.property) == ("payouts.work", "idempotency"):
+        pathlib.Path({path!r}).touch()
+
+Scheduler._handle_outcome = log_interim_result
+"""
 DUPLICATING_TEXT = """
 externals: {mailer: {idempotency: none, once_per: step}}
 services:
@@ -75,15 +90,17 @@ def test_run_waits_for_a_slow_check_that_its_edit_adds(submit):
     assert {"within the deadline" in reason for reason in list_reasons(report)} == {True}
 
 
-def test_cancelled_run_reports_the_counterexample_that_a_worker_has_found(sqlite_deployment):
-    server = sqlite_deployment.start_server()
+def test_cancelled_run_reports_the_counterexample_that_a_worker_has_found(
+    sqlite_deployment, tmp_path
+):
+    log_path = tmp_path / "interim"
+    server = sqlite_deployment.start_server(prelude=LOG_INTERIM_RESULT.format(path=str(log_path)))
     sqlite_deployment.start_workers(server, prelude=REMOVE_FINDING_LIMIT)
     client = sqlite_deployment.create_client(server)
     path = BUG_DIRECTORY / "no_answer/job_table_with_counter/payout_bug.yaml"
     options = RunOptions(select=("payouts.work/idempotency",))
     run_id = client.submit_run({"model.yaml": path.read_bytes()}, options, 600).id
-    # The counterexample takes under 1,000 states.
-    wait_until(lambda: (p := client.get_status(run_id).progress) and p.state_count > 100_000)
+    wait_until(log_path.exists)
     client.cancel_run(run_id)
     (obligation,) = json.loads(client.wait_for_report(run_id))["obligations"]
     assert (obligation["verdict"], obligation["check_cause"]) == ("disproven", "cancelled")
