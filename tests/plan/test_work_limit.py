@@ -7,11 +7,18 @@ import pytest
 from benchmarks.company import generate_company
 from retrycheck.lints import queries
 from retrycheck.model.loader import ModelLoader
+from retrycheck.planner import forked_queries
 from retrycheck.planner.planner import Planner
-from retrycheck.relations import work_limit
+from retrycheck.relations import views, work_limit
 from retrycheck.schema.options import RunOptions
-from tests.support.models import REPOSITORY_ROOT
+from tests.support.models import REPOSITORY_ROOT, load_document
+from tests.support.random_routes import generate_forwarding_model
 from tests.support.runs import get_obligations, run_model
+
+
+@pytest.fixture(autouse=True)
+def run_queries_in_process(monkeypatch):
+    monkeypatch.setattr(forked_queries, "MIN_OPERATION_COUNT", 10**9)
 
 
 @pytest.fixture
@@ -48,3 +55,24 @@ def test_work_does_not_depend_on_memos(work_counts):
     Planner("").plan_run(model, RunOptions())
     assert work_counts == cold_counts
     assert max(cold_counts) > 1000
+
+
+@pytest.mark.parametrize("has_cycles", [False, True])
+def test_work_grows_in_proportion_to_the_forwarding_handlers(monkeypatch, has_cycles):
+    counts = []
+    for handler_count in (60, 600):
+        work = []
+        monkeypatch.setattr(views, "spend_work", lambda work=work: work.append(1))
+        model = load_document(generate_forwarding_model(handler_count, 12, has_cycles)).model
+        Planner("").plan_run(model, RunOptions())
+        counts.append(len(work))
+    assert 5 * counts[0] < counts[1] < 15 * counts[0]
+
+
+def test_tangled_company_needs_a_fraction_of_the_limit(work_counts):
+    company = generate_company(seed=2, scale=0.3, wide_share=0, is_tangled=True)
+    plan = Planner("").plan_run(ModelLoader().load(company.files).model, RunOptions())
+    assert max(work_counts) < work_limit.MAX_WORK / 2
+    hazards = [hazard for each in plan.services.values() for hazard in each.context.hazards]
+    assert len(hazards) > 100
+    assert not any(hazard.kind == "is_analyzed" for hazard in hazards)

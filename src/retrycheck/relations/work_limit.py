@@ -10,7 +10,7 @@ from contextvars import ContextVar
 
 from retrycheck.slices.values import Hazard
 
-# A few CPU-seconds. No analysis of the generated companies needs a tenth of it.
+# A few CPU-seconds. No analysis of the generated companies needs half of it.
 MAX_WORK = 100_000
 WORK_LIMIT_REASON = (
     "Its values reach too many steps of other operations, and the planner stopped following them "
