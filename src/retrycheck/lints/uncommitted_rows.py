@@ -144,13 +144,14 @@ class UncommittedRows:
             profile = self._finder.get_profile(read.operation)
             writes = list(_iter_table_writes(profile, [read.step.table] if later else []))
             for writer, write in writes:
-                if writer in own_operations or not self._needs_sends(writer, name, later):
+                if writer in own_operations:
                     continue
                 start = Route(writer, write.index, self._finder.create_terms(writer, write.key))
                 for change in self._iter_changes(CalledStep(write, writer, write, {})):
                     sources = {n for n, step in writes if _can_make_change(profile, step, change)}
                     if any(
-                        self._blocks_sends(reaction, name, later, start, sources)
+                        self._needs_sends(writer, name, later)
+                        and self._blocks_sends(reaction, name, later, start, sources)
                         for reaction in self._list_reactions(writer, change)
                         if reaction.fails and reaction.route[:2] == (name, call.index)
                     ):
