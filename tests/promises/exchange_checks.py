@@ -6,7 +6,7 @@ from http import HTTPStatus
 
 import msgspec
 
-from tests.promises.recording import RETRYABLE_STATUSES, create_labels, decode_body
+from tests.promises.recording import RETRYABLE_STATUSES, create_labels, decode_body, is_run_lost
 from tests.promises.violations import Promise, Violation
 
 _SUCCESS_STATUSES = {
@@ -85,11 +85,11 @@ def _check_reply(exchange):
     if exchange.status is None:
         return
     expected = exchange.expected_status
-    if exchange.status in RETRYABLE_STATUSES:
+    if exchange.status == HTTPStatus.NOT_FOUND or is_run_lost(exchange):
+        yield Violation(Promise.RUN_IS_SAVED, _describe_exchange(exchange))
+    elif exchange.status in RETRYABLE_STATUSES:
         if not _has_retry_hint(exchange):
             yield Violation(Promise.REFUSAL_HAS_A_HINT, _describe_exchange(exchange))
-    elif exchange.status == HTTPStatus.NOT_FOUND:
-        yield Violation(Promise.RUN_IS_SAVED, _describe_exchange(exchange))
     elif exchange.status not in ((expected,) if expected else _SUCCESS_STATUSES[exchange.kind]):
         yield Violation(Promise.STATUS_IS_AS_DOCUMENTED, _describe_exchange(exchange))
 

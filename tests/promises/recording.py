@@ -34,6 +34,11 @@ def create_labels(key):
     return {"group": key[0], "request": key[1:]}
 
 
+def is_run_lost(exchange):
+    """The service says this, in place of 404, of a run that it has acknowledged and lacks."""
+    return exchange.status == HTTPStatus.SERVICE_UNAVAILABLE and "has lost the run" in exchange.body
+
+
 def decode_body(exchange):
     return msgspec.json.decode(exchange.body)
 
@@ -144,7 +149,7 @@ class RecordingClient:
             finally:
                 exchange.end_time = self._get_time()
                 self._history.add_exchange(exchange)
-            if exchange.status not in (None, *RETRYABLE_STATUSES):
+            if exchange.status not in (None, *RETRYABLE_STATUSES) or is_run_lost(exchange):
                 return exchange
             hint = exchange.retry_after or ""
             await asyncio.sleep(int(hint) if hint.isdecimal() else _RETRY_DELAY_SECONDS)
