@@ -1,9 +1,16 @@
-"""A faulty model must not become proven by a rewrite that keeps its fault."""
+"""A faulty model must not become proven by a rewrite that keeps its fault.
+
+A consistent renaming must change no verdict at all.
+"""
+
+import functools
+import zlib
 
 import pytest
 
 from tests.support.bug_cases import read_failure_reason
 from tests.support.models import REPOSITORY_ROOT, load_document, read_expected_verdicts
+from tests.support.random_slices import IS_LONG_MODE
 from tests.support.rewrites import rewrite_case
 from tests.support.runs import get_obligations, run_model
 
@@ -30,63 +37,84 @@ GROUPS = {
     ),
     "busy_topics": ("add_calling_subscribers add_publishers", GUARDED_VERDICTS),
     "forwarding_hops": ("add_forwarding_hops", GUARDED_VERDICTS),
+    "distinct_fields": ("use_distinct_fields", FAULTY_VERDICTS),
+    "further_conditions": ("add_conditions", FAULTY_VERDICTS),
+    "long_conditions": ("lengthen_conditions", GUARDED_VERDICTS),
+    "long_bindings": ("lengthen_bindings", GUARDED_VERDICTS),
 }
+RENAMINGS = ("use_neutral_names", "use_suggestive_names", "use_identifier_names")
+# Outside the long mode, these take one model in `SAMPLE_SIZE`, and the directories in which a name
+# or a condition has hidden a fault.
+SAMPLED_GROUPS = {
+    "distinct_fields": (
+        "early_call_at_provider entity_named_like_request overwrite_by_other_service "
+        "price_read_by_two_operations resend_outlives_retention serialization_through_adapter "
+        "shared_ledger_key status_set_by_webhook double_route_variants"
+    ),
+    "further_conditions": "message_cycle_behind_inbox shared_inbox_variants two_subscribers_pay",
+    "long_conditions": "",
+    "long_bindings": "",
+    "use_neutral_names": "early_call_at_provider resend_variants",
+    "use_suggestive_names": "high_water_mark_drops_work resend_with_key_prefixes",
+    "use_identifier_names": "coarse_inbox_key entity_named_like_request",
+}
+SAMPLE_SIZE = 25
 # The text without which the rewrites of a group leave a model as it is.
 REQUIRED_TEXTS = {"busy_topics": "topics:", "forwarding_hops": "publish:"}
-HOP = "The pattern needs the operation that publishes to the topic of the subscriber."
-EXPECTED_FAILURES = {
-    ("forwarding_hops", "continuation_foreign_copy/continuation_foreign_copy_bug"): HOP,
-    ("forwarding_hops", "early_input_behind_poller/expiry_poller_overtakes_message_bug"): HOP,
-    ("forwarding_hops", "erased_value_variants/erased_by_subscriber_bug"): HOP,
-    ("forwarding_hops", "erased_value_variants/skipped_by_subscriber_bug"): HOP,
-    ("forwarding_hops", "insert_missed_by_subscriber/batch_summed_by_subscriber_bug"): HOP,
-    ("forwarding_hops", "late_reply_dropped/timer_message_bug"): HOP,
-    ("forwarding_hops", "number_drawn_elsewhere/counter_read_by_subscriber_bug"): HOP,
-    ("forwarding_hops", "reordered_copy_further_variants/snapshot_plus_deltas_bug"): HOP,
-    ("forwarding_hops", "resend_variants/monitor_in_other_service_bug"): HOP,
-    ("forwarding_hops", "second_read_of_value/second_read_in_confirmation_bug"): HOP,
-    ("forwarding_hops", "second_read_of_value/subscriber_rereads_bug"): HOP,
-    ("forwarding_hops", "second_read_of_value/without_recoverability_bug"): HOP,
-    ("forwarding_hops", "threshold_read_by_subscriber/threshold_read_by_subscriber_bug"): HOP,
-}
 
 
 def list_faulty_obligations(expected, verdicts):
     return [name for name, verdict in expected.items() if "/" in name and verdict in verdicts]
 
 
-def iter_parameters(is_expected_to_fail):
-    for directory in ("bugs", "cases"):
-        for path in sorted((TEST_DIRECTORY / directory).rglob("*.yaml")):
-            # A rewrite takes one document, and a model that is already proven shows nothing.
-            if read_failure_reason(path) or "\n---\n" in path.read_text():
-                continue
-            if path.parent.name in LARGE_DIRECTORIES:
-                continue
-            name, expected = f"{path.parent.name}/{path.stem}", read_expected_verdicts(path)
-            for group, (_, verdicts) in GROUPS.items():
-                is_rewritten = REQUIRED_TEXTS.get(group, "") in path.read_text()
-                is_selected = ((group, name) in EXPECTED_FAILURES) == is_expected_to_fail
-                if is_selected and is_rewritten and list_faulty_obligations(expected, verdicts):
-                    yield pytest.param(group, path, id=f"{group}-{name}")
+@functools.cache
+def list_case_paths():
+    """A rewrite takes one document, and a model with an expected failure shows nothing."""
+    return [
+        path
+        for directory in ("bugs", "cases")
+        for path in sorted((TEST_DIRECTORY / directory).rglob("*.yaml"))
+        if not (read_failure_reason(path) or "\n---\n" in path.read_text())
+        if path.parent.name not in LARGE_DIRECTORIES
+    ]
 
 
-def assert_not_proven(group, path):
-    rewrites, verdicts = GROUPS[group]
-    case = rewrite_case(path, rewrites.split())
-    names = list_faulty_obligations(case.expected, verdicts)
+def iter_parameters(group, verdicts):
+    for path in list_case_paths():
+        name = f"{group}-{path.parent.name}/{path.stem}"
+        is_selected = (
+            IS_LONG_MODE
+            or group not in SAMPLED_GROUPS
+            or path.parent.name in SAMPLED_GROUPS[group].split()
+            or zlib.crc32(name.encode()) % SAMPLE_SIZE == 0
+        )
+        is_rewritten = is_selected and REQUIRED_TEXTS.get(group, "") in path.read_text()
+        if is_rewritten and list_faulty_obligations(read_expected_verdicts(path), verdicts):
+            yield pytest.param(group, path, id=name)
+
+
+def check_obligations(case, names):
     obligations = get_obligations(run_model(load_document(case.document), select=tuple(names)))
     for obligation in (obligations[name] for name in names):
-        assert obligation.verdict != "proven", obligation.id
         assert obligation.cause != "fault" and "A fault prevented" not in obligation.reason
+    return [obligations[name].verdict for name in names]
 
 
-@pytest.mark.parametrize(("group", "path"), list(iter_parameters(is_expected_to_fail=False)))
+@pytest.mark.parametrize(
+    ("group", "path"),
+    [item for group, (_, verdicts) in GROUPS.items() for item in iter_parameters(group, verdicts)],
+)
 def test_rewritten_fault_is_not_proven(group, path):
-    assert_not_proven(group, path)
+    rewrites, verdicts = GROUPS[group]
+    case = rewrite_case(path, rewrites.split())
+    assert "proven" not in check_obligations(case, list_faulty_obligations(case.expected, verdicts))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="See EXPECTED_FAILURES.")
-@pytest.mark.parametrize(("group", "path"), list(iter_parameters(is_expected_to_fail=True)))
-def test_fault_that_a_rewrite_hides_is_not_proven(group, path):
-    assert_not_proven(group, path)
+@pytest.mark.parametrize(
+    ("renaming", "path"),
+    [item for name in RENAMINGS for item in iter_parameters(name, (*FAULTY_VERDICTS, "proven"))],
+)
+def test_renaming_changes_no_verdict(renaming, path):
+    cases = [rewrite_case(path, rewrites) for rewrites in ([], [renaming])]
+    original, renamed = (check_obligations(c, [n for n in c.expected if "/" in n]) for c in cases)
+    assert renamed == original

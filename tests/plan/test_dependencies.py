@@ -136,7 +136,9 @@ def test_null_is_followed_through_a_forwarding_operation(value, verdict):
 
 SENDERS = """
 topics:
-  placed: &event {fields: {event_id: string, order_id: string, amount: int}, identity: event_id}
+  placed: &event
+    fields: {event_id: {namespace: messages}, order_id: string, amount: int}
+    identity: event_id
   cancelled: *event
   entries: {fields: {entry_id: string, amount: int}, identity: entry_id}
 externals:

@@ -2,7 +2,6 @@
 
 import pytest
 
-from retrycheck.analysis.names import convert_to_snake_case
 from retrycheck.model.steps import If, Let, iter_steps
 from retrycheck.semantics.traces.phrases import format_expression
 from retrycheck.slices.normalization import normalize_service
@@ -111,8 +110,3 @@ def test_binding_that_a_branch_chooses_is_inlined_nowhere():
 def test_chain_of_doubling_bindings_stays_small():
     chain = {"n0": "input.amount"} | {f"n{i + 1}": f"n{i} + n{i}" for i in range(40)}
     assert len(normalize_condition([{"let": chain}], "n40 > 0")) < 1000
-
-
-@pytest.mark.parametrize("name", ["event_id", "eventId", "EventID", "EVENT_ID", "event-id"])
-def test_each_spelling_of_a_name_has_the_same_words(name):
-    assert convert_to_snake_case(name) == "event_id"

@@ -172,11 +172,11 @@ services:
   shop:
     operations:
       sell:
-        request: {fields: {order_id: string}, identity: order_id}
+        request: {fields: {order_id: {namespace: orders}}, identity: order_id}
         steps: {call: ledger.post, values: {request_id: input.order_id, amount: 1}}
       refund:
-        request: {fields: {FIELD: string}, identity: FIELD}
-        steps: {call: gateway.enqueue, values: {ref: input.FIELD}}
+        request: {fields: {id: KIND}, identity: id}
+        steps: {call: gateway.enqueue, values: {ref: input.id}}
   gateway:
     tables:
       jobs: {key: ref, columns: {is_done: bool}, initial: absent}
@@ -200,9 +200,12 @@ services:
 """
 
 
-@pytest.mark.parametrize(("is_faulty", "field"), [(True, "order_id"), (False, "refund_id")])
-def test_identity_keeps_its_source_through_a_polled_row(is_faulty, field):
-    kinds = list_blocker_kinds(RENAMED_IDENTITY, "ledger.post/recoverability", field=field)
+@pytest.mark.parametrize(
+    ("is_faulty", "kind"),
+    [(True, "string"), (True, "{namespace: orders}"), (False, "{namespace: refunds}")],
+)
+def test_identity_keeps_its_source_through_a_polled_row(is_faulty, kind):
+    kinds = list_blocker_kinds(RENAMED_IDENTITY, "ledger.post/recoverability", kind=kind)
     assert kinds == ["keeps_identity"] * is_faulty
 
 

@@ -390,13 +390,49 @@ def _prefix_keys(entries, prefix):
             entry["key"] = _prefix_names(convert_to_list(entry["key"]), prefix)
 
 
-def add_conditions(case):
-    """Run each handler only if four new Boolean fields are true, as every send makes them."""
-    flags = [f"is_enabled_{index}" for index in range(4)]
+def _add_flags(case, flags):
     for message in _map_messages(case).values():
         message["fields"].update(dict.fromkeys(flags, "bool"))
     for step in filter(_is_send, case.list_steps()):
         step["values"].update(dict.fromkeys(flags, True))
+
+
+def _add_conjunctions(case):
+    """Bind `all_N` to a conjunction of 2**N tests of a new field, which every send makes true.
+
+    Return the lists of steps that can use them, which those of a poller cannot.
+    """
+    _add_flags(case, ["is_enabled"])
+    chain = {f"all_{depth + 1}": f"all_{depth} and all_{depth}" for depth in range(7)}
+    operations = [operation for operation in case.list_operations() if "poll" not in operation]
+    for operation in operations:
+        step = {"let": {"all_0": "input.is_enabled", **chain}}
+        operation["steps"] = [step, *convert_to_list(operation["steps"])]
+    return [block for operation in operations for block in _iter_blocks(operation)]
+
+
+def lengthen_conditions(case):
+    """Begin each condition with 255 nodes."""
+    for step in itertools.chain.from_iterable(_add_conjunctions(case)):
+        for name in step.keys() & {"if", "where"}:
+            step[name] = f"all_7 and ({step[name]})"
+
+
+def lengthen_bindings(case):
+    """Let each `if` test a binding of over 255 nodes."""
+    for block in _add_conjunctions(case):
+        steps, block[:] = block[:], []
+        for step in steps:
+            if "if" in step and "expired" not in str(step["if"]):
+                name = case.create_name()
+                block.append({"let": {name: f"all_7 and ({step['if']})"}})
+                step["if"] = name
+            block.append(step)
+
+
+def add_conditions(case):
+    """Run each handler only if four new Boolean fields are true, as every send makes them."""
+    _add_flags(case, flags := [f"is_enabled_{index}" for index in range(4)])
     for operation in case.list_operations():
         for flag in () if "poll" in operation else flags:
             operation["steps"] = [{"if": f"input.{flag}", "then": operation["steps"]}]
@@ -535,6 +571,8 @@ REWRITES = {
         use_identifier_names,
         use_distinct_fields,
         add_conditions,
+        lengthen_conditions,
+        lengthen_bindings,
         qualify_tables,
         add_columns,
         add_fields,

@@ -1,18 +1,11 @@
 """Whether a step carries an amount, as opposed to only identifiers and statuses."""
 
-import re
 from collections.abc import Mapping
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import BindingMember, Constant, Expression, InputField
 from retrycheck.model.steps import Call, PrefixRead, Read, Step
-
-_MONEY_NAME = re.compile(r"amount|total|price|fee|cents|cost", re.IGNORECASE)
-
-
-def is_money_name(name: str) -> bool:
-    return bool(_MONEY_NAME.search(name))
 
 
 def has_amount(

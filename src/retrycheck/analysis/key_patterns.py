@@ -7,11 +7,10 @@ equal, and unrelated if they are only assumed to differ: see docs/dependencies.m
 import functools
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
-from typing import Literal, NamedTuple, assert_never
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
+from typing import Literal, NamedTuple, assert_never, get_args
 
-from retrycheck.analysis.footprints import collect_input_fields, get_input_channel, iter_assignments
-from retrycheck.analysis.names import convert_to_snake_case
+from retrycheck.analysis.footprints import get_input_channel, iter_assignments
 from retrycheck.model.declarations import FieldType, Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -29,29 +28,38 @@ from retrycheck.model.expressions import (
 from retrycheck.model.lists import remove_position
 from retrycheck.model.steps import (
     Call,
-    Insert,
     Let,
     Lookup,
     Read,
     Step,
-    TableStatement,
     Write,
-    get_step_target,
     iter_steps,
 )
 
 KeyRelation = Literal["disjoint", "unrelated", "overlapping"]
+_Kind = Literal["source", "literal"]
 _RELATIONS: tuple[KeyRelation, ...] = ("disjoint", "unrelated", "overlapping")
-# An identity field with such a name is a separate source for each topic or request.
-_IDENTIFIER_SUFFIXES = ("event_id", "message_id", "request_id", "idempotency_key")
-_RESULT_PREFIX = "result "
+_FIELD_PREFIX, _RESULT_PREFIX = "field ", "result "
 
 
 class Origin(NamedTuple):
-    """A `source` is a field's name, an initial cell, or a name in a call's result."""
+    """A `source` is a field with its `namespace`, an initial cell, or a name in a call's result."""
 
     kind: Literal["literal", "fresh", "source", "computed"]
     name: str = ""
+    namespace: str = ""
+
+    @property
+    def is_field(self) -> bool:
+        """Whether it can equal any other field. One whose name is no identifier equals itself."""
+        return (
+            self.name.startswith(_FIELD_PREFIX) and self.name[len(_FIELD_PREFIX) :].isidentifier()
+        )
+
+    @property
+    def is_stored(self) -> bool:
+        """Whether it is an initial cell or a result, which no step of the service supplies."""
+        return self.kind == "source" and not self.name.startswith(_FIELD_PREFIX)
 
 
 Origins = frozenset[Origin]
@@ -84,30 +92,6 @@ class KeyAnalysis:
                         assignments[step.table, column].append((operation, value))
         return assignments
 
-    @functools.cached_property
-    def _entity_fields(self) -> set[tuple[str, str]]:
-        """The operations and fields that name a row or a call which one of them does not create.
-
-        Such a field identifies an entity, whatever its name.
-        """
-        users: dict[tuple[str, str], set[str]] = defaultdict(set)
-        creators: dict[tuple[str, str], set[str]] = defaultdict(set)
-        for operation in self._operations:
-            for step in iter_steps(operation.steps):
-                if isinstance(step, TableStatement | Call | Lookup):
-                    for field in collect_input_fields(step.key).intersection(
-                        operation.input.identity
-                    ):
-                        users[get_step_target(step), field].add(operation.name)
-                        if isinstance(step, Insert | Call) or operation.poll:
-                            creators[get_step_target(step), field].add(operation.name)
-        return {
-            (name, key[1])
-            for key, names in users.items()
-            if names != creators[key]
-            for name in names
-        }
-
     def _iter_origins(
         self,
         operation: Operation,
@@ -124,10 +108,12 @@ class KeyAnalysis:
             case InputField(name) if operation.poll is not None:
                 yield from self._iter_column_origins(operation.poll.table, name, visited)
             case InputField(name):
-                is_scoped = is_scoped_field(name, operation.input.identity)
-                is_scoped = is_scoped and (operation.name, name) not in self._entity_fields
-                scope = f" of {get_input_channel(operation)}" if is_scoped else ""
-                yield Origin("source", f"field {remove_position(name)}{scope}")
+                type_ = operation.input.fields[name]
+                origin = Origin(
+                    "source", f"{_FIELD_PREFIX}{remove_position(name)}", type_.namespace
+                )
+                scope = f" of {get_input_channel(operation)}" * type_.is_message_identifier
+                yield origin._replace(name=origin.name + scope)
             case RowColumn(name):
                 assert table is not None
                 yield from self._iter_column_origins(table, name, visited)
@@ -182,15 +168,17 @@ class KeyAnalysis:
             yield from self._iter_origins(operation, table_name, value, visited)
 
 
-def is_scoped_field(name: str, identity: tuple[str, ...]) -> bool:
-    return name in identity and convert_to_snake_case(name).endswith(_IDENTIFIER_SUFFIXES)
-
-
 def can_hold_one_value(first: FieldType, second: FieldType) -> bool:
-    """Tell whether two fields of these types can be equal. Their names do not matter."""
-    if first.namespace and second.namespace and first.namespace != second.namespace:
+    """Tell whether fields of two different messages can be equal. Their names do not matter."""
+    if first.is_message_identifier or second.is_message_identifier:
+        return False
+    if _are_separate(first.namespace, second.namespace):
         return False
     return not _collect_value_classes(first).isdisjoint(_collect_value_classes(second))
+
+
+def _are_separate(namespace: str, other_namespace: str) -> bool:
+    return "" not in (namespace, other_namespace) and namespace != other_namespace
 
 
 def _collect_value_classes(type_: FieldType) -> set[type]:
@@ -209,32 +197,16 @@ def relate_keys(first: KeyPattern, second: KeyPattern) -> KeyRelation:
 
 
 def can_name_one_entity(first: KeyPattern, second: KeyPattern) -> bool:
-    """Tell whether keys of one length, which can be unrelated, are likely to name one entity.
+    """Tell whether keys of one length can be equal, if a cell or a result can hold any entity."""
 
-    Each two parts overlap or hold names of entities. These names are equal, as for a field and a
-    column, or else the keys share a literal, which is their namespace.
-    """
-    pairs = list(zip(first, second, strict=True))
-    has_namespace = any(origin.kind == "literal" for own, other in pairs for origin in own & other)
-    for own, other in pairs:
-        own_names, other_names = _collect_entity_names(own), _collect_entity_names(other)
-        if not (
-            _RELATIONS[_relate_parts(own, other)] == "overlapping"
-            or own_names & other_names
-            or (has_namespace and own_names and other_names)
-        ):
-            return False
-    return True
+    def can_be_equal(own: Origin, other: Origin) -> bool:
+        is_open = all(origin.is_field or origin.is_stored for origin in (own, other))
+        return _relate_origins(own, other) == "overlapping" or (
+            is_open and not _are_separate(own.namespace, other.namespace)
+        )
 
-
-def _collect_entity_names(origins: Origins) -> set[str]:
-    """Return the names of the columns, results and fields, without identifiers of one channel."""
-    names = set[str]()
-    for origin in origins:
-        match origin.name.split() if origin.kind == "source" else ():
-            case ["field" | "cell", name] | ["result", name, *_]:
-                names.add(name.rpartition(".")[2])
-    return names
+    parts = zip(first, second, strict=True)
+    return all(any(itertools.starmap(can_be_equal, itertools.product(*pair))) for pair in parts)
 
 
 @functools.lru_cache(maxsize=2**16)
@@ -246,6 +218,8 @@ def _relate_parts(first: Origins, second: Origins) -> int:
 
 def _relate_origins(first: Origin, second: Origin) -> KeyRelation:
     kinds = {first.kind, second.kind}
+    if first.is_field and second.is_field:
+        return "unrelated" if _are_separate(first.namespace, second.namespace) else "overlapping"
     if first == second:
         return "overlapping"
     if kinds == {"literal"} or ("fresh" in kinds and "source" not in kinds):
@@ -257,35 +231,42 @@ def _relate_origins(first: Origin, second: Origin) -> KeyRelation:
 def iter_overlapping_pairs(patterns: Sequence[KeyPattern]) -> Iterator[tuple[int, int]]:
     """Yield the indexes, in increasing order, of each two of `patterns` that overlap.
 
-    A channel can have thousands of senders. Two parts that hold only sources, or only literals,
-    overlap only if they share one, so the position and kind that leave fewest pairs are indexed.
+    A channel can have thousands of senders. Two parts whose origins all have labels overlap only if
+    they share one, so the position and kind that leave fewest pairs are indexed.
     """
 
-    def is_indexable(pattern: KeyPattern, position: int, kinds: tuple[str, ...]) -> bool:
-        return position < len(pattern) and all(origin.kind in kinds for origin in pattern[position])
+    def get_labels(pattern: KeyPattern, position: int, kind: _Kind) -> frozenset[Hashable] | None:
+        if position >= len(pattern):
+            return None
+        labels = frozenset(_get_label(origin, kind) for origin in pattern[position])
+        return None if None in labels else labels
 
-    def count_pairs(choice: tuple[int, tuple[str, ...]]) -> int:
-        parts = Counter(each[choice[0]] for each in patterns if is_indexable(each, *choice))
-        unindexed_count = len(patterns) - parts.total()
+    def count_pairs(choice: tuple[int, _Kind]) -> int:
+        parts = Counter(get_labels(pattern, *choice) for pattern in patterns)
+        unindexed_count = parts.pop(None, 0)
         return sum(count**2 for count in parts.values()) + 2 * unindexed_count * len(patterns)
 
     positions = range(max(map(len, patterns), default=1) or 1)
-    position, kinds = min(
-        itertools.product(positions, (("source", "fresh"), ("literal",))), key=count_pairs
-    )
-    by_origin: dict[Origin, list[int]] = defaultdict(list)
+    position, kind = min(itertools.product(positions, get_args(_Kind)), key=count_pairs)
+    by_label: dict[Hashable, list[int]] = defaultdict(list)
     unindexed: list[int] = []
     for index, pattern in enumerate(patterns):
-        if is_indexable(pattern, position, kinds):
-            candidates = {
-                *unindexed,
-                *(i for origin in pattern[position] for i in by_origin[origin]),
-            }
-            for origin in pattern[position]:
-                by_origin[origin].append(index)
-        else:
+        if (labels := get_labels(pattern, position, kind)) is None:
             candidates = set(range(index))
             unindexed.append(index)
+        else:
+            candidates = {*unindexed, *(other for label in labels for other in by_label[label])}
+            for label in labels:
+                by_label[label].append(index)
         for other in sorted(candidates):
             if relate_keys(patterns[other], pattern) == "overlapping":
                 yield other, index
+
+
+def _get_label(origin: Origin, kind: _Kind) -> Hashable:
+    """Return `None` unless `origin` is of `kind`, and overlaps only those with its label."""
+    if kind == "literal":
+        return origin if origin.kind == "literal" else None
+    if origin.is_field:
+        return origin.namespace or None
+    return origin if origin.kind in ("source", "fresh") else None

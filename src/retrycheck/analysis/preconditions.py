@@ -37,7 +37,8 @@ Lookup = Callable[[Subject], Constant | None]
 OTHER_VALUE = Constant("(another value)")
 _TRUE = Constant(True)
 # Each binding of `let` can multiply the size of a condition, so only this many nodes count.
-_MAX_NODE_COUNT = 200
+# An operation with a larger expression is unknown: see `lints/large_expressions.py`.
+MAX_NODE_COUNT = 256
 
 
 class _Atom(NamedTuple):
@@ -215,7 +216,7 @@ class Preconditions:
         """
         flow = self.analysis.flow
         expanded.append(expression)
-        if len(expanded) <= _MAX_NODE_COUNT:
+        if len(expanded) <= MAX_NODE_COUNT:
             expression = flow.resolve_operand(expression)
             match expression:
                 case Unary("not", operand):

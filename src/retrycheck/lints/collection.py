@@ -16,6 +16,7 @@ from retrycheck.lints.external_reads import iter_external_reads, iter_shared_loo
 from retrycheck.lints.fault_answers import FaultAnswers
 from retrycheck.lints.forwarded_nulls import iter_forwarded_nulls
 from retrycheck.lints.guarded_amounts import iter_guarded_amounts
+from retrycheck.lints.large_expressions import iter_large_expressions
 from retrycheck.lints.late_copies import iter_late_copies
 from retrycheck.lints.loop_sends import iter_loop_sends
 from retrycheck.lints.message_cycles import iter_early_callbacks, iter_message_cycles
@@ -30,6 +31,7 @@ from retrycheck.lints.repeated_jobs import iter_repeated_jobs
 from retrycheck.lints.repeated_transitions import iter_repeated_transitions
 from retrycheck.lints.reread_amounts import iter_reread_amounts
 from retrycheck.lints.resends import Resends
+from retrycheck.lints.returning_messages import iter_returning_messages
 from retrycheck.lints.shared_keys import iter_shared_keys
 from retrycheck.lints.sibling_payments import SiblingPayments
 from retrycheck.lints.skipped_stages import iter_skipped_stages
@@ -90,6 +92,7 @@ def _iter_early_inputs(
 
     yield from iter_message_cycles(relations, name)
     yield from iter_early_callbacks(relations, name)
+    yield from iter_returning_messages(relations, profile, name)
     yield from iter_early_exclusions(relations, name)
     yield from uncommitted_rows.iter_hazards(name)
     if any(map(has_lagging_read, list_transitive_callees(relations, name))):
@@ -107,6 +110,7 @@ def _iter_marks(relations: Relations, profile: ServiceProfile, name: str) -> Ite
 
 def _iter_transitions(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
     finder = _create_finder(relations)
+    yield from iter_large_expressions(profile, name)
     yield from iter_unwritten_rows(profile, name)
     yield from iter_repeated_transitions(relations, profile, name)
     yield from iter_recurring_payments(relations, profile, name)
@@ -117,7 +121,7 @@ def _iter_transitions(relations: Relations, profile: ServiceProfile, name: str) 
     yield from iter_skipped_stages(relations, profile, name)
     yield from iter_blind_statuses(relations, profile, name)
     yield from FaultAnswers(relations).iter_hazards(profile, name)
-    yield from iter_reread_amounts(relations.externals, profile, name)
+    yield from iter_reread_amounts(relations, profile, name)
     yield from iter_repeated_jobs(relations, finder, name)
     yield from iter_rejected_jobs(relations, finder, name)
 

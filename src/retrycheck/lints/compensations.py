@@ -1,20 +1,32 @@
-"""Compensating receivers that change a shared row whether or not the forward call was applied."""
+"""Compensating receivers that undo a call that was not applied, or miss one that was."""
 
 import itertools
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, CellWrite, can_overlap
+from retrycheck.analysis.continuations import map_effect_times
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import can_reach_end, is_send
 from retrycheck.analysis.reachability import collect_reached_steps
-from retrycheck.lints.relays import list_relayed_topics
+from retrycheck.lints.remote_marks import bind_marked_row
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.reread_amounts import analyze_operation
 from retrycheck.model.expressions import BindingMember
-from retrycheck.model.steps import Call, Publish, Read, Write, get_step_target, iter_steps
+from retrycheck.model.steps import (
+    Call,
+    Fail,
+    Publish,
+    Read,
+    Step,
+    Write,
+    get_step_target,
+    iter_steps,
+)
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_relayed_topics
+from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
@@ -38,6 +50,13 @@ def iter_blind_compensations(
         callee = relations.profiles[get_service_name(forward.target)]
         applied, undone = (analyze_operation(callee, e.target) for e in (forward, compensation))
         identity = profile.service.operations[name].input.identity
+        for call, table in _iter_unrecorded_calls(relations, applied, undone.flow):
+            reason = (
+                f"{forward.target} calls {call.target} before it commits the row of {table} that "
+                f"{compensation.target} needs. After a crash in between, that call is not undone. "
+                "Commit the row before the call, or undo the call whatever the row holds."
+            )
+            yield Hazard(name, "undoes_own_work", compensation.target, reason)
         for step in (s for s in undone.flow.steps if isinstance(s, Write) and not s.bookkeeping):
             fields = undone.flow.collect_fields(step.key)
             is_own_row = _collect_origins(compensation, fields).issuperset(identity)
@@ -49,6 +68,37 @@ def iter_blind_compensations(
                     f"{step.table} only if it finds that row, and otherwise leave a tombstone."
                 )
                 yield Hazard(name, "undoes_own_work", compensation.target, reason)
+
+
+def _iter_unrecorded_calls(
+    relations: Relations, forward: AccessAnalysis, compensation: DataFlow
+) -> Iterator[tuple[Call, str]]:
+    """Yield each call of `forward` that `compensation` skips until a later write of a table."""
+    flow, times = forward.flow, map_effect_times(forward.operation)
+    calls, undoing = (_list_provider_calls(relations, each) for each in (flow, compensation))
+    for call in calls if undoing else ():
+        writes = [s for s in flow.steps if isinstance(s, Write) and flow.can_both_run(s, call)]
+        for table in sorted({write.table for write in writes if times[write.index] > call.index}):
+            tests: list[Step] = [
+                s for s in compensation.steps if isinstance(s, Read | Write) and s.table == table
+            ]
+            marks = [w for w in writes if w.table == table and times[w.index] < call.index]
+            if marks:
+                known = bind_marked_row(compensation, tests, marks[-1])
+                reached = collect_reached_steps(compensation, known)
+                steps = (s for s in compensation.steps if s in undoing or isinstance(s, Fail))
+                is_skipped = not any(step.index in reached for step in steps)
+            else:
+                is_skipped = all(
+                    any(compensation.depends_on(step, test) for test in tests) for step in undoing
+                )
+            if is_skipped:
+                yield call, table
+
+
+def _list_provider_calls(relations: Relations, flow: DataFlow) -> list[Call]:
+    calls = (step for step in flow.steps if isinstance(step, Call) and not step.calls_operation)
+    return [call for call in calls if can_do_work(call, relations.externals)]
 
 
 def _collect_origins(callee: _Callee, fields: Iterable[str]) -> set[str]:

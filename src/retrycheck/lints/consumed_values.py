@@ -32,6 +32,7 @@ from retrycheck.model.steps import (
     get_step_target,
 )
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import add_relays
 from retrycheck.relations.views import register_projection
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
@@ -108,6 +109,7 @@ def _check_later_reads(chains: Chains, first: Stage, step: Step, cell: Cell) -> 
             followed.update(
                 [each.operation for each in callers] if footprint.is_request else [name]
             )
+    followed = add_relays(relations, followed)
     for handoff in filter(is_handoff, flow.steps if followed else ()):
         stages = chains.list_stages(first, [handoff], frozenset(followed), False)
         for stage in stages if flow.can_both_run(step, handoff) else ():

@@ -7,7 +7,6 @@ from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.footprints import Channel
 from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites
-from retrycheck.lints.relays import list_relayed_topics
 from retrycheck.lints.repeated_work import map_work
 from retrycheck.lints.successors import create_successor
 from retrycheck.lints.version_guards import is_column, list_guards
@@ -15,6 +14,7 @@ from retrycheck.model.expressions import Binary
 from retrycheck.model.steps import Publish, Read, Write, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_relayed_topics
 from retrycheck.relations.views import derive_relation
 from retrycheck.slices.values import Hazard
 

@@ -18,7 +18,6 @@ from retrycheck.lints.exclusions import CriticalSection, check_section
 from retrycheck.lints.handoffs import list_writers
 from retrycheck.lints.overtaken_messages import check_early_inputs
 from retrycheck.lints.projections import iter_sent_cells
-from retrycheck.lints.relays import list_relayed_topics
 from retrycheck.lints.version_guards import list_guards
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -32,6 +31,7 @@ from retrycheck.model.expressions import (
 from retrycheck.model.steps import Call, Insert, Publish, Read, Step, Write, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_relayed_topics, list_source_channels
 from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
@@ -108,7 +108,13 @@ def _iter_counted_deltas(
 
 def _has_common_source(chains: Chains, topic: str, field: str, delta_topic: str) -> bool:
     """Tell whether `field` of `topic` has a column that a publisher of `delta_topic` increments."""
-    channels = [Channel(each, is_topic=True) for each in (topic, delta_topic)]
+    sources = (
+        list_source_channels(chains.relations, Channel(t, True)) for t in (topic, delta_topic)
+    )
+    return any(_sends_total(chains, channels, field) for channels in product(*sources))
+
+
+def _sends_total(chains: Chains, channels: tuple[Channel, ...], field: str) -> bool:
     services, others = (chains.relations.sending_services.get(each, ()) for each in channels)
     for profile in (chains.relations.profiles[s] for s in sorted(services) if s in others):
         writes = (w for name in profile.senders[channels[1]] for w in chains.list_writes(name))
@@ -116,8 +122,12 @@ def _has_common_source(chains: Chains, topic: str, field: str, delta_topic: str)
         for name in profile.senders[channels[0]] if totals else ():
             analysis = chains.get_first_stage(name).analysis
             for publish in profile.footprints[name].sends[channels[0]]:
-                cells = iter_sent_cells(analysis, publish, publish.values[field])
-                if any(can_overlap(cell, total) for _, cell in cells for total in totals):
+                # A relay can have renamed the field.
+                values = (
+                    [publish.values[field]] if field in publish.values else publish.values.values()
+                )
+                cells = (cell for v in values for _, cell in iter_sent_cells(analysis, publish, v))
+                if any(can_overlap(cell, total) for cell in cells for total in totals):
                     return True
     return False
 

@@ -211,8 +211,9 @@ def collect_payload(site: Site) -> set[TracedValue]:
         if not (isinstance(value, Constant) or _is_volatile(value))
     }
     if is_send(step):
-        identity = attempt.relations.get_message(get_output_channel(step)).identity
-        first, *others = identity
+        message = attempt.relations.get_message(get_output_channel(step))
+        values = {n: v for n, v in values.items() if not message.fields[n].is_message_identifier}
+        first, *others = message.identity
         if not others and (len(values) > 1 or isinstance(values.get(first), OpaqueValue)):
             values.pop(first, None)
     return set(values.values())

@@ -6,18 +6,22 @@ from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell, can_overlap
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.model.declarations import External
 from retrycheck.model.steps import Call, Publish, Read, Write
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_relayed_topics
 from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.slices.values import Hazard
 
 
 def iter_reread_amounts(
-    externals: Mapping[str, External], profile: ServiceProfile, name: str
+    relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
+    externals = relations.externals
     for publish in (step for step in profile.footprints[name].steps if isinstance(step, Publish)):
-        for subscriber in profile.subscribers.get(publish.topic, ()):
+        topics = list_relayed_topics(relations, publish.topic)
+        for subscriber in (s for topic in topics for s in profile.subscribers.get(topic, ())):
             own, other = (analyze_operation(profile, each) for each in (name, subscriber))
-            for table, cell in _iter_paid_cells(externals, profile, own, publish, other.flow):
+            for table, cell in _iter_paid_cells(externals, profile, own, publish, other):
                 is_recorded = any(
                     can_overlap(cell, stored)
                     for step in other.flow.steps
@@ -52,14 +56,15 @@ def _iter_paid_cells(
     profile: ServiceProfile,
     publisher: AccessAnalysis,
     publish: Publish,
-    subscriber: DataFlow,
+    receiver: AccessAnalysis,
 ) -> Iterator[tuple[str, Cell]]:
     """Yield the `int` cells that reach a call from a read of `publisher`, and their tables."""
-    flow = publisher.flow
+    flow, subscriber = publisher.flow, receiver.flow
     sent = [value for call in _list_calls(externals, flow) for value in call.values.values()]
     for call in _list_calls(externals, subscriber):
         fields = subscriber.collect_fields(call.values.values())
-        sent += (value for field, value in publish.values.items() if field in fields)
+        is_relayed = receiver.operation.topic != publish.topic  # A relay can rename the fields.
+        sent += (v for n, v in publish.values.items() if n in fields or (is_relayed and fields))
     for use in sorted(flow.collect_uses(sent)):
         if isinstance(read := flow.steps[use.step_index], Read):
             type_ = profile.service.tables[read.table].columns.get(use.member)

@@ -10,6 +10,7 @@ from retrycheck.analysis.footprints import (
     can_reach_end,
     create_row_pattern,
     get_input_channel,
+    get_output_channel,
     is_send,
 )
 from retrycheck.analysis.reachability import KnownValues, collect_reached_steps, collect_statuses
@@ -51,6 +52,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_source_channels
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard, HazardKind
@@ -167,10 +169,15 @@ class Resends:
         """Yield the write `step` with the sends of its input, and of each sender of that input."""
         attempts = [Attempt(self._relations, name)]
         channel = get_input_channel(attempts[0].operation)
-        for sender in list_callers(self._relations, channel) if has_timer else ():
+        channels = list_source_channels(self._relations, channel) if has_timer else []
+        for sent, sender in ((c, s) for c in channels for s in list_callers(self._relations, c)):
             source = Attempt(self._relations, sender)
-            for send in source.profile.footprints[sender].sends[channel]:
-                attempts += (each for each in source.list_receivers(send) if each.name == name)
+            starts = (Site(source, send) for send in source.profile.footprints[sender].sends[sent])
+            for site in iter_reached_sites(starts, lambda site: _is_sent_on(site, channels[1:])):
+                if _is_sent_on(site, [channel]):
+                    attempts += (
+                        a for a in site.attempt.list_receivers(site.step) if a.name == name
+                    )
         for write in (Site(attempt, step) for attempt in attempts):
             start = write.list_path()[0]
             sends = _list_sends(start.attempt, step.table)
@@ -252,6 +259,10 @@ def _can_replace_work(original: Work, repeat: Work) -> bool:
     """After a timeout, literals in the keys of two calls do not tell them apart."""
     has_same_names = original.arguments.keys() == repeat.arguments.keys()
     return (has_same_names and _calls_external(repeat.site)) or can_be_same_work(original, repeat)
+
+
+def _is_sent_on(site: Site, channels: list[Channel]) -> bool:
+    return is_send(site.step) and get_output_channel(site.step) in channels
 
 
 def _calls_external(site: Site) -> bool:

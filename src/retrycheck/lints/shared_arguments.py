@@ -14,11 +14,11 @@ from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.chains import Chains, Stage, is_handoff
 from retrycheck.lints.effects import get_deduplication_key
 from retrycheck.lints.exclusions import CriticalSection, check_section
-from retrycheck.lints.relays import list_relays
 from retrycheck.lints.unjudged_reads import iter_sends
 from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Read, Step, get_expressions, get_step_target
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_relays
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 

@@ -30,6 +30,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.relations.missed_writes import find_conditional_steps, is_serializable
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import add_relays
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
@@ -201,7 +202,12 @@ def _check_finishers(
             flow = change.stage.analysis.flow
             steps = [s for s in filter(is_handoff, flow.steps) if flow.can_both_run(s, change.step)]
             paths = (chains.return_paths.collect_operations(rival, each) for each in finishers)
-            later = chains.list_stages(change.stage, steps, finishers.union(*paths), False)
+            later = chains.list_stages(
+                change.stage,
+                steps,
+                frozenset(add_relays(chains.relations, finishers).union(*paths)),
+                False,
+            )
             names = sorted(s.name for s in later if s.name in finishers and not s.is_optional)
             test = _find_last_test(section, change, False)
             if names and not _is_read_again(section) and not _holds_row(test, insert, change.write):

@@ -13,6 +13,7 @@ from retrycheck.lints.handoffs import list_writers
 from retrycheck.model.expressions import Binding, BindingMember, Constant, Exists, Expression
 from retrycheck.model.steps import Delete, Read, Step, Update
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_source_channels
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 
@@ -20,7 +21,8 @@ from retrycheck.schema.values import Scalar
 class StatusConflict(NamedTuple):
     """Both writes can follow `status`. After `change`, of another operation, `transition` misses.
 
-    That operation tells `status` from the value of `transition`, so it relies on their order.
+    It can also overwrite a status for which that operation has done further work. That operation
+    tells `status` from the value of `transition`, so it relies on their order.
     """
 
     transition: StageWrite
@@ -32,7 +34,7 @@ def list_status_conflicts(chains: Chains, name: str) -> list[StatusConflict]:
     """Return the conflicts whose `transition` is a write of the operation `name`."""
     profile = chains.relations.profiles[get_service_name(name)]
     footprint = profile.footprints[name]
-    tables = footprint.written_tables & footprint.tested_tables
+    tables = footprint.written_tables
     if not any(len(list_writers(profile, table)) > 1 for table in tables):
         return []
     return [
@@ -157,12 +159,22 @@ def _iter_conflicts(
         if rival == name or (cell.column and any(c.value == transition.value for c in changes)):
             continue
         channel = profile.footprints[rival].input_channel
-        has_remote_sender = channel.is_topic and channel not in profile.senders
+        sources = list_source_channels(chains.relations, channel)
+        has_remote_sender = channel.is_topic and not any(c in profile.senders for c in sources)
         for change in changes:
             is_reply = bool(cell.column) and has_remote_sender and change.value in own_values
-            if change.value is not None and not (is_reply or _can_follow(transition, change.value)):
+            if change.value is not None and not (is_reply or _accepts_change(transition, change)):
                 conflicts = (StatusConflict(transition, change, status) for status in statuses)
                 yield from filter(_relies_on_order, conflicts)
+
+
+def _accepts_change(transition: StageWrite, change: StageWrite) -> bool:
+    """A write that overwrites a status without naming it leaves the rival's further work undone."""
+    named = transition.stage.get_condition(transition.step).iter_literals(transition.write.cell)
+    steps = (step for step in change.stage.analysis.flow.steps if step is not change.step)
+    return _can_follow(transition, change.value) and (
+        change.value in list(named) or not any(map(is_marked_as_work, steps))
+    )
 
 
 def _convert_delete(change: StageWrite, column: str) -> StageWrite:

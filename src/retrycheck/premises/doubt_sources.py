@@ -1,16 +1,20 @@
 """Finds the `Doubt`s of an operation in the steps of its callees and of its publisher."""
 
+from collections import defaultdict
 from collections.abc import Iterator
+from itertools import product
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
-from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.footprints import Channel, get_key
+from retrycheck.analysis.key_patterns import Origins, relate_keys
 from retrycheck.analysis.reachability import collect_reached_steps, collect_statuses
 from retrycheck.analysis.value_sets import create_literal_set
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.model.declarations import FieldType
 from retrycheck.model.expressions import Constant, Exists, InputField, Unary, iter_nodes
 from retrycheck.model.steps import Call, If, Insert, PrefixRead, Read, Return, Update, Write
+from retrycheck.relations.collisions import ProviderKey
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
@@ -43,6 +47,7 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
     for branch in (step for step in footprint.steps if isinstance(step, If)):
         if upserted_table := _find_upserted_table(branch):
             yield Doubt(name, "upserts_row", upserted_table)
+    yield from _iter_shared_keys(profile, name)
     channel, service = footprint.input_channel, profile.service.name
     if (
         channel.is_topic
@@ -53,6 +58,45 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
         and list(relations.sending_services[channel]) == [service]
     ):
         yield Doubt(name, "follows_publish", channel.name, publishers[0])
+
+
+def _iter_shared_keys(profile: ServiceProfile, name: str) -> Iterator[Doubt]:
+    """Yield the operations with keys that equal those of `name` only if two fields are related."""
+    for other, other_keys in profile.provider_keys.items() if profile.provider_keys[name] else ():
+        confirmed = defaultdict[str, bool](bool)
+        for own, key in product(profile.provider_keys[name], other_keys if other != name else ()):
+            if (
+                own.external == key.external
+                and relate_keys(own.pattern, key.pattern) == "overlapping"
+            ):
+                confirmed[own.external] |= all(
+                    map(_are_related, own.pattern, key.pattern)
+                ) and not _can_identify_messages(profile, own, key)
+        for external in (external for external in confirmed if not confirmed[external]):
+            yield Doubt(name, "shares_key", external, other)
+
+
+def _can_identify_messages(profile: ServiceProfile, *keys: ProviderKey) -> bool:
+    """Tell whether `keys` have `unique` fields, without a namespace, of different channels."""
+
+    def has_unique_field(key: ProviderKey) -> bool:
+        flow = profile.get_data_flow(key.operation)
+        types = profile.service.operations[key.operation].input.fields
+        names = flow.collect_fields(get_key(flow.steps[key.step_index]))
+        return any(types[name].kind == "unique" and not types[name].namespace for name in names)
+
+    channels = {profile.footprints[key.operation].input_channel for key in keys}
+    return len(channels) > 1 and all(map(has_unique_field, keys))
+
+
+def _are_related(first: Origins, second: Origins) -> bool:
+    """Tell whether two parts overlap by more than two fields that share no name or namespace."""
+    return any(
+        own == other
+        or own.namespace == other.namespace != ""
+        or not (own.is_field and other.is_field)
+        for own, other in product(first, second)
+    )
 
 
 def _find_upserted_table(branch: If) -> str | None:

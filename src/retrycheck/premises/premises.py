@@ -254,7 +254,7 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
         case "invariants":
             return f"{premise.subject} keeps the invariants of its tables"
         case "separates_keys":
-            return f"no other service sends {names} the same key for one input of {name}"
+            return f"no other service sends {names} the same key"
         case _:
             assert_never(premise.kind)
 

@@ -4,10 +4,10 @@ import functools
 from collections.abc import Iterator
 
 from retrycheck.analysis.footprints import Channel, can_reach_end, get_input_channel
-from retrycheck.analysis.locks import needs_lock
+from retrycheck.analysis.locks import describe_lock, needs_lock
 from retrycheck.analysis.value_sets import NO_VALUE, NULL_VALUE, ResultField, ValueSet
 from retrycheck.model.declarations import Message, Operation
-from retrycheck.model.expressions import Expression, Fresh, InputField
+from retrycheck.model.expressions import Constant, Expression, Fresh, InputField
 from retrycheck.model.lists import get_list_type
 from retrycheck.model.steps import (
     Call,
@@ -168,6 +168,26 @@ class StaticPremises:
                     )
         return None
 
+    def _explain_late_publish(self, premise: Premise, operation: str) -> str | None:
+        """An outbox keeps the order of commits, so the counter's row must be locked until then."""
+        if (
+            self._context.facts.get(("topics", premise.channel.name, "publish_order"))
+            == "preserved"
+        ):
+            return None
+        flow = self._profile.get_data_flow(operation)
+        for table in sorted(self._get_values(premise, operation).counter_tables):
+            locks = [s for s in flow.steps if describe_lock(s) and getattr(s, "table", "") == table]
+            for send in self._profile.footprints[operation].sends[premise.channel]:
+                is_literal = isinstance(flow.resolve_binding(send.values[premise.field]), Constant)
+                if not (is_literal or any(flow.share_transaction(lock, send) for lock in locks)):
+                    return (
+                        f"It publishes {premise.field} outside the transaction that advances its "
+                        f"counter in {table}, so a greater value can be published first. Publish "
+                        "through the `outbox` in that transaction."
+                    )
+        return None
+
     def _get_window(self, operation: str) -> FactValue | None:
         return self._context.facts.get(("operations", operation, "retry_window"))
 
@@ -258,7 +278,9 @@ class StaticPremises:
                 return (
                     f"It and {other} can send {channel.name} the same {subject or 'identity'} with "
                     f"different values of {field}. Add a field that tells the senders apart to the "
-                    "identity, or give each message an identifier of its own."
+                    "identity, or give each message an identifier of its own. If the fields from "
+                    "which that value comes never hold one value, give each its own "
+                    "`{namespace: NAME}`, or `{namespace: messages}` if it identifies a message."
                 )
         elif premise.kind == "sends_value" and self._get_values(premise, operation).can_be_null:
             return (
@@ -276,6 +298,8 @@ class StaticPremises:
             )
         elif premise.kind == "retries_within":
             return self._explain_long_window(premise, operation)
+        elif premise.kind == "keeps_order":
+            return self._explain_late_publish(premise, operation)
         elif premise.kind == "counts_by":
             return self._explain_narrow_counter(premise, operation)
         elif premise.kind == "answers_finally":

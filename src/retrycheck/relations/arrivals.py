@@ -13,9 +13,8 @@ from typing import NamedTuple, cast
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import Channel
-from retrycheck.analysis.key_patterns import is_scoped_field
 from retrycheck.analysis.terms import Guard, LocalValue, Term, can_all_hold
-from retrycheck.model.expressions import Constant, InputField
+from retrycheck.model.expressions import Constant, Fresh, InputField
 from retrycheck.relations.routes import Route, RouteFinder
 from retrycheck.schema.identity_memo import memoize_by_identity
 
@@ -45,6 +44,7 @@ class Arrival:
     Without a value, any equal key is a conflict. It `is_root` if it can meet another outside input.
     `received_key` is the key in terms of the receiver of its first step, and `alternatives` has the
     indexes of the steps that no attempt runs together with that step.
+    `namespaces` has that of each part of the key that is a field.
     """
 
     route: Route
@@ -53,20 +53,28 @@ class Arrival:
     alternatives: frozenset[int]
     has_whole_identity: bool
     is_root: bool
+    namespaces: tuple[str, ...]
 
 
 def create_arrival(finder: RouteFinder, route: Route, received_key: tuple[Term, ...]) -> Arrival:
     name, profile = route.operation, finder.get_profile(route.operation)
-    identity = profile.service.operations[name].input.identity
+    operation = profile.service.operations[name]
+    message, identity = operation.input, operation.input.identity
     fields = [part.name for part in route.key if type(part) is InputField]
     is_root = (
         LocalValue not in map(type, route.key)
         and not finder.has_sender(name)
-        and not any(is_scoped_field(field, identity) for field in fields)
+        and not any(message.fields[field].is_message_identifier for field in fields)
     )
     channel, has_whole_identity = finder.get_input_channel(name), {*identity} <= {*fields}
     alternatives = _collect_alternatives(profile.get_data_flow(name), route.step_index)
-    return Arrival(route, received_key, channel, alternatives, has_whole_identity, is_root)
+    types = (message.fields[part.name] if type(part) is InputField else None for part in route.key)
+    # The cells of two tables are assumed to differ, as no declaration could say so.
+    table = f"{profile.service.name}.{poll.table}" if (poll := operation.poll) else ""
+    namespaces = tuple(type_.namespace or table if type_ else "" for type_ in types)
+    return Arrival(
+        route, received_key, channel, alternatives, has_whole_identity, is_root, namespaces
+    )
 
 
 @memoize_by_identity(max_entry_count=2**12)
@@ -127,6 +135,7 @@ class _Group:
         yield from (("length", len(route.key)), ("channel", arrival.channel))
         yield from (("is_start", not route.length), ("identity", arrival.has_whole_identity))
         yield "root", arrival.is_root
+        yield from (("namespace", *item) for item in enumerate(arrival.namespaces))
         for position, term in enumerate(arrival.received_key):
             yield "received", position, FIXED if type(term) is Constant else term
         yield from (("alias", alias) for alias in _list_aliases(route))
@@ -212,16 +221,17 @@ class _Group:
             bits = self.get_mask("length", len(route.key)) & self.get_mask("root", True)
             bits &= ~self.get_mask("channel", arrival.channel)
             for position, term in enumerate(route.key):
-                bits &= self._match_root_part(position, term)
+                bits &= self._match_root_part(position, term, arrival.namespaces[position])
             aliases = (each for each in _list_aliases(route) if isinstance(each, int | Constant))
             bits &= ~_join_bits(self.get_mask("alias", alias) for alias in aliases)
             conflicts = self._conflicts[name] = self._split_conflicts(route, bits, True)
         return conflicts
 
-    def _match_root_part(self, position: int, term: Term) -> int:
-        """Fields of different inputs can hold one value if they have one name."""
+    def _match_root_part(self, position: int, term: Term, namespace: str) -> int:
+        """Fields of different inputs can hold one value, unless their namespaces differ."""
         if type(term) is InputField:
-            return self.get_mask(position, term)
+            masks = (self.get_mask("namespace", position, name) for name in (namespace, ""))
+            return self.get_mask(position, InputField) & (_join_bits(masks) if namespace else -1)
         if term == FIXED:
             return self.get_mask(position, Constant)
         return self.get_mask(position, term) | self.get_mask(position, FIXED)
@@ -250,6 +260,12 @@ def _get_class(arrival: Arrival) -> Hashable:
     return arrival.channel, terms, route.guards, not route.length
 
 
+def _has_local_key(arrival: Arrival) -> bool:
+    """Tell whether the key has a value that is read or computed, whose origin no route shows."""
+    parts = (part.expression for part in arrival.route.key if type(part) is LocalValue)
+    return any(type(part) is not Fresh for part in parts)
+
+
 class ArrivalIndex:
     """Gives each of `arrivals` a bit. Those of one channel are adjacent, and so are all roots."""
 
@@ -264,6 +280,8 @@ class ArrivalIndex:
             self._groups[channel] = _Group(members, offset := len(self._indexes))
             self._indexes.update((id(each), offset + index) for index, each in enumerate(members))
         self._outside = _Group([each for members in with_roots.values() for each in members], 0)
+        indexed = [arrival for members in by_channel.values() for arrival in members]
+        self.local_bits = self.collect_bits(filter(_has_local_key, indexed))
 
     def collect_bits(self, arrivals: Iterable[Arrival]) -> int:
         return _join_bits(1 << self._indexes[id(arrival)] for arrival in arrivals)

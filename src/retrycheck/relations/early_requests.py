@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from retrycheck.analysis.continuations import map_effect_times
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.divergence import END_INDEX
 from retrycheck.analysis.footprints import Channel
@@ -19,8 +20,11 @@ from retrycheck.model.steps import (
     Return,
     Step,
     Update,
+    Write,
 )
 from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.relays import list_relayed_topics
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.facts import sort_facts
@@ -32,6 +36,8 @@ _AwaitingStep = Read | PrefixRead | Update | Delete | Lookup
 
 def can_be_early(relations: Relations, callee: str) -> bool:
     """Tell whether requests of `callee` are tested. Its own fact overrides those of its callers."""
+    if relations.facts.get(_get_fact_path(callee)) == "possible":
+        return True
     facts = find_excluding_facts(relations, callee)
     return facts is None or (bool(facts) and _get_fact_path(callee) in relations.facts)
 
@@ -59,27 +65,48 @@ def find_excluding_facts(relations: Relations, callee: str) -> set[Fact] | None:
         for caller in (*_iter_callers(relations, name), *_iter_enqueuers(relations, name)):
             if relations.facts.get(path := _get_fact_path(caller.name)) == "excluded":
                 facts.add(Fact(path, "excluded"))
-            elif caller.topic or _overtakes_message(relations, caller.name, callee):
+            elif caller.topic or _overtakes_send(relations, caller.name, callee):
                 return None
             elif caller.name not in names:
                 names.append(caller.name)
     return facts
 
 
-def _overtakes_message(relations: Relations, caller: str, callee: str) -> bool:
-    """Tell whether `caller` acts on a row whose writer sends the data of `callee` by a message."""
+def _overtakes_send(relations: Relations, caller: str, callee: str) -> bool:
+    """Tell whether `caller` acts on a row whose writer can still be sending data of `callee`."""
     profile, owner = (relations.profiles[get_service_name(each)] for each in (caller, callee))
-    poll, tables = profile.service.operations[caller].poll, profile.footprints[caller].tested_tables
+    poll, tables = (
+        profile.service.operations[caller].poll,
+        profile.footprints[caller].accessed_tables,
+    )
     return any(
-        not owner.footprints[subscriber].written_tables.isdisjoint(
+        not owner.footprints[receiver].written_tables.isdisjoint(
             owner.footprints[callee].accessed_tables
         )
         for table in ({poll.table} if poll else tables)
         for writer, _ in profile.table_writers.get(table, ())
         if writer != caller
-        for topic in profile.footprints[writer].sends
-        for subscriber in (owner.subscribers.get(topic.name, ()) if topic.is_topic else ())
+        for receiver in _iter_pending_receivers(relations, writer, table, owner)
+        if receiver != callee
     )
+
+
+def _iter_pending_receivers(
+    relations: Relations, name: str, table: str, owner: ServiceProfile
+) -> Iterator[str]:
+    """Yield the receivers of `name` in `owner` that can run after its row of `table` is visible."""
+    profile = relations.profiles[get_service_name(name)]
+    footprint, operation = profile.footprints[name], profile.service.operations[name]
+    for channel, sends in footprint.sends.items():
+        if channel.is_topic:
+            for topic in list_relayed_topics(relations, channel.name):
+                yield from owner.subscribers.get(topic, ())
+        elif channel.name in owner.footprints:
+            times = map_effect_times(operation)
+            writes = (s for s in footprint.steps if isinstance(s, Write) and s.table == table)
+            is_polled = operation.poll is not None and operation.poll.table == table
+            if is_polled or any(times[write.index] < sends[-1].index for write in writes):
+                yield channel.name
 
 
 def _get_fact_path(operation: str) -> FactPath:

@@ -15,7 +15,6 @@ from retrycheck.relations.collision_index import (
 )
 from retrycheck.relations.collisions import (
     IdentityCollision,
-    find_identity_collisions,
     find_key_collisions,
     is_key_stored,
 )
@@ -149,7 +148,7 @@ class ModelIndex:
             identity_collisions=_update_values(
                 old.identity_collisions,
                 (target for target in targets if isinstance(target, Channel)),
-                lambda channel: self._add_local_collisions(channel, forwarded.get(channel)),
+                lambda channel: forwarded.get(channel) or None,
             ),
             key_collisions=_update_values(
                 old.key_collisions,
@@ -211,14 +210,6 @@ class ModelIndex:
             external = self.model.externals[target]
             return KeyComparison(view, external, keys) if is_key_stored(external) else None
         return None
-
-    def _add_local_collisions(
-        self, channel: Channel, forwarded: dict[IdentityCollision, str] | None
-    ) -> dict[IdentityCollision, str] | None:
-        if forwarded is None:
-            return None
-        sends = _join_values(self._parts.sends, channel)
-        return forwarded | find_identity_collisions(self._get_message(channel), sends) or None
 
     def _find_key_collisions(self, topic: str) -> dict[tuple[str, str], str] | None:
         keys = _join_values(self._parts.provider_keys, topic)

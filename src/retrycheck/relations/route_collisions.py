@@ -4,6 +4,7 @@
 different inputs hold one value.
 """
 
+from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
@@ -18,6 +19,7 @@ from retrycheck.relations.collisions import (
     IdentityCollision,
     ProviderKey,
     SentMessage,
+    find_identity_collisions,
     iter_determined_fields,
     list_comparable_sends,
     list_partners,
@@ -32,7 +34,7 @@ _ANY_SOURCE = Origin("source")
 
 
 class SharedKey(NamedTuple):
-    """`other` can send a key of `operation`. With `is_derived`, it does so for the same input."""
+    """`other` can send a key of `operation`. With `is_derived`, one of their calls is lost."""
 
     operation: str
     other: str
@@ -49,12 +51,12 @@ class _Field(NamedTuple):
 
 
 class IdentityComparison:
-    """Finds what `find_identity_collisions` does, for identities that senders have passed on."""
+    """Finds the operations that can send one identity with different fields."""
 
     def __init__(
         self, senders: Senders, channel: Channel, message: Message, sends: Sequence[SentMessage]
     ) -> None:
-        self._channel = channel
+        self._channel, self._message, self._sends = channel, message, sends
         self._fields: list[_Field] = []
         for unique_field, identity, fields in iter_determined_fields(message):
             comparable = list_comparable_sends(sends, identity)
@@ -70,7 +72,14 @@ class IdentityComparison:
             for name, other in self._iter_partners(flow, field):
                 collision = IdentityCollision(name, field.name, field.unique_field)
                 collisions.setdefault(collision, other)
-        return collisions
+        by_step = defaultdict[tuple[str, int], list[Origins]](list)
+        for start in self.starts:
+            by_step[start.operation, start.step_index].append(flow.get_origins(start))
+        sends = [
+            _describe_origins(send, flow, join_origins(by_step[send.operation, send.step_index]))
+            for send in self._sends
+        ]
+        return collisions | find_identity_collisions(self._message, sends)
 
     def assume_collisions(self) -> dict[IdentityCollision, str]:
         return {
@@ -82,11 +91,11 @@ class IdentityComparison:
     def _iter_partners(self, flow: ValueFlow, field: _Field) -> Iterator[tuple[str, str]]:
         senders = [(start.operation, flow.get_origins(start)) for start in field.starts]
         joined = join_origins(origins for _, origins in senders)
-        candidates = [each for each in senders if flow.can_conflict(each[1], joined, _has_send)]
+        candidates = [each for each in senders if flow.can_conflict(each[1], joined, _is_remote)]
         for name, origins in candidates:
             for other, other_origins in candidates:
                 spend_work()
-                if other != name and flow.can_conflict(origins, other_origins, _has_send):
+                if other != name and flow.can_conflict(origins, other_origins, _is_remote):
                     yield name, other
                     break
         for name, origins in senders:
@@ -94,12 +103,29 @@ class IdentityComparison:
                 yield name, f"the sender of the input of {receiver}"
 
 
-def _has_send(kind: ConflictKind) -> bool:
-    return not kind.is_direct
+def _is_remote(kind: ConflictKind) -> bool:
+    """`find_identity_collisions` compares the sends of two subscribers of one topic."""
+    return kind.is_root or not kind.is_direct
 
 
 def _is_derived(kind: ConflictKind) -> bool:
     return not kind.is_root
+
+
+def _describe_origins(send: SentMessage, flow: ValueFlow, origins: Origins) -> SentMessage:
+    """Leave to the routes each field of `send` that they follow to all of its sources.
+
+    It can still equal a field of its own channel, or one that an operation upstream has read.
+    """
+    if flow.has_local_key(origins):
+        return send
+
+    def convert_origin(origin: Origin) -> Origin:
+        is_open = origin.is_field and not origin.namespace
+        return origin._replace(namespace=repr(send.input_channel)) if is_open else origin
+
+    parts = {name: frozenset(map(convert_origin, part)) for name, part in send.origins.items()}
+    return send._replace(origins=parts)
 
 
 @derive_relation()
@@ -125,7 +151,7 @@ def _get_send_start(
 class KeyComparison:
     """Finds the operations that share a key of `external`, and that no slice holds together.
 
-    As for a `key-collision`, two calls of one input must differ in their `values` or be `required`.
+    As for a `key-collision`, two calls must differ in their `values` or be `required`.
     A later call replaces what an `overwrite` external holds, so there any two inputs count.
     """
 
@@ -141,6 +167,10 @@ class KeyComparison:
         self.starts = {
             start: start.key for each in self._starts.values() for start in each.values()
         }
+
+    def _is_counted(self, kind: ConflictKind) -> bool:
+        """Two inputs that meet at an `overwrite` external lose no call."""
+        return not kind.is_root or self._external.idempotency == "by_key"
 
     def _iter_partners(self, index: int) -> Iterator[int]:
         for other in self._partners[index]:
@@ -168,21 +198,16 @@ class KeyComparison:
         origins = {
             i: each
             for i, each in origins.items()
-            if flow.can_conflict(each[None], joined, _is_derived)
+            if flow.can_conflict(each[None], joined, self._is_counted)
         }
         partners = [
             (index, next(self._iter_derived_partners(flow, origins, index), None), True)
             for index in origins
         ]
         if self._external.idempotency == "overwrite":
-            finder = RouteFinder(self._senders.profiles, self._senders.sending_services)
-            patterns = {
-                index: _add_sent_origins(finder, self._keys[index], starts[None])
-                for index, starts in self._starts.items()
-            }
             partners += (
-                (index, next(self._iter_overwriting_partners(patterns, index), None), False)
-                for index in patterns
+                (index, next(self._iter_overwriting_partners(index), None), False)
+                for index in self._calls
             )
         return sorted(
             {
@@ -204,42 +229,31 @@ class KeyComparison:
             other = self._calls[partner]
             can_repeat = own.values.keys() == other.values.keys()
             can_repeat &= not (own.required or other.required)
+            # The origins of one service's keys already tell which of its outside inputs meet.
+            services = {get_service_name(self._keys[each].operation) for each in (index, partner)}
+            is_counted = self._is_counted if len(services) > 1 else _is_derived
             if any(
-                flow.can_conflict(origins[index][name], origins[partner][name], _is_derived)
+                flow.can_conflict(origins[index][name], origins[partner][name], is_counted)
                 for name in (own.values if can_repeat else [None])
             ):
                 yield partner
 
-    def _iter_overwriting_partners(
-        self, patterns: Mapping[int, KeyPattern], index: int
-    ) -> Iterator[int]:
+    def _iter_overwriting_partners(self, index: int) -> Iterator[int]:
         own = self._calls[index]
         for partner in self._iter_partners(index):
             other = self._calls[partner]
             is_repeat = own.values == other.values and all(
                 isinstance(value, Constant) for value in own.values.values()
             )
+            patterns = self._keys[index].pattern, self._keys[partner].pattern
             if not is_repeat and (
-                relate_keys(self._keys[index].pattern, self._keys[partner].pattern) == "overlapping"
+                relate_keys(*patterns) == "overlapping"
                 or (
                     not own.values.keys().isdisjoint(other.values)
-                    and can_name_one_entity(patterns[index], patterns[partner])
+                    and can_name_one_entity(*patterns)
                 )
             ):
                 yield partner
-
-
-def _add_sent_origins(finder: RouteFinder, key: ProviderKey, start: Route) -> KeyPattern:
-    """Return the pattern of `key` with the sources that the senders to `start` put into it."""
-    parts = [set(part) for part in key.pattern]
-    for route in finder.list_routes(start):
-        profile = finder.get_profile(route.operation)
-        operation = profile.service.operations[route.operation]
-        for part, term in zip(parts, route.key, strict=True):
-            if isinstance(term, InputField):
-                (origins,) = profile.keys.describe_key(operation, [term])
-                part.update(origin for origin in origins if origin.kind == "source")
-    return tuple(map(frozenset, parts))
 
 
 @derive_relation()

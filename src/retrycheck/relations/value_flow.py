@@ -183,6 +183,9 @@ class ValueFlow:
         upstream = map(self._origins.__getitem__, _iter_upstream(edges))
         return join_origins((self._summarize_edges(edges), *upstream))
 
+    def has_local_key(self, origins: Origins) -> bool:
+        return bool(origins.arrivals & self._index.local_bits)
+
     def is_within_limit(self, starts: Iterable[Route]) -> bool:
         """Tell whether a graph of `starts` alone would have been built."""
         arrivals = 0

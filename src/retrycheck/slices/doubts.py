@@ -28,6 +28,7 @@ class Doubt(Value, frozen=True, order=True):
     | `changes_status` | a callee | another operation, whose write can change its status |
     | `excludes_status` | a callee | a status that no request of `operation` can get |
     | `follows_publish` | the topic of `operation` | its only publisher |
+    | `shares_key` | an external | an operation, whose key may be of another namespace |
     | `upserts_row` | a table, to which two branches make the same write | |
     """
 
@@ -38,6 +39,7 @@ class Doubt(Value, frozen=True, order=True):
         "changes_status",
         "excludes_status",
         "follows_publish",
+        "shares_key",
         "upserts_row",
     ]
     target: str
@@ -107,6 +109,15 @@ def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
                     f"But the message arrives before {subject}, its only publisher, has sent it. "
                     f"Let {doubt.operation} `fail` until the rows of the publisher exist. If "
                     "messages have another source, declare its `early_inputs` as `possible`."
+                )
+        case "shares_key":
+            other_calls = _iter_call_indexes(replace(doubt, operation=subject), segment)
+            is_collision = segment.violation.code == "key-collision"
+            if is_collision and segment.violation.target == target and list(other_calls):
+                return (
+                    f"But that needs one value in its key and in that of {subject}. If their "
+                    "fields never hold one, give each its own `{namespace: NAME}`, or "
+                    "`{namespace: messages}` if it identifies a message. If they do, add a prefix."
                 )
         case "upserts_row":
             if segment.violation.target == target and segment.violation.code in _CHOICE_CODES:

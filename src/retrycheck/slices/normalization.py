@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import can_reach_end, compute_footprint, intern_steps
+from retrycheck.analysis.preconditions import MAX_NODE_COUNT
 from retrycheck.model.declarations import Operation, Poll, Service
 from retrycheck.model.expressions import (
     Binary,
@@ -40,8 +41,6 @@ from retrycheck.model.steps import (
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.slices.slices import Slice
 
-# A chain of bindings that each use the previous one twice would grow exponentially.
-_MAX_INLINED_NODE_COUNT = 64
 _ARITHMETIC_OPERATORS = ("+", "-")
 _MIRRORED_OPERATORS: dict[str, BinaryOperator] = {"<": ">", "<=": ">=", ">": "<", ">=": "<="}
 # The operand with the lower rank is the left one of a commutative operator.
@@ -198,7 +197,7 @@ def _can_inline(value: Expression) -> bool:
     """Each `fresh()` or `expired()` differs, and no model has the literal `null` in a key."""
     nodes = list(iter_subexpressions(value))
     is_volatile = any(type(node) in (Fresh, Expired) for node in nodes)
-    return not is_volatile and value != _NULL and len(nodes) <= _MAX_INLINED_NODE_COUNT
+    return not is_volatile and value != _NULL and len(nodes) <= MAX_NODE_COUNT
 
 
 def _normalize_expression(expression: Expression, definitions: _Definitions) -> Expression:

@@ -141,7 +141,8 @@ _KINDS = (
         "Two different calls share one provider key",
         "A call used a key that another step or input had used, so the provider did not apply it.",
         "Make the key unique for each call: add a literal for each step, as in "
-        "`[refund, input.order_id]`, and derive the rest from the input's identity.",
+        "`[refund, input.order_id]`, and derive the rest from the input's identity. If the keys "
+        "of two operations never hold one value, give their fields a `namespace`.",
     ),
     ViolationKind(
         "mixed-values",

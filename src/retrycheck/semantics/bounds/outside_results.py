@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import Column, iter_assignments
 from retrycheck.analysis.nullability import collect_null_tested_columns, iter_null_tests
-from retrycheck.model.declarations import FieldType, Message, Operation, Table
+from retrycheck.model.declarations import MESSAGE_NAMESPACE, FieldType, Message, Operation, Table
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -260,7 +260,7 @@ class _VariantBuilder:
         return Operation(
             f"{get_service_name(self._slice.operation.name)}.{name_call_table(lookup)}",
             None,
-            Message(dict.fromkeys(names, FieldType("string")), names),
+            Message(dict.fromkeys(names, FieldType("string", namespace=MESSAGE_NAMESPACE)), names),
             (Call(0, lookup.target, tuple(map(InputField, names)), bookkeeping=True),),
         )
 

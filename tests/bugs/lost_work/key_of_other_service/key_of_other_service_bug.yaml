@@ -1,6 +1,5 @@
 # The refund reuses the key of the charge.
 # expect returns.refund/recoverability: not_proven
-# expected failure: keys of two services are compared only for one input
 topics:
   placed:
     fields: {order_id: string}

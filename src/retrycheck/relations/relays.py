@@ -1,7 +1,10 @@
 """The topics that carry one message, because a subscriber only publishes it again."""
 
+from collections.abc import Collection
+
 from retrycheck.analysis.footprints import Channel
 from retrycheck.relations.index import Relations
+from retrycheck.schema.requirements import get_service_name
 
 
 def list_relayed_topics(relations: Relations, topic: str, is_downstream: bool = True) -> list[str]:
@@ -14,7 +17,18 @@ def list_relayed_topics(relations: Relations, topic: str, is_downstream: bool = 
 
 def list_relays(relations: Relations, channel: Channel) -> list[str]:
     """Return the subscribers that pass messages on to `channel`, directly or through each other."""
-    topics = list_relayed_topics(relations, channel.name, False) if channel.is_topic else []
-    channels = [Channel(topic, is_topic=True) for topic in topics]
+    channels = list_source_channels(relations, channel)
     feeders = (feeder for each in channels for feeder in relations.feeders.get(each, ()))
     return [feeder.operation for feeder in feeders if feeder.input_channel in channels[1:]]
+
+
+def add_relays(relations: Relations, names: Collection[str]) -> set[str]:
+    """Return the operations `names` with the subscribers that pass messages on to them."""
+    footprints = (relations.profiles[get_service_name(name)].footprints[name] for name in names)
+    return set(names).union(*(list_relays(relations, f.input_channel) for f in footprints))
+
+
+def list_source_channels(relations: Relations, channel: Channel) -> list[Channel]:
+    """Return `channel`, and the topics from which relays pass messages on to it."""
+    topics = list_relayed_topics(relations, channel.name, False) if channel.is_topic else []
+    return [channel, *(Channel(topic, is_topic=True) for topic in topics[1:])]
