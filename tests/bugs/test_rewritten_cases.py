@@ -39,6 +39,7 @@ GROUPS = {
     "forwarding_hops": ("add_forwarding_hops", GUARDED_VERDICTS),
     "distinct_fields": ("use_distinct_fields", FAULTY_VERDICTS),
     "further_conditions": ("add_conditions", FAULTY_VERDICTS),
+    "mixed_conditions": ("mix_conditions", GUARDED_VERDICTS),
     "long_conditions": ("lengthen_conditions", GUARDED_VERDICTS),
     "long_bindings": ("lengthen_bindings", GUARDED_VERDICTS),
 }
@@ -52,6 +53,11 @@ SAMPLED_GROUPS = {
         "shared_ledger_key status_set_by_webhook double_route_variants"
     ),
     "further_conditions": "message_cycle_behind_inbox shared_inbox_variants two_subscribers_pay",
+    "mixed_conditions": (
+        "callee_awaits_message check_by_conditional_write conditional_let_hides_work "
+        "late_reply_dropped mark_first_behind_gateway message_cycle_behind_inbox "
+        "overwritten_status_variants query_answers_no_after_fault retry_topic_shares_inbox"
+    ),
     "long_conditions": "",
     "long_bindings": "",
     "use_neutral_names": "early_call_at_provider resend_variants",

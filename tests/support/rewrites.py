@@ -411,6 +411,13 @@ def _add_conjunctions(case):
     return [block for operation in operations for block in _iter_blocks(operation)]
 
 
+def mix_conditions(case):
+    """Join each condition with the test of a new field."""
+    for step in itertools.chain.from_iterable(_add_conjunctions(case)):
+        if "if" in step:
+            step["if"] = f"input.is_enabled and ({step['if']})"
+
+
 def lengthen_conditions(case):
     """Begin each condition with 255 nodes."""
     for step in itertools.chain.from_iterable(_add_conjunctions(case)):
@@ -571,6 +578,7 @@ REWRITES = {
         use_identifier_names,
         use_distinct_fields,
         add_conditions,
+        mix_conditions,
         lengthen_conditions,
         lengthen_bindings,
         qualify_tables,

@@ -1,11 +1,12 @@
 """The steps that an attempt can reach if the values of some fields and bindings are known."""
 
 import operator
-from collections.abc import Callable, Container, Mapping
+from collections.abc import Callable, Container, Iterator, Mapping
 from typing import Any, NamedTuple
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.divergence import END_INDEX
+from retrycheck.analysis.footprints import is_input_function
 from retrycheck.model.expressions import Binary, Constant, Expression, Unary
 from retrycheck.model.steps import Fail, If, Lock, Return, Step, Transaction, get_blocks
 from retrycheck.schema.values import Scalar
@@ -75,6 +76,36 @@ def collect_reached_steps(
             flow.reached_steps.clear()
         indexes = flow.reached_steps[key] = tuple(_visit_steps(flow, known, start))
     return set(indexes)
+
+
+def collect_decided_steps(
+    flow: DataFlow, known: KnownValues, start: Step | None = None
+) -> set[int]:
+    """Like `collect_reached_steps`, for an input whose fields leave each decision to `known`.
+
+    In `input.is_checked and is_seen`, some input makes `is_seen` decide. So the result can lack
+    steps of other inputs, and serves only to find a fault.
+    """
+    assumed: dict[Expression, Scalar] = {}
+    for index, nodes in flow.branch_expressions.items():
+        if not nodes.isdisjoint(known) and isinstance(branch := flow.steps[index], If):
+            assumed |= dict(_iter_neutral_operands(flow, branch.condition, known))
+    return collect_reached_steps(flow, {**assumed, **known}, start)
+
+
+def _iter_neutral_operands(
+    flow: DataFlow, condition: Expression, known: KnownValues
+) -> Iterator[tuple[Expression, bool]]:
+    """Yield each test of fields beside one of `known`, with the value that decides nothing."""
+    for node in flow.iter_nodes([condition]):
+        if isinstance(node, Binary) and node.operator in ("and", "or"):
+            for side, other in ((node.left, node.right), (node.right, node.left)):
+                if (
+                    is_input_function(side)
+                    and known.keys().isdisjoint(flow.iter_nodes([side]))
+                    and not known.keys().isdisjoint(flow.iter_nodes([other]))
+                ):
+                    yield side, node.operator == "and"
 
 
 def _visit_steps(flow: DataFlow, known: KnownValues, start: Step | None) -> set[int]:

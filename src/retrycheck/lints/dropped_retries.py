@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from retrycheck.analysis.footprints import can_reach_end
-from retrycheck.analysis.reachability import collect_reached_steps
+from retrycheck.analysis.reachability import collect_decided_steps
 from retrycheck.lints.attempts import Attempt, Row, Site
 from retrycheck.lints.fan_out import get_outcomes, guard_fan_out, iter_all_sites
 from retrycheck.lints.remote_marks import bind_marked_row
@@ -33,7 +33,7 @@ def _check_retries(attempt: Attempt, call: Call, fault: str) -> Iterator[Hazard]
     handler_steps = (call.on_timeout or ()) if fault == "timeout" else ()
     handler = {step.index for step in iter_steps(handler_steps)}
     after_fault, *after_replies = (
-        collect_reached_steps(flow, {outcome: value}, call)
+        collect_decided_steps(flow, {outcome: value}, call)
         for value in (fault, *get_outcomes(attempt.relations, call))
     )
     if not can_reach_end(handler_steps):
@@ -71,7 +71,7 @@ def _find_blocking_row(retry: Site, writes: list[Site]) -> Row | None:
     for row, mark in marks.items():
         for site in () if isinstance(mark, Delete) else path:
             flow, tests = site.attempt.flow, _list_row_tests(site, row)
-            if site.step.index not in collect_reached_steps(
+            if site.step.index not in collect_decided_steps(
                 flow, bind_marked_row(flow, tests, mark)
             ):
                 return row

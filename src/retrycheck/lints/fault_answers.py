@@ -6,7 +6,7 @@ from retrycheck.analysis.footprints import can_reach_end
 from retrycheck.analysis.reachability import (
     UNLISTED_VALUE,
     KnownValues,
-    collect_reached_steps,
+    collect_decided_steps,
     collect_statuses,
 )
 from retrycheck.lints.remote_marks import list_skipped_work
@@ -77,7 +77,7 @@ class FaultAnswers:
 
         def follow_values(*cases: KnownValues) -> set[str]:
             flow = profile.get_data_flow(name)
-            reached = (collect_reached_steps(flow, known, step) for known in cases)
+            reached = (collect_decided_steps(flow, known, step) for known in cases)
             return collect_statuses(flow, set[int]().union(*reached))
 
         if getattr(step, "reconciles", False):

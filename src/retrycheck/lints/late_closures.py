@@ -31,7 +31,7 @@ from retrycheck.model.steps import (
     Update,
     get_step_target,
 )
-from retrycheck.relations.missed_writes import find_conditional_steps
+from retrycheck.relations.missed_writes import find_conditional_steps, find_decided_steps
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.values import Hazard
 
@@ -109,7 +109,7 @@ def _iter_deletions(stage: Stage) -> Iterator[_Closure]:
         if any(each.column in get_assignments(test) for each in analysis.collect_tests(test)[0]):
             continue
         cell = analysis.create_cell(test, EXISTENCE)
-        indexes = find_conditional_steps(flow.top_steps, test, is_matched=True)
+        indexes = find_decided_steps(flow.top_steps, test, is_matched=True)
         steps = [flow.steps[index] for index in sorted(indexes)]
         for delete in (step for step in steps if isinstance(step, Delete)):
             for write in stage.preconditions.get_writes(delete):

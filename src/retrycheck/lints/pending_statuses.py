@@ -5,7 +5,7 @@ from itertools import combinations
 
 from retrycheck.analysis.cell_accesses import Cell, CellWrite, can_overlap, get_assignments
 from retrycheck.analysis.data_flows import EXISTENCE, is_marked_as_work
-from retrycheck.analysis.footprints import Channel, is_send
+from retrycheck.analysis.footprints import Channel, is_input_function, is_send
 from retrycheck.analysis.preconditions import OTHER_VALUE
 from retrycheck.lints.chains import Chains, Stage, StageWrite
 from retrycheck.lints.effects import admits_claims, is_irreversible
@@ -118,7 +118,9 @@ def _is_recorded_later(send: Call | Publish, pending: StageWrite) -> bool:
     branches = (each for each in flow.list_dependencies(step) if isinstance(each, If))
     conditions = [each.condition for each in branches if not flow.depends_on(send, each)]
     columns = {cell.column for cell in analysis.collect_cells(conditions)}
-    return not flow.collect_fields(conditions) and columns <= {EXISTENCE, pending.cell.column}
+    # Beside a test of a row, a field only selects the inputs for which that row decides.
+    choices = filter(is_input_function, conditions)
+    return not flow.collect_fields(choices) and columns <= {EXISTENCE, pending.cell.column}
 
 
 def _list_later_statuses(

@@ -6,6 +6,7 @@ from itertools import product
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.divergence import END_INDEX
 from retrycheck.analysis.reachability import (
+    collect_decided_steps,
     collect_reached_steps,
     collect_statuses,
     decide_condition,
@@ -109,13 +110,13 @@ class RemoteMarks:
         flow, reached = self._get_flow(name), set[int]()
         if own_tests := [test.step for test in tests if test.operation == name]:
             known = bind_marked_row(flow, own_tests, mark)
-            reached = collect_reached_steps(flow, known, own_tests[0])
+            reached = collect_decided_steps(flow, known, own_tests[0])
         for call in flow.steps if tests and not own_tests and name not in callers else ():
             if isinstance(call, Call) and call.calls_operation and call.binding:
                 outcome = BindingMember(call.binding, "outcome")
                 path = (*callers, name)
                 for status in self._collect_marked_statuses(call.target, tests, mark, path):
-                    reached |= collect_reached_steps(flow, {outcome: status}, call)
+                    reached |= collect_decided_steps(flow, {outcome: status}, call)
         return collect_statuses(flow, reached)
 
     def _iter_other_writers(self, name: str, row: _Row) -> Iterator[str]:
@@ -194,7 +195,7 @@ def list_skipped_work(
     profile = relations.profiles[get_service_name(name)]
     flow, outcome = profile.get_data_flow(name), BindingMember(call.binding or "", "outcome")
     reached = set[int]().union(
-        *(collect_reached_steps(flow, {outcome: status}, call) for status in statuses)
+        *(collect_decided_steps(flow, {outcome: status}, call) for status in statuses)
     )
     can_reject = profile.footprints[name].is_request
     if END_INDEX not in reached and not any(

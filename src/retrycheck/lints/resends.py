@@ -13,7 +13,12 @@ from retrycheck.analysis.footprints import (
     get_output_channel,
     is_send,
 )
-from retrycheck.analysis.reachability import KnownValues, collect_reached_steps, collect_statuses
+from retrycheck.analysis.reachability import (
+    KnownValues,
+    collect_decided_steps,
+    collect_reached_steps,
+    collect_statuses,
+)
 from retrycheck.lints.attempts import Attempt, Row, Site, iter_reached_sites, list_tests
 from retrycheck.lints.fan_out import get_outcomes, guard_fan_out, iter_all_sites
 from retrycheck.lints.payments import iter_provider_switches
@@ -79,7 +84,7 @@ class Resends:
     def _iter_fallbacks(self, attempt: Attempt, call: Call) -> Iterator[Hazard]:
         flow, outcome = attempt.flow, BindingMember(call.binding or "", "outcome")
         after_timeout, *after_replies = (
-            collect_reached_steps(flow, {outcome: value}, call)
+            collect_decided_steps(flow, {outcome: value}, call)
             for value in ("timeout", *get_outcomes(self._relations, call))
         )
         if not can_reach_end(call.on_timeout or ()):

@@ -170,10 +170,16 @@ def _iter_conflicts(
 
 def _accepts_change(transition: StageWrite, change: StageWrite) -> bool:
     """A write that overwrites a status without naming it leaves the rival's further work undone."""
-    named = transition.stage.get_condition(transition.step).iter_literals(transition.write.cell)
+    condition, cell = transition.stage.get_condition(transition.step), transition.write.cell
     steps = (step for step in change.stage.analysis.flow.steps if step is not change.step)
-    return _can_follow(transition, change.value) and (
-        change.value in list(named) or not any(map(is_marked_as_work, steps))
+    is_named = change.value in list(condition.iter_literals(cell))
+    is_tested = cell.column and any(cell in subjects for subjects in condition.iter_comparisons())
+    # A condition on a field can make only some inputs miss.
+    can_miss = is_tested and not is_named and condition.can_fail_after(cell, change.value)
+    return (
+        _can_follow(transition, change.value)
+        and not can_miss
+        and (is_named or not any(map(is_marked_as_work, steps)))
     )
 
 

@@ -18,6 +18,7 @@ from retrycheck.analysis.footprints import get_key, iter_assignments
 from retrycheck.analysis.reachability import (
     UNLISTED_VALUE,
     KnownValues,
+    collect_decided_steps,
     collect_reached_steps,
     collect_statuses,
     decide_condition,
@@ -640,7 +641,7 @@ def _follow_step(
     """Return `reaction` for the first step of its route, which binds one of `early` or `late`."""
     step = flow.steps[reaction.route.step_index]
     early_steps, late_steps = (
-        frozenset[int]().union(*(collect_reached_steps(flow, known, step) for known in values))
+        frozenset[int]().union(*(collect_decided_steps(flow, known, step) for known in values))
         for values in (early, late)
     )
     skipped, added = (

@@ -2,8 +2,11 @@
 
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from retrycheck.analysis.cell_accesses import CellWrite, get_assignments
 from retrycheck.analysis.data_flows import EXISTENCE, is_marked_as_work
+from retrycheck.analysis.footprints import is_input_function
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -30,6 +33,7 @@ from retrycheck.model.steps import (
     get_blocks,
     get_step_target,
     iter_steps,
+    map_steps,
 )
 from retrycheck.relations.profiles import ServiceProfile
 
@@ -43,7 +47,7 @@ def iter_miss_work(
     """
     steps, block = profile.footprints[name].steps, profile.service.operations[name].steps
     for miss in (step for step in steps if isinstance(step, Update | Delete) and step.binding):
-        indexes = find_conditional_steps(block, miss, is_matched=False)
+        indexes = find_decided_steps(block, miss, is_matched=False)
         for work in filter(is_marked_as_work, (steps[index] for index in sorted(indexes))):
             if isinstance(work, Call) or (
                 isinstance(work, Write)
@@ -160,11 +164,34 @@ def iter_match_work(profile: ServiceProfile, name: str) -> Iterator[tuple[Write,
         if columns <= get_assignments(test).keys():
             continue
         flow = profile.get_data_flow(name)
-        for work in (steps[i] for i in sorted(find_conditional_steps(block, test, True))):
+        for work in (steps[i] for i in sorted(find_decided_steps(block, test, True))):
             is_work = isinstance(work, Write | Call) and not work.bookkeeping
             if is_work and (isinstance(work, Call) or not flow.share_transaction(test, work)):
                 assert isinstance(work, Write | Call)
                 yield test, work
+
+
+def find_decided_steps(block: tuple[Step, ...], write: Write, is_matched: bool) -> set[int]:
+    """Like `find_conditional_steps`, but also for an input whose fields let `write` decide."""
+
+    def remove_field_tests(condition: Expression) -> Expression:
+        match condition:
+            case Unary("not", operand):
+                return Unary("not", remove_field_tests(operand))
+            case Binary("and" | "or" as operator, left, right) if not is_input_function(condition):
+                sides = [remove_field_tests(s) for s in (left, right) if not is_input_function(s)]
+                return Binary(operator, sides[0], sides[1]) if len(sides) > 1 else sides[0]
+        return condition
+
+    def convert_step(step: Step) -> Step:
+        return (
+            replace(step, condition=remove_field_tests(step.condition))
+            if isinstance(step, If)
+            else step
+        )
+
+    variants = (block, map_steps(block, convert_step)) if write.binding else ()
+    return set[int]().union(*(find_conditional_steps(v, write, is_matched) for v in variants))
 
 
 def find_conditional_steps(block: tuple[Step, ...], write: Write, is_matched: bool) -> set[int]:
