@@ -10,6 +10,6 @@
   A service's plan reads 68 other services instead of 54. Six more operations match a pattern, and are unknown.
 - **Options that failed:** following the publishes of the subscribers too doubled the planner's time, and made 48 operations unknown.
   Comparing the payments of all subscribers of a busy topic made 97 unknown.
-- **Open:** those two, and the guards that `EXPECTED_FAILURES` lists for a forwarding hop.
+- **Later:** [both limits are gone](no-name-decides-a-verdict.md), and the remaining guards pass relays.
 - **Tests:** `tests/bugs/dependencies/resend_variants/button_on_shared_broadcast_bug.yaml`, and the groups `busy_topics` and
   `forwarding_hops` of `tests/bugs/test_rewritten_cases.py`.
