@@ -6,6 +6,11 @@ import json
 from tests.promises.violations import Promise, Violation
 
 _CACHED_REPORT_COUNT = 64
+# An excerpt has only some entries of these members. The value is the depth of an entry.
+_ENTRY_DEPTHS = {
+    **dict.fromkeys(("exposed_steps", "exempt_steps", "unchecked_steps"), 2),
+    **dict.fromkeys(("blocker_set_ids", "blocker_sets"), 1),
+}
 
 
 def check_excerpts(history, runs):
@@ -37,14 +42,48 @@ def _select_services(report, is_selected):
     }
 
 
+def _split_entries(report):
+    """Return `report` with its innermost objects of entries emptied, and the entries by path."""
+    entries = {}
+
+    def remove_entries(value, path, depth):
+        if depth > 1:
+            return {key: remove_entries(v, (*path, key), depth - 1) for key, v in value.items()}
+        entries.update(((*path, name), entry) for name, entry in value.items())
+        return {}
+
+    members = report.keys() & _ENTRY_DEPTHS.keys()
+    emptied = {name: remove_entries(report[name], (name,), _ENTRY_DEPTHS[name]) for name in members}
+    return report | emptied, entries
+
+
+def _list_entry_errors(entries, whole, other, covered):
+    """`entries` are those of an excerpt, `whole` those of its report, `other` those of the pair."""
+    for path, entry in entries.items():
+        if whole.get(path) != entry:
+            yield f"has another {path} than the whole one"
+        elif path[0] == "blocker_set_ids" and ("blocker_sets", *entry) not in entries:
+            yield f"omits the set that {path} cites"
+    for path in whole.keys() - entries.keys():
+        is_covered = path[-1].partition(".")[0] in covered
+        if is_covered or other.get(path) != whole[path]:
+            yield f"omits {path}"
+
+
 def _list_errors(selection, excerpt, reports):
     """`reports` maps the members `report` and `base` of `excerpt` to the whole reports."""
     covered = set(excerpt["services"])
-    for member, report in reports.items():
+    wholes = {member: _split_entries(report) for member, report in reports.items()}
+    for (member, (report, whole)), (_, other) in zip(
+        wholes.items(), reversed(wholes.values()), strict=True
+    ):
         # The check of a deployment depends on the base, and so is in no whole report.
         content = {k: v for k, v in (excerpt.get(member) or {}).items() if k != "rollout"}
+        content, entries = _split_entries(content)
         if content != report | _select_services(report, covered.__contains__):
             yield f"its {member} is not the whole one restricted to {sorted(covered)}"
+        for error in _list_entry_errors(entries, whole, other, covered):
+            yield f"its {member} {error}"
     omitted = [_select_services(r, lambda name: name not in covered) for r in reports.values()]
     if omitted[0] != omitted[-1]:
         yield f"the reports differ outside {sorted(covered)}"
