@@ -345,7 +345,9 @@ def use_suggestive_names(case):
 
 
 def use_identifier_names(case):
-    use_neutral_names(case, "_event_id")
+    """Name each field like the identifier of a message. The loader refuses such a literal."""
+    fields = (name for message in _map_messages(case).values() for name in message["fields"])
+    _rename_words(case, fields, lambda name: f"{case.create_name()}_event_id")
 
 
 def _map_messages(case):
