@@ -48,7 +48,7 @@ CASES = {
     "call removed": ([SECOND_CALL], [], "better"),
     "last call removed": ([], [NO_CALL], ""),
     "first names": ([], [BY_ORDER], "better"),
-    "first names stay unknown": ([], [BY_ORDER, {"externals/psp/once_per": "amount"}], "better"),
+    "first names show a bug": ([], [BY_ORDER, {"externals/psp/once_per": "amount"}], "worse!"),
     "first step": ([], [PER_STEP], "declared"),
     "step becomes names": ([PER_STEP], [BY_ORDER], "new"),
     "step removed": ([PER_STEP], [], "new! weakened!"),
@@ -76,7 +76,6 @@ CASES = {
     "new call behind accept": ([ACCEPT], [ACCEPT, SECOND_CALL], "weakened!"),
     "flow removed": ([FLOW, PER_STEP], [PER_STEP], "removed!"),
 }
-# While a flow is unknown by `unsupported_feature`, each edit of it also has a new reason.
 FLOW_EDITS = {
     "further condition": ([], [{"flows/sale/invariant": "[row.paid <= 1, row.seen <= 1]"}], False),
     "further before": ([], [{"flows/sale/before": "{paid: row.seen == 1}"}], False),
@@ -128,9 +127,10 @@ def test_edit_of_a_flow_is_a_weakening_unless_it_demands_more(name):
 
 
 def test_unknown_flow_fails_only_the_edits_that_reach_it():
-    base = [FLOW, PUBLISHER]
+    unsupported = {f"{CALL}/as": "r", f"{CALL}/counts": "{sale.paid: r.id}"}
+    base = [FLOW, unsupported, PUBLISHER]
     assert not list_changes(base, [*base, create_service("[]", "mail")])
-    (change,) = list_changes(base, [FLOW, create_publisher("input.id")])
+    (change,) = list_changes(base, [FLOW, unsupported, create_publisher("input.id")])
     assert change.is_regression
 
 

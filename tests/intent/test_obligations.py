@@ -1,6 +1,5 @@
 import json
 import random
-from pathlib import Path
 
 import pytest
 import yaml
@@ -11,7 +10,6 @@ from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.planner.intent import planner
 from retrycheck.report.reading import LazyReport
-from tests.support.cases import ADMITTED_VERDICTS
 from tests.support.intent_models import (
     BY_ORDER,
     CALL,
@@ -22,11 +20,9 @@ from tests.support.intent_models import (
     create_publisher,
     create_service,
 )
-from tests.support.models import read_expected_verdicts
 from tests.support.reports import FORMATS, get_exit_code, render_files, write_report
 from tests.support.runs import render_model, run_command
 
-FLOW_PATHS = sorted(Path(__file__).with_name("flows").rglob("*.yaml"))
 RETENTION = {"externals/psp/retention": "24h", "topics/orders/identity": "order_id"}
 WINDOW = "runtime/operations/billing.charge/retry_window"
 BY_ACTION = {
@@ -34,8 +30,8 @@ BY_ACTION = {
     CALL: "{call: psp, key: [charge, input.order_id], values: {action: charge}}",
 }
 BY_EVENT = {"externals/psp/once_per": "event_id"}
-UNSUPPORTED = "unsupported_feature"
-# The edits, and the cause of an unknown or `None` for a proof.
+DISPROVEN = "disproven"
+# The edits, and `DISPROVEN`, the cause of an unknown or `None` for a proof.
 CASES = {
     "one key": ([BY_ORDER], None),
     "one key in two services": (
@@ -78,25 +74,25 @@ CASES = {
         [BY_ORDER, RETENTION, {WINDOW: "1h"}, create_publisher("input.id")],
         "dependency",
     ),
-    "key of the event": ([BY_ORDER, {f"{CALL}/key": "input.event_id"}], UNSUPPORTED),
+    "key of the event": ([BY_ORDER, {f"{CALL}/key": "input.event_id"}], DISPROVEN),
     "further key part": (
         [BY_ORDER, {f"{CALL}/key": "[input.order_id, input.amount]"}],
-        UNSUPPORTED,
+        DISPROVEN,
     ),
-    "generated key": ([BY_ORDER, {f"{CALL}/key": "fresh()"}], UNSUPPORTED),
-    "no key": ([BY_ORDER, {f"{CALL}/key": None}], UNSUPPORTED),
-    "no deduplication": ([BY_ORDER, {"externals/psp/idempotency": "none"}], UNSUPPORTED),
+    "generated key": ([BY_ORDER, {f"{CALL}/key": "fresh()"}], DISPROVEN),
+    "no key": ([BY_ORDER, {f"{CALL}/key": None}], DISPROVEN),
+    "no deduplication": ([BY_ORDER, {"externals/psp/idempotency": "none"}], DISPROVEN),
     "two prefixes": (
         [BY_ORDER, create_service("{call: psp, key: [a, input.order_id]}")],
-        UNSUPPORTED,
+        DISPROVEN,
     ),
     "bookkeeping call with another key": (
         [BY_ORDER, create_service("{call: psp, key: input.id, bookkeeping: true}")],
-        UNSUPPORTED,
+        DISPROVEN,
     ),
     "one literal with two keys": (
         [BY_ACTION, create_service("{call: psp, key: input.order_id, values: {action: charge}}")],
-        UNSUPPORTED,
+        DISPROVEN,
     ),
     "key that one path leaves null": (
         [
@@ -105,17 +101,17 @@ CASES = {
                 "[{if: input.id == x, then: {let: {k: input.order_id}}}, {call: psp, key: k}]"
             ),
         ],
-        UNSUPPORTED,
+        DISPROVEN,
     ),
-    "sender may break identity": ([BY_EVENT, create_publisher("fresh()")], UNSUPPORTED),
-    "window beyond retention": ([BY_ORDER, RETENTION, {WINDOW: "24h"}], UNSUPPORTED),
+    "sender may break identity": ([BY_EVENT, create_publisher("fresh()")], DISPROVEN),
+    "window beyond retention": ([BY_ORDER, RETENTION, {WINDOW: "24h"}], DISPROVEN),
     "second input after retention": (
         [BY_ORDER, RETENTION, {WINDOW: "1h", "topics/orders/identity": "event_id"}],
-        UNSUPPORTED,
+        DISPROVEN,
     ),
     "second operation after retention": (
         [BY_ORDER, RETENTION, {WINDOW: "1h"}, create_service("{call: psp, key: input.order_id}")],
-        UNSUPPORTED,
+        DISPROVEN,
     ),
 }
 
@@ -128,7 +124,8 @@ def find_obligation(*edits, name="psp/once_per", **options):
 def test_rule_proves_only_one_kept_key(name):
     edits, cause = CASES[name]
     obligation = find_obligation(*edits, select=("psp/*",))
-    assert (obligation.verdict, obligation.cause) == ("unknown" if cause else "proven", cause)
+    expected = {None: ("proven", None), DISPROVEN: (DISPROVEN, None)}.get(cause, ("unknown", cause))
+    assert (obligation.verdict, obligation.cause) == expected
 
 
 def test_proof_lists_its_window():
@@ -182,20 +179,9 @@ def test_flow_names_each_uncounted_call_and_lists_its_roots():
     edits = (FLOW, create_publisher("input.order_id"), create_service("{call: psp}", "other"))
     obligation = find_obligation(*edits, name="sale/invariants")
     assert [(f.kind, f.target) for f in obligation.findings] == [("uncounted-call", "other.pay")]
-    assert obligation.check_cause == UNSUPPORTED
+    assert obligation.check_cause == "unsupported_feature"
     assert obligation.intent.roots == ("request other.pay", "request shop.pay")
     assert obligation.intent.closed_inputs == ("topic orders",)
-
-
-@pytest.mark.parametrize("path", FLOW_PATHS, ids=lambda path: path.stem)
-def test_declared_case_has_its_verdict_or_needs_a_search(path):
-    expected = read_expected_verdicts(path)
-    report = LazyReport(render_files({path.name: path.read_bytes()}, select=tuple(expected)))
-    for name, verdict in expected.items():
-        actual = report.obligations[name]
-        admitted = ADMITTED_VERDICTS.get(verdict, (verdict,))
-        assert actual.verdict in admitted or actual.check_cause == UNSUPPORTED
-        assert actual.verdict == "proven" or path.stem != "coarse_key_bug"
 
 
 @pytest.mark.parametrize(

@@ -50,7 +50,7 @@ def is_supported(slice_):
 
 def close_finding(slice_, violation):
     """Return the slice without that finding, or `None` if its goal can have no other."""
-    if violation.code in ("result-differs", "identity-reused"):
+    if slice_.composition or violation.code in ("result-differs", "identity-reused"):
         return None
     key = FindingKey(violation.code, violation.target)
     if key in slice_.goal.closed_findings:

@@ -5,7 +5,7 @@ are sorted by name, except `Let.bindings`, which is in evaluation order.
 
 `match` and `for_each` have no step: they are desugared to `If`. `on_error` is `None` if the step
 has no handler, which differs from an empty handler. `compensates` holds the indexes of the writes
-and calls whose work the step undoes.
+and calls whose work the step undoes. `counts` is set only in a composed slice.
 """
 
 from __future__ import annotations
@@ -16,7 +16,8 @@ from typing import Any, Literal, TypeVar
 
 from msgspec.structs import replace
 
-from retrycheck.model.expressions import BindingMember, Expression, iter_nodes
+from retrycheck.model.expressions import Binary, BindingMember, Expression, iter_nodes
+from retrycheck.model.intent import Count
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import Value
 
@@ -69,6 +70,7 @@ class Insert(Value, frozen=True, tag="insert"):
     required: bool = False
     compensates: tuple[int, ...] = ()
     on_error: tuple[Step, ...] | None = None
+    counts: tuple[Count, ...] = ()
 
 
 class Update(Value, frozen=True, tag="update"):
@@ -82,6 +84,7 @@ class Update(Value, frozen=True, tag="update"):
     required: bool = False
     compensates: tuple[int, ...] = ()
     on_error: tuple[Step, ...] | None = None
+    counts: tuple[Count, ...] = ()
 
 
 class Delete(Value, frozen=True, tag="delete"):
@@ -94,6 +97,7 @@ class Delete(Value, frozen=True, tag="delete"):
     required: bool = False
     compensates: tuple[int, ...] = ()
     on_error: tuple[Step, ...] | None = None
+    counts: tuple[Count, ...] = ()
 
 
 class Transaction(Value, frozen=True, tag="transaction"):
@@ -114,6 +118,7 @@ class Publish(Value, frozen=True, tag="publish"):
     required: bool = False
     compensates: tuple[int, ...] = ()
     on_error: tuple[Step, ...] | None = None
+    counts: tuple[Count, ...] = ()
 
 
 class Call(Value, frozen=True, tag="call"):
@@ -133,6 +138,7 @@ class Call(Value, frozen=True, tag="call"):
     bookkeeping: bool = False
     required: bool = False
     compensates: tuple[int, ...] = ()
+    counts: tuple[Count, ...] = ()
 
     @property
     def calls_operation(self) -> bool:
@@ -331,7 +337,20 @@ _EXPRESSION_GETTERS = _Getters[tuple[Expression, ...]](
 
 def get_expressions(step: Step) -> tuple[Expression, ...]:
     """Return the expressions of `step` itself, without those of nested steps."""
-    return _EXPRESSION_GETTERS[type(step)](step)
+    expressions = _EXPRESSION_GETTERS[type(step)](step)
+    counts = getattr(step, "counts", ())
+    return (*expressions, *iter_count_expressions(counts)) if counts else expressions
+
+
+def iter_count_expressions(counts: tuple[Count, ...]) -> Iterator[Expression]:
+    for count in counts:
+        yield from filter(None, (count.when, *count.key, count.amount))
+
+
+def counts_each_match(write: Write) -> bool:
+    """Tell whether `write` sets a column by arithmetic, so that it counts even if it adds 0."""
+    nodes = iter_nodes((getattr(write, "assignments", None) or {}).values())
+    return any(isinstance(node, Binary) and node.operator in ("+", "-") for node in nodes)
 
 
 def ignores_rejection(steps: tuple[Step, ...], call: Call) -> bool:

@@ -83,7 +83,7 @@ async def audit_proof(
 ) -> AuditFinding:
     """Check `obligation` again with only the facts that it consumed, and compare its coverage."""
     if is_intent_id(obligation.id):
-        return AuditFinding(True, "proven again by rule, in a run of the whole model")
+        return AuditFinding(True, "proven again, in a run of the whole model")
     try:
         slice_ = build_requirement_slice(index, obligation.id, report.options.bounds)
     except (KeyError, TypeError):

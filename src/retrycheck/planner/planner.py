@@ -19,6 +19,7 @@ from retrycheck.model.declarations import Model, Service
 from retrycheck.model.lists import is_padding
 from retrycheck.planner.forked_queries import iter_new_queries
 from retrycheck.premises.checks import Check, Layers, SharedSlice
+from retrycheck.premises.composed_checks import ComposedCheck
 from retrycheck.premises.contexts import (
     ServiceContext,
     Subject,
@@ -47,6 +48,7 @@ from retrycheck.schema.goals import Goal
 from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import compute_digest
+from retrycheck.slices.slices import Slice
 
 _MIN_SERVICE_CAPACITY = 500
 _VERSIONS_PER_SERVICE = 2
@@ -86,6 +88,9 @@ class ServicePlan:
             if is_selected(f"{operation.name}/{name}", options.select)
         ]
         self.obligations = Group(sorted(obligations, key=lambda member: member.check.goal_id))
+
+    def create_composed_check(self, slice_: Slice) -> Check:
+        return ComposedCheck(slice_, self._layers, self._key_salt)
 
     def get_group(self, premise: Premise | None) -> Group | None:
         """Return the members of `premise` in this service, or for `None` its obligations."""

@@ -90,7 +90,7 @@ def build_slice(profile: ServiceProfile, context: ServiceContext, goal: Goal) ->
         goal=goal,
         operation=operation,
         peers=peers,
-        tables=_admit_tested_nulls(profile, footprints.values(), tables),
+        tables=admit_tested_nulls(profile, footprints.values(), tables),
         externals={name: context.externals[name] for name in externals},
         callees={
             c.name: _describe_callee(context, c.name, normal_footprints)
@@ -116,7 +116,7 @@ def _describe_callee(context: ServiceContext, name: str, members: Collection[Foo
     return replace(context.callees[name], has_shared_values=has_shared_values)
 
 
-def _admit_tested_nulls(
+def admit_tested_nulls(
     profile: ServiceProfile, members: Iterable[Footprint], names: Iterable[str]
 ) -> dict[str, Table]:
     """Make the columns optional that are compared with `null`, but not by `members`."""

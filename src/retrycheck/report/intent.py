@@ -11,7 +11,7 @@ from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict, OpenQu
 from retrycheck.report.acceptances import AcceptanceMatcher
 from retrycheck.report.blockers import build_blockers
 from retrycheck.report.digests import compute_short_digest
-from retrycheck.report.findings import get_check_cause
+from retrycheck.report.findings import get_check_cause, locate_steps
 from retrycheck.report.header import format_count
 from retrycheck.report.obligations import apply_premises, iter_dependencies
 from retrycheck.schema.findings import AcceptEntry, FindingReport, MissingFact
@@ -19,8 +19,9 @@ from retrycheck.schema.intent import QUESTION_CAUSE, IntentSummary, Question, ge
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.requirements import Bounds, Requirement
 from retrycheck.schema.summaries import Declaration
+from retrycheck.schema.traces import Counterexample
 from retrycheck.slices.questions import QUESTION_TEXTS
-from retrycheck.slices.results import create_unknown
+from retrycheck.slices.results import LocalResult, create_unknown
 
 
 def locate_goal(goal: IntentGoal, loaded: LoadedModel) -> IntentLocations:
@@ -55,7 +56,11 @@ def build_intent_report(
     if findings:
         others = f" {format_count(len(findings), 'call')} in all have such a finding."
         result = create_unknown(QUESTION_CAUSE, findings[0].reason + others * (len(findings) > 1))
+    elif verdict.result is not None:
+        findings = tuple(_iter_violations(goal, verdict.result, loaded, matcher))
     assert result is not None
+    segments = findings[0].segments if findings else ()
+    is_disproven = result.verdict == "disproven"
     is_proven = result.verdict == "proven"
     check_cause = get_check_cause(verdict.result) if verdict.result else None
     return ObligationReport(
@@ -71,11 +76,12 @@ def build_intent_report(
         consumed_facts=result.consumed_facts if is_proven else (),
         missing_facts=tuple(map(MissingFact, result.missing_facts)),
         dependencies=tuple(iter_dependencies(verdict.premises)),
-        coverage=None,
-        coverage_facts=(),
-        counterexample=None,
-        possible_execution=None,
-        step_locations={
+        coverage=result.coverage,
+        coverage_facts=tuple(fact.path for fact in result.consumed_facts if result.coverage),
+        counterexample=Counterexample(segments) if is_disproven else None,
+        possible_execution=segments[0] if segments and not is_disproven else None,
+        step_locations=locate_steps(findings if segments else (), loaded.locations)
+        | {
             f"{step.operation}#{step.index}": loaded.locations[step.operation].steps[step.index]
             for step in (question.step for question in verdict.questions)
         },
@@ -98,7 +104,8 @@ def _digest_check(verdict: IntentVerdict) -> str:
     goal, scope = verdict.goal, verdict.scope
     flow = goal.flow and replace(goal.flow, acceptances=())
     declared = (flow, goal.external, goal.key, goal.input_bound, goal.fault_bound)
-    return compute_short_digest((declared, [step.counts for step in verdict.steps], scope))
+    counts = [step.counts for step in verdict.steps]
+    return compute_short_digest((declared, counts, scope, verdict.check and verdict.check.source))
 
 
 def _iter_findings(
@@ -117,6 +124,24 @@ def _iter_findings(
             segments=(),
             acceptance=next(iter(covering), None),
             question=_build_question(question, loaded),
+        )
+
+
+def _iter_violations(
+    goal: IntentGoal, result: LocalResult, loaded: LoadedModel, matcher: AcceptanceMatcher
+) -> Iterator[FindingReport]:
+    entries = [entry for entry in list_intent_entries(goal, loaded) if entry.target == goal.name]
+    for finding in result.findings:
+        covering = [entry for entry in entries if entry.kind in (None, finding.key.kind)]
+        matcher.matched.update(covering)
+        yield FindingReport(
+            finding.key.kind,
+            goal.name,
+            finding.semantics,
+            finding.reason,
+            (finding.segment,),
+            tuple(map(MissingFact, finding.missing_facts)),
+            next(iter(covering), None),
         )
 
 

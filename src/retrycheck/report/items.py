@@ -93,9 +93,13 @@ def list_obligation_items(obligation: ObligationReport, change: Change | None) -
     is_explained = bool(items) and items[0].label == obligation.effective_verdict
     if has_new_reason or not is_explained:
         items.insert(0, _create_verdict_item(obligation, obligation.effective_verdict))
-    elif obligation.check_cause is not None:
+    elif obligation.check_cause is not None and not _ends_at_first_finding(obligation):
         items.append(_create_verdict_item(obligation, "unknown"))
     return [replace(items[0], change=change), *items[1:]] if change else items
+
+
+def _ends_at_first_finding(obligation: ObligationReport) -> bool:
+    return obligation.intent is not None and obligation.effective_verdict == "disproven"
 
 
 def create_change_item(change: Change) -> Item:

@@ -1,5 +1,6 @@
 """Checks the evidence of a stored report against a model."""
 
+import glob
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -7,6 +8,8 @@ from msgspec.structs import replace
 from retrycheck.analysis.footprints import get_input_channel, get_output_channel
 from retrycheck.checker.version import get_checker_version
 from retrycheck.model.declarations import Model
+from retrycheck.planner.intent.planner import IntentPlanner
+from retrycheck.planner.planner import Planner
 from retrycheck.planner.segments import get_sent_literals
 from retrycheck.premises.premises import Premise, create_premise_goal, get_sending_step
 from retrycheck.premises.slicing import build_goal_slice, build_requirement_slice
@@ -15,9 +18,11 @@ from retrycheck.report.reading import list_findings
 from retrycheck.schema.findings import CHAIN_KIND, FindingReport
 from retrycheck.schema.goals import FindingKey, Goal
 from retrycheck.schema.intent import is_intent_id
+from retrycheck.schema.options import RunOptions
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.traces import Segment, Semantics
 from retrycheck.semantics.traces.replay import ReplayError, replay_trace
+from retrycheck.slices.initial_rows import remove_inserted_rows
 from retrycheck.slices.normalization import normalize_slice
 from retrycheck.slices.reduction import reduce_slice
 from retrycheck.slices.slices import Slice
@@ -59,6 +64,9 @@ def replay_finding(
     """
     if not finding.segments:
         raise ReplayError("the finding has no execution")
+    if is_intent_id(obligation.id):
+        _replay_composed_finding(index.model, report, obligation.id, finding)
+        return
     bounds = report.options.bounds
     try:
         goal = build_requirement_slice(index, obligation.id, bounds).goal
@@ -86,6 +94,20 @@ def replay_finding(
     keys.append(_replay_segment(slice_, last, finding.semantics, is_comparable))
     if obligation.findings and (keys[0].kind, keys[0].target) != (finding.kind, finding.target):
         raise ReplayError(f"its execution ends in {keys[0].kind} on {keys[0].target}")
+
+
+def _replay_composed_finding(
+    model: Model, report: Report, obligation_id: str, finding: FindingReport
+) -> None:
+    options = RunOptions((glob.escape(obligation_id),), report.options.bounds)
+    verdicts = IntentPlanner().decide_obligations(Planner("").plan_run(model, options))
+    if not (verdicts and (check := verdicts[0].check)) or len(finding.segments) != 1:
+        raise ReplayError("the model has no such search")
+    segment = finding.segments[0]
+    replayed = replay_trace(remove_inserted_rows(check.source), finding.semantics, segment.trace)
+    is_comparable = finding.semantics == "must" and report.checker_version == get_checker_version()
+    if replayed.violation.code != finding.kind or (is_comparable and replayed != segment):
+        raise ReplayError(f"the description of {obligation_id} differs from its trace")
 
 
 def _replay_segment(

@@ -45,6 +45,9 @@ class LeafRunner:
         self._scenario = workspace.machine.scenario
         self._scenario.values = Vector.allocate(len(layout.values))
         self._scenario.operations = Vector.from_values(list_operation_indexes(space))
+        if (composition := lowered.scenario_search.slice.composition) is not None:
+            roots = layout.domain.inputs.operations
+            self._scenario.fault_limit = composition.find_fault_limit(roots) or 0
         step_marks = Vector.allocate(len(lowered.step_references))
         self.run = LeafRun(explorer=workspace.explorer, step_marks=step_marks)
         self._symmetry = SymmetryLevel.FULL

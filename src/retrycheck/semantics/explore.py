@@ -64,8 +64,7 @@ class _Search:
                 return
             state = frontier.popleft()
             for transition in interpreter.iter_transitions(state):
-                if transition.reached_step is not None:
-                    self.reached_steps.add(transition.reached_step)
+                self.reached_steps.update(transition.reached_steps)
                 self.repeats.update(transition.repeats)
                 is_new = transition.state not in parents and not self._is_subsumed(transition.state)
                 if transition.violation or (is_new and interpreter.check_state(transition.state)):

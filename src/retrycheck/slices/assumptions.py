@@ -29,6 +29,7 @@ AssumptionCode = Literal[
     "merged-sends",
     "new-result-rows",
     "no-dead-letter-loss",
+    "no-earlier-effect",
     "no-late-request",
     "no-message-expiry",
     "no-statement-in-flight",
@@ -69,6 +70,7 @@ _TEXTS: dict[AssumptionCode, str] = {
     "new-result-rows": "no row exists yet under a value that a call returns",
     "no-dead-letter-loss": "each dead letter reaches its queue, and is sent again before it "
     "expires",
+    "no-earlier-effect": "no counted step has run for a key before the execution starts",
     "no-late-request": "a called operation writes nothing once its caller has given up",
     "no-message-expiry": "no message expires, or reaches a delivery limit, before it is handled",
     "no-statement-in-flight": "no statement of an attempt that has ended is still in flight",

@@ -83,6 +83,13 @@ CORE_FEATURES = parse_features(
     """
 )
 
+COMPOSITION_FEATURES = parse_features(
+    """
+    Slice.composition Composition RootList Count Count.amount Count.when
+    Insert.counts Update.counts Delete.counts Publish.counts Call.counts
+    """
+)
+
 
 def collect_features(slice_: Slice) -> Features:
     features = {f"{path[2]}=absent" for path in list_absent_facts(slice_)}

@@ -1,6 +1,10 @@
 """Goals, and the slice: the immutable value that holds all that one check may read."""
 
+from collections.abc import Sequence
+
 from retrycheck.model.declarations import External, Message, Operation, Table
+from retrycheck.model.expressions import Expression
+from retrycheck.model.intent import Count
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.goals import Goal
 from retrycheck.schema.requirements import Bounds
@@ -37,6 +41,36 @@ class TopicSources(Value, frozen=True):
     has_other_publisher: bool = False
 
 
+class RootList(Value, frozen=True):
+    """The inputs from outside, as in an `InputList`, and the faults that their executions have."""
+
+    operations: tuple[str, ...]
+    message_indexes: tuple[int, ...]
+    fault_limit: int
+
+
+class Composition(Value, frozen=True):
+    """What a slice of several services adds: see docs/flows.md.
+
+    `table` is that of the counters, which no statement names. Its `invariant` and `final_state` are
+    the checked conditions, and the members for `before` and `assume` are as in a `Flow`.
+    `start_counts` has the counts of the operations themselves. `external` is set for `once_per`.
+    """
+
+    table: str
+    root_lists: tuple[RootList, ...]
+    start_counts: dict[str, tuple[Count, ...]]
+    before: dict[str, tuple[Expression, ...]]
+    assumed_invariant: tuple[Expression, ...]
+    assumed_final_state: tuple[Expression, ...]
+    external: str | None
+
+    def find_fault_limit(self, operations: Sequence[str]) -> int | None:
+        """Return `None` if no list has the roots `operations`."""
+        matches = (item for item in self.root_lists if item.operations == tuple(operations))
+        return max((item.fault_limit for item in matches), default=None)
+
+
 class Slice(Value, frozen=True):
     """The input of rules and search.
 
@@ -47,7 +81,8 @@ class Slice(Value, frozen=True):
     `facts` holds every declared fact that can affect these operations, sorted by path; a fact that
     is not listed is absent. `is_compensation` is set if a compensating step or a subscriber calls
     `operation`, also through other operations. It does not act on `ignored_rejections`.
-    `continuations` names the peers that finish the work of `operation`, sorted.
+    `continuations` names the peers that finish the work of `operation`, sorted. With a
+    `composition`, all operations are checked alike, and these are the ones whose inputs can arise.
     """
 
     goal: Goal
@@ -64,3 +99,4 @@ class Slice(Value, frozen=True):
     is_compensation: bool = False
     continuations: tuple[str, ...] = ()
     ignored_rejections: tuple[str, ...] = ()
+    composition: Composition | None = None

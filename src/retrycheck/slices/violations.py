@@ -221,10 +221,12 @@ _KINDS = (
     ),
     ViolationKind(
         "broken-invariant",
-        "A commit broke the invariant of a table",
-        "After a commit, a row fails a condition of its table's `invariant`.",
-        "Put the condition into the `where` of the write, on the values after the write, or read "
-        "the row with `for_update` in the same transaction.",
+        "A step broke the invariant of a table or a flow",
+        "A row fails a condition of its table's `invariant`, or the counters of a flow or of a "
+        "`once_per` fail theirs.",
+        "For a table, put the condition into the `where` of the write, or read the row with "
+        "`for_update` in the same transaction. For counters, key the counted step by their key, "
+        "or let a guarded write decide whether it runs.",
     ),
     ViolationKind(
         "illegal-transition",
@@ -236,7 +238,7 @@ _KINDS = (
         "unfinished-row",
         "A row never reaches its final state",
         "Faults have stopped and no input has anything left to do, but a row fails the "
-        "`final_state` of its table.",
+        "`final_state` of its table or flow.",
         "Let a retry or a poller pick up each intermediate state, also after a crash, and record "
         "each outcome of a call.",
     ),

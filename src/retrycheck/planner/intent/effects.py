@@ -1,5 +1,6 @@
 """Decides `<external>/once_per`."""
 
+from collections import defaultdict
 from collections.abc import Sequence
 
 from msgspec.structs import replace
@@ -7,8 +8,10 @@ from msgspec.structs import replace
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.model.escaping import quote_name
 from retrycheck.model.expressions import BindingMember, Expression, Fresh, InputField
+from retrycheck.model.intent import Count
 from retrycheck.model.lists import get_scalar_fields
 from retrycheck.model.steps import Call
+from retrycheck.planner.intent.composition import EFFECT_COUNTER
 from retrycheck.planner.intent.key_rule import NamedCall, prove_by_one_key
 from retrycheck.planner.intent.searches import decide_by_search
 from retrycheck.planner.intent.static_premises import collect_value_premises
@@ -52,7 +55,12 @@ def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
             questions.append(OpenQuestion("unnamed-effect", call.description, reason, lines))
     verdict = IntentVerdict(goal, tuple(steps), tuple(questions))
     proof = prove_by_one_key(view, verdict, named_calls)
-    return proof if isinstance(proof, IntentVerdict) else decide_by_search(view, verdict, proof)
+    if isinstance(proof, IntentVerdict):
+        return proof
+    counts = defaultdict[str, list[Count]](list)
+    for call, parts, _ in named_calls:
+        counts[call.operation].append(Count(call.step.index, goal.name, EFFECT_COUNTER, parts))
+    return decide_by_search(view, verdict, counts, proof)
 
 
 def _find_values(

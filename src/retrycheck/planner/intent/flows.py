@@ -22,4 +22,9 @@ def decide_flow(view: RunView, goal: IntentGoal) -> IntentVerdict:
         if call.is_written and goal.name not in call.counted_flows
     )
     steps = (*view.list_counted_steps(goal.name), *(question.step for question in questions))
-    return decide_by_search(view, IntentVerdict(goal, steps, questions), "no rule covers a flow")
+    counts = {
+        name: [c for c in view.get_profile(name).service.counts[name].counts if c.flow == goal.name]
+        for name in {step.operation for step in view.list_counted_steps(goal.name)}
+    }
+    verdict = IntentVerdict(goal, steps, questions)
+    return decide_by_search(view, verdict, counts, "no rule covers a flow")

@@ -4,14 +4,17 @@ from collections import defaultdict
 from collections.abc import Iterator
 
 from retrycheck.analysis.footprints import Channel
+from retrycheck.model.declarations import External
+from retrycheck.model.steps import Call, Lock, Lookup
 from retrycheck.planner.intent.verdicts import IntentVerdict, Scope
 from retrycheck.planner.intent.views import RunView
 from retrycheck.schema.values import compute_digest
 
 
 def find_scope(view: RunView, verdict: IntentVerdict) -> Scope:
-    """Visit each sender, and each writer of a table, on the way to the steps once."""
+    """Visit once each sender on the way to the steps, and each operation that shares its state."""
     names = list(dict.fromkeys(step.operation for step in verdict.steps))
+    names += sorted({*_iter_key_sharers(view, verdict)}.difference(names))
     visited = set(names)
     senders: dict[Channel, list[str]] = {}
     # By operation, those to which it gives an input.
@@ -38,7 +41,8 @@ def find_scope(view: RunView, verdict: IntentVerdict) -> Scope:
             starts.add(name)
         for source in sources:
             receivers[source].append(name)
-        for other in (*sources, *(writer for items in writers.values() for writer in items)):
+        peers = (writer for items in writers.values() for writer in items)
+        for other in (*sources, *peers, *_iter_local_peers(view, name)):
             if other not in visited:
                 visited.add(other)
                 names.append(other)
@@ -51,7 +55,37 @@ def find_scope(view: RunView, verdict: IntentVerdict) -> Scope:
         tuple(sorted(map(_get_declaration_key, roots))),
         tuple(sorted(map(_get_declaration_key, senders.keys() - roots))),
         compute_digest([_digest_operation(view, name) for name in sorted(names)]),
+        tuple(sorted(names)),
+        tuple(sorted(name for name in names if name in starts or inputs.get(name) in roots)),
     )
+
+
+def _iter_key_sharers(view: RunView, verdict: IntentVerdict) -> Iterator[str]:
+    """Yield the operations whose calls can make a counted call a repeat."""
+    for step in verdict.steps:
+        plan = view.get_plan(step.operation)
+        call = plan.profile.footprints[step.operation].steps[step.index] if step.subject else None
+        if isinstance(call, Call) and _stores_keys(plan.context.externals.get(call.target)):
+            yield from (other.operation for other in view.list_calls(call.target))
+
+
+def _iter_local_peers(view: RunView, name: str) -> Iterator[str]:
+    """Yield the operations of the service that take a lock of `name`, or store its keys."""
+    plan = view.get_plan(name)
+    footprints, externals = plan.profile.footprints, plan.context.externals
+    steps = footprints[name].steps
+    locks = {step.name for step in steps if isinstance(step, Lock)}
+    targets = {target for target in footprints[name].externals if _stores_keys(externals[target])}
+    for other, footprint in footprints.items() if locks or targets else ():
+        has_lock = any(isinstance(step, Lock) and step.name in locks for step in footprint.steps)
+        if has_lock or not targets.isdisjoint(footprint.externals):
+            yield other
+    for lookup in (step for step in steps if isinstance(step, Lookup)):
+        yield from (call.operation for call in view.list_calls(lookup.target))
+
+
+def _stores_keys(external: External | None) -> bool:
+    return external is not None and external.idempotency in ("by_key", "overwrite")
 
 
 def _iter_senders(view: RunView, channel: Channel) -> Iterator[str]:

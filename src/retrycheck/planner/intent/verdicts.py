@@ -6,6 +6,7 @@ from typing import NamedTuple
 from retrycheck.model.declarations import External
 from retrycheck.model.intent import Effect, Flow, IntentAcceptance
 from retrycheck.planner.fixpoint import PremiseStatus
+from retrycheck.premises.checks import Check
 from retrycheck.premises.premises import Premise
 from retrycheck.schema.intent import IntentStep
 from retrycheck.schema.values import Value
@@ -50,12 +51,14 @@ class OpenQuestion(NamedTuple):
 class Scope(NamedTuple):
     """The inputs that lead to the counted steps, as in `IntentSummary`.
 
-    `digest` covers the operations on the way.
+    `digest` covers `operations`, which are those on the way. `root_operations` get roots.
     """
 
     roots: tuple[str, ...] = ()
     closed_inputs: tuple[str, ...] = ()
     digest: bytes = b""
+    operations: tuple[str, ...] = ()
+    root_operations: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True, eq=False)
@@ -63,7 +66,7 @@ class IntentVerdict:
     """Runs share this object for as long as nothing that decides it changes.
 
     `result` holds as if `premises` did, for the steps that have none of `questions`. It is `None`
-    if the questions leave nothing to check.
+    if the questions leave nothing to check, and until `check` has given it.
     """
 
     goal: IntentGoal
@@ -72,3 +75,4 @@ class IntentVerdict:
     result: LocalResult | None = None
     premises: dict[Premise, PremiseStatus] = field(default_factory=dict)
     scope: Scope = Scope()  # noqa: RUF009
+    check: Check | None = None

@@ -196,6 +196,8 @@ def locate_step(item: Item, step: StepReference | None) -> Location | None:
 
 def _describe_method(view: ReportView, obligation: ObligationReport) -> str:
     bounds = ", ".join(f"{name}={value}" for name, value in asdict(obligation.bounds).items())
+    if obligation.intent is not None:
+        bounds = f"inputs={obligation.bounds.inputs}, faults={obligation.intent.fault_bound}"
     if obligation.method == "rule":
         operation = view.report.get_operation(get_operation_name(obligation.id))
         count = operation.item_count if operation else 0
@@ -238,7 +240,8 @@ def _iter_finding_notes(view: ReportView, item: Item, finding: FindingReport) ->
         if failing and any(blocker.accepted_findings for blocker in item.obligation.blockers):
             yield Note("blockers", _abridge_blockers(failing))
     yield from (Note("hint", hint) for segment in item.segments for hint in segment.violation.hints)
-    if view.is_failure(item) and item.change is not None and finding.target:
+    can_accept = finding.target and not (item.obligation and item.obligation.intent)
+    if view.is_failure(item) and item.change is not None and can_accept:
         lines = list_accept_lines(item.id.rpartition("/")[2], finding.key)
         yield Note("accept", _ACCEPT_ADVICE, tuple(lines))
 

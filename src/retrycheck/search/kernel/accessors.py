@@ -10,7 +10,14 @@ from retrycheck.search.kernel.machine import (
     Symmetry,
 )
 from retrycheck.search.kernel.points import NodeKind
-from retrycheck.search.kernel.tables import NONE, Operation, TableType, get_list, is_listed
+from retrycheck.search.kernel.tables import (
+    NONE,
+    Operation,
+    Reduction,
+    TableType,
+    get_list,
+    is_listed,
+)
 from retrycheck.search.kernel.terms import (
     NULL,
     TermKind,
@@ -114,6 +121,8 @@ def is_relaxed(machine: Machine) -> bool:
 def is_fused(machine: Machine) -> bool:
     """Return whether the actor starts with its first block, and ends with its last."""
     can_fuse = get_operation(machine, machine.actor.input_index).can_fuse
+    if machine.model.is_composed:
+        return can_fuse and uses_reduction(machine, Reduction.ATOMIC_BLOCKS)
     return can_fuse and not is_exact(machine)
 
 

@@ -61,6 +61,7 @@ class CellKind(IntEnum):
     HAS_JUDGED_ATTEMPT = (
         34  # `NULL`: true once a relaxed search has started its one judged attempt.
     )
+    FAULTS = 35  # `NULL`: the number of faults that a composed search has spent.
 
 
 class Cell(Record):

@@ -85,7 +85,7 @@ def _lower_poll(context: LoweringContext, expressions: ExpressionLowering, poll:
     add_list, names = context.lists.add_list, [*table.key, *table.columns]
     reader = syntax.Read(0, poll.table, ())  # It tells whose columns the conditions name.
     abandoned = poll.abandoned if context.checks.monitor == "recoverability" else None
-    is_endless = any(
+    is_endless = context.slice.composition is None and any(
         message.fields[name].kind == "int" for name in message.identity[len(table.key) :]
     )
     selection = StepReference(expressions.operation.name, SELECTION_INDEX)

@@ -7,6 +7,7 @@ from retrycheck.schema.goals import StepReference
 from retrycheck.search.kernel.tables import NONE
 from retrycheck.search.lowering.builders import Members
 from retrycheck.search.lowering.context import LoweringContext
+from retrycheck.search.lowering.counts import lower_counts
 from retrycheck.search.lowering.expressions import ExpressionLowering
 from retrycheck.semantics.bounds.counters import Column, get_updates
 from retrycheck.semantics.continuations.relations import list_included_labels
@@ -57,6 +58,8 @@ class StepLowering:
         context, target = self._context, get_step_target(step)
         members = {
             "closed_violations": context.lower_closed_violations(step),
+            "counts": lower_counts(context, self._expressions, step.counts),
+            "counts_each_match": isinstance(step, syntax.Write) and syntax.counts_each_match(step),
             "is_goal_repeat": self._get_reference(step) == context.slice.goal.repeat_step,
         }
         if isinstance(step, syntax.Write):

@@ -45,6 +45,8 @@ def list_input_lists(slice_: Slice) -> list[InputList]:
 
     A result with more than `MAX_LIST_COUNT` items is truncated, so its search cannot prove.
     """
+    if slice_.composition is not None:
+        return [InputList(r.operations, r.message_indexes) for r in slice_.composition.root_lists]
     return list(islice(_iter_input_lists(slice_), MAX_LIST_COUNT + 1))
 
 

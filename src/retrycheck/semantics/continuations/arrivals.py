@@ -56,13 +56,19 @@ class Arrivals:
             fields = tuple(zip(note.step.values, note.values, strict=True))
             arisen = enumerate(transition.state.arisen, self._context.lineage.root_count)
             name = consumer.operation.name
-            index = next((i for i, a in arisen if (a.operation, a.fields) == (name, fields)), None)
-            if index is None:
+            copies = [i for i, a in arisen if (a.operation, a.fields) == (name, fields)]
+            settled = [i for i in copies if transition.state.deliveries[i].is_settled]
+            if len(copies) < self._count_max_copies():
                 self._add_input(consumer, fields, sender)
-            elif transition.state.deliveries[index].is_settled and not is_baseline:
+            elif settled and not is_baseline:
                 transition.update_delivery(
-                    index, is_started=False, is_settled=False, is_dropped=False
+                    settled[-1], is_started=False, is_settled=False, is_dropped=False
                 )
+
+    def _count_max_copies(self) -> int:
+        """In a composition, each root and each fault can give a message an input of its own."""
+        context = self._context
+        return context.lineage.root_count + context.fault_limit if context.slice.composition else 1
 
     def _refresh_row(self, row_id: RowId, old_row: Row, writer: int | None) -> None:
         transition, context = self._transition, self._context
@@ -120,7 +126,11 @@ class Arrivals:
                 operation.input.fields[name] for name in operation.input.identity[len(row_id.key) :]
             )
             is_endless = any(type_.kind == "int" for type_ in types)
-            if not is_endless or len(earlier) < context.slice.bounds.inputs:
+            if (
+                not is_endless
+                or context.slice.composition
+                or len(earlier) < context.slice.bounds.inputs
+            ):
                 self._add_input(consumer, fields, parent)
 
     def _find_parent(self, consumer: Consumer, row_id: RowId, writer: int | None) -> int | None:

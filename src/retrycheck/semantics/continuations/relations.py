@@ -11,6 +11,9 @@ from retrycheck.semantics.properties.labels import Label, create_work_label
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
 from retrycheck.slices.slices import Slice
 
+# No step of a composed search is disabled: the kernel reaches its limit on inputs first.
+_COMPOSED_CAPACITY = 32
+
 
 class Consumer(NamedTuple):
     """A poller of the slice, or a subscriber whose messages are delivered as they are published.
@@ -32,6 +35,8 @@ class Consumer(NamedTuple):
 
 
 def count_capacity(slice_: Slice, consumer: Operation) -> int:
+    if slice_.composition is not None:
+        return _COMPOSED_CAPACITY
     sources = (slice_.operation, *slice_.peers)
     step_count = sum(len(list_feeding_steps(source, consumer)) for source in sources)
     return slice_.bounds.inputs * max(step_count, 1)

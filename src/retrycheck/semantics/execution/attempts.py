@@ -158,6 +158,7 @@ def _run_local_point(transition: Transition, monitor: Monitor, point: Assign | B
     if isinstance(point, Branch):
         is_taken = evaluator.evaluate_condition(point.step.condition)
         transition.notes.append(BranchNote(point.step, is_taken))
+        transition.mark_reached(point.step, "true" if is_taken else "false")
         monitor.record_step(transition, point.step, is_taken)
         return point.then_point if is_taken else point.else_point
     value = evaluator.evaluate(point.expression)

@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from retrycheck.model.steps import Lookup
 from retrycheck.semantics.execution import actions
+from retrycheck.semantics.execution.counts import apply_increments, evaluate_counts
 from retrycheck.semantics.execution.evaluation import Evaluator
 from retrycheck.semantics.execution.notes import AlternativeNote, CallNote, CallStatus, FailureNote
 from retrycheck.semantics.execution.program import NOT_FOUND, Reply, Send
@@ -14,6 +15,7 @@ from retrycheck.semantics.execution.state import (
     Application,
     CallOwner,
     CallValues,
+    Increment,
     LateCall,
     RowId,
     State,
@@ -34,13 +36,15 @@ class Request(NamedTuple):
     key: Data
     values: NamedData
     source_row: Data | None = None
+    increments: tuple[Increment, ...] = ()
 
 
 def evaluate_request(transition: Transition, monitor: Monitor, point: Send) -> Request:
     evaluator = Evaluator(transition, monitor, point.step)
     key, values = evaluator.evaluate_all(point.key), evaluator.evaluate_named(point.values)
     if (cell := point.source_cell) is None:
-        return Request(key, values)
+        increments = evaluate_counts(evaluator, point.step.counts)
+        return Request(key, values, None, increments)
     row_key = evaluator.evaluate_all(point.source_row)
     row = transition.context.get_initial_row(RowId(cell.table, row_key))
     columns = list(transition.context.slice.tables[cell.table].columns)
@@ -118,7 +122,8 @@ def send_call(transition: Transition, monitor: Monitor, point: Send) -> int:
 
 def apply_late_call(transition: Transition, monitor: Monitor, call: LateCall) -> None:
     """Perform the `late` action. The selected attempt stands for the one that sent `call`."""
-    point, request = transition.program.points[call.point], Request(call.key, call.values)
+    point = transition.program.points[call.point]
+    request = Request(call.key, call.values, None, call.increments)
     assert isinstance(point, Send)
     if find_repeated_application(transition.state, point, request) is not None:
         raise StepDisabledError
@@ -159,7 +164,9 @@ def _keep_late_call(transition: Transition, point: Send, request: Request) -> No
     if point.step.target not in transition.environment.late_targets or point.is_lookup:
         return
     late_calls = transition.state.deliveries[input_index].late_calls
-    call = LateCall(transition.attempt.point, request.key, request.values)
+    call = LateCall(
+        transition.attempt.point, request.key, request.values, False, request.increments
+    )
     is_new = all(replace(other, is_interleaved=False) != call for other in late_calls)
     is_stateful = point.step.target in transition.context.checks.stateful_targets
     if is_new and (is_stateful or (is_monitored and not point.step.bookkeeping)):
@@ -180,6 +187,7 @@ def _apply_call(
     if is_failed:
         _record_failure(transition, monitor, point, outcome)
     elif not step.bookkeeping and not point.is_read_only:
+        apply_increments(transition, step.index, request.increments)
         monitor.record_work(transition, step, outcome)
         monitor.record_execution(transition, step, is_refused=False)
     return result
@@ -311,5 +319,6 @@ def resend_call(transition: Transition, monitor: Monitor, point: Reply) -> int:
         monitor.record_uncertain_timeout(transition)
     input_index = transition.attempt.input_index
     retries_left = transition.state.deliveries[input_index].retries_left
-    transition.update_delivery(input_index, retries_left=retries_left - 1)
+    if transition.context.slice.composition is None:
+        transition.update_delivery(input_index, retries_left=retries_left - 1)
     return point.send_point

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from retrycheck.model.steps import Publish, Write
 from retrycheck.semantics.execution import actions
+from retrycheck.semantics.execution.counts import apply_increments
 from retrycheck.semantics.execution.messages import deliver_message
 from retrycheck.semantics.execution.notes import AlternativeNote, FailureNote, SnapshotNote
 from retrycheck.semantics.execution.program import Acquire, Aggregate, Statement, TransactionScope
@@ -44,8 +45,9 @@ def commit_transaction(
         step = transition.program.steps[effect.step_index]
         if isinstance(step, Publish):
             values = None if effect.message is None else effect.message.values
-            deliver_message(transition, monitor, step, values)
+            deliver_message(transition, monitor, step, values, effect.increments)
         elif isinstance(step, Write):
+            apply_increments(transition, step.index, effect.increments)
             if effect.is_change:
                 monitor.record_work(transition, step, None)
             monitor.record_execution(transition, step, is_refused=False)

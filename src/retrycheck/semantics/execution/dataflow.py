@@ -1,7 +1,7 @@
 """Backward analyses of the points of a `Program`."""
 
 from retrycheck.model.expressions import Binding, BindingMember, Exists, Expression, iter_nodes
-from retrycheck.model.steps import Write, get_expressions
+from retrycheck.model.steps import Write, get_expressions, iter_count_expressions
 from retrycheck.semantics.execution.program import (
     Abort,
     Aggregate,
@@ -43,7 +43,8 @@ def list_point_expressions(point: Point) -> tuple[Expression, ...]:
         case Assign():
             return (point.expression,)
         case Send():
-            return (*point.key, *point.values.values(), *point.source_row)
+            counted = iter_count_expressions(point.step.counts)
+            return (*point.key, *point.values.values(), *point.source_row, *counted)
         case Reply() | Commit() | Release():
             return ()
     return get_expressions(point.step)

@@ -52,6 +52,9 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
         return resolve_fact(facts, (section, name, attribute), semantics) == value
 
     service = get_service_name(slice_.operation.name)
+    # The services of a composition share one setting: the weakest in may, the strictest in must.
+    services = {get_service_name(operation.name) for operation in list_operations(slice_)}
+    losses = [is_possible("services", name, "connection_loss") for name in services]
     early_path = ("operations", slice_.operation.name, "early_inputs")
     is_recoverability = get_monitor_kind(slice_.goal) == "recoverability"
     retentions = [each.retention or 0 for each in slice_.tables.values()]
@@ -67,7 +70,7 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
             if isinstance(window, int) and window < max(retentions, default=0)
         },
         has_alternatives=semantics == "may",
-        loses_connections=is_possible("services", service, "connection_loss")
+        loses_connections=(any(losses) if semantics == "may" else all(losses))
         and observes_connection_loss(slice_),
         can_deadlock=is_recoverability
         and is_possible("services", service, "lock_wait", "unbounded")
@@ -153,6 +156,8 @@ def find_late_targets(slice_: Slice) -> frozenset[str]:
 
     Otherwise the same call, applied when it is sent, has the same consequences.
     """
+    if slice_.composition is not None:
+        return frozenset(n for n, e in slice_.externals.items() if e.idempotency != "read_only")
     monitor, monitored = get_monitor_kind(slice_.goal), (slice_.goal.operation, *slice_.goal.joined)
     steps = [
         s

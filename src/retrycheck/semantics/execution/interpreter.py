@@ -13,6 +13,7 @@ from retrycheck.semantics.execution.runtime import InputRuntime, build_runtime_t
 from retrycheck.semantics.execution.state import FAILURE_LIMIT, Attempt, Delivery, State
 from retrycheck.semantics.properties import monitors
 from retrycheck.semantics.properties.baseline import Baseline
+from retrycheck.semantics.properties.counters import CounterMonitor
 from retrycheck.semantics.properties.findings import build_masks
 from retrycheck.semantics.properties.idempotency import IdempotencyMonitor
 from retrycheck.semantics.properties.invariants import InvariantMonitor
@@ -62,6 +63,9 @@ class Interpreter(Machine):
             return IdempotencyMonitor(context, masks, self.baseline)
         if context.checks.monitor == "recoverability":
             return RecoverabilityMonitor(context, masks, self.baseline, self.runtime)
+        if context.slice.composition is not None:
+            has_alternatives = self.environment.has_alternatives
+            return CounterMonitor(context, masks, self.runtime, has_alternatives)
         if context.checks.monitor == "invariants":
             return InvariantMonitor(context, masks, self.runtime)
         return _MONITORS_WITHOUT_BASELINE[context.checks.monitor](context, masks)
@@ -71,6 +75,9 @@ class Interpreter(Machine):
 
     def choose_slot(self, state: State, input_index: int) -> int:
         return state.slots.index(None)
+
+    def can_retry(self, input_index: int | None) -> bool:
+        return input_index is not None and self.runtime[input_index].transitions.can_retry
 
     def observes_drop(self, state: State, input_index: int) -> bool:
         is_final = self.runtime[input_index].is_drop_final

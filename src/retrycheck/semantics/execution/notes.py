@@ -2,6 +2,7 @@
 
 from typing import Literal, NamedTuple
 
+from retrycheck.model.expressions import Expression
 from retrycheck.model.steps import Call, If, Lock, PrefixRead, Publish, Return, Step, TableStatement
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.execution.state import HeldLock, Row, RowId, Version
@@ -155,7 +156,7 @@ class MonitorViolation(NamedTuple):
 
     `target` is that of the finding. `other_input_index` is the later input of `out-of-order`.
     `labels` holds the surplus or the missing labels. `values` holds the two results or messages
-    that differ.
+    that differ. `condition` is the one that a row of counters fails.
     """
 
     code: ViolationCode
@@ -166,3 +167,4 @@ class MonitorViolation(NamedTuple):
     labels: tuple[Label, ...] = ()
     values: tuple[NamedData, ...] = ()
     row_id: RowId | None = None
+    condition: Expression | None = None

@@ -64,6 +64,14 @@ def forget_entries(transition: Transition, input_index: int) -> None:
     window = windows.get(context.programs[input_index].operation, retention)
     if window < retention:
         _end_input(transition, input_index)
+    if context.slice.composition is not None:
+        # The windows of a chain add up. May ends no other input, and must all that have arrived.
+        for index, program in enumerate(context.programs):
+            is_short = windows.get(program.operation, retention) < retention
+            has_arrived = index >= context.lineage.root_count or state.deliveries[index].is_started
+            if is_short and has_arrived and not transition.environment.has_alternatives:
+                _end_input(transition, index)
+        return
     for index, program in enumerate(context.programs):
         uses_target = any(
             target in (getattr(s, "table", None), getattr(s, "target", None)) for s in program.steps

@@ -132,7 +132,8 @@ def _resolve_transitions(
         if requirement and is_continued
         else None
     )
-    is_resumed = level == "resumable"
+    # A composition takes an outside caller to retry until it has an answer.
+    is_resumed = level == "resumable" or (is_request and slice_.composition is not None)
     has_copies = (
         is_request
         or bool(sources.outboxes)

@@ -4,13 +4,14 @@ from msgspec.structs import replace
 
 from retrycheck.model.declarations import Table
 from retrycheck.model.expressions import Binding, Exists
-from retrycheck.model.steps import Delete, Insert, Read, Update, Write
+from retrycheck.model.steps import Delete, Insert, Read, Update, Write, counts_each_match
 from retrycheck.semantics.execution import actions
 from retrycheck.semantics.execution.commits import (
     commit_transaction,
     find_overwrite,
 )
 from retrycheck.semantics.execution.contention import find_key_history, store_key_history
+from retrycheck.semantics.execution.counts import evaluate_counts
 from retrycheck.semantics.execution.evaluation import Evaluator
 from retrycheck.semantics.execution.notes import AlternativeNote, FailureNote, StatementNote
 from retrycheck.semantics.execution.prefix_reads import select_missed_versions
@@ -240,6 +241,10 @@ class _RowAccess:
                 self._rank_append(is_first_write=self._row_id not in dict(transaction.writes))
             if row is None:
                 self._remember_deleted_row()
+        if step.counts and (is_change or counts_each_match(step)):
+            increments = evaluate_counts(self._evaluator, step.counts)
+            effects = (*transaction.effects, PendingEffect(step.index, increments=increments))
+            transition.update_transaction(effects=effects)
         if transition.is_counted(step):
             if transition.context.checks.monitor == "serialization":
                 effect = PendingEffect(step.index, row_id=self._row_id)

@@ -40,7 +40,7 @@ class Transition:
     """`state` starts as `source`, and ends as the successor.
 
     While an attempt acts, `attempt` is its current value and `state.slots[slot]` is outdated.
-    `reached_step` and `repeats` are the findings of the transition. `assignments` has the
+    `reached_steps` and `repeats` are the findings of the transition. `assignments` has the
     registers that it sets, and `worked_steps`, for recoverability, the steps that do work in it.
     """
 
@@ -49,11 +49,12 @@ class Transition:
         "assignments",
         "attempt",
         "context",
+        "counted_steps",
         "environment",
         "generated_values",
         "notes",
         "program",
-        "reached_step",
+        "reached_steps",
         "repeats",
         "slot",
         "source",
@@ -76,7 +77,9 @@ class Transition:
         self.notes: list[Note] = []
         self.violation: MonitorViolation | None = None
         self.generated_values: tuple[Generated, ...] = ()
-        self.reached_step: int | None = None
+        self.reached_steps: tuple[int, ...] = ()
+        # For each row of counters that the transition changes, the last step that counts.
+        self.counted_steps: dict[RowId, int] = {}
         self.repeats: tuple[StepReference, ...] = ()
         self.assignments: tuple[tuple[int, Datum], ...] = ()
         self.worked_steps: tuple[int, ...] = ()
@@ -144,12 +147,16 @@ class Transition:
         self.generated_values += (Generated(input_index, site, serial),)
         return self.generated_values[-1]
 
-    def mark_reached(self, step: Step) -> None:
-        if self.program.operation == self.context.slice.goal.operation:
-            self.reached_step = step.index
+    def mark_reached(self, step: Step, kind: str = "performed") -> None:
+        slice_, operation = self.context.slice, self.program.operation
+        if slice_.composition is not None:
+            self.reached_steps += (self.context.composed_marks[operation, step.index, kind],)
+        elif operation == slice_.goal.operation and kind == "performed":
+            self.reached_steps = (step.index,)
 
     def mark_repeated(self, step: Publish | Call) -> None:
-        if self.context.classes[self.attempt.input_index] is not None:
+        is_monitored = self.context.classes[self.attempt.input_index] is not None
+        if is_monitored and self.context.slice.composition is None:
             self.repeats += (self.get_reference(step.index),)
 
     def is_counted(self, step: Write | Publish) -> bool:

@@ -155,8 +155,11 @@ def build_checks(slice_: Slice) -> Checks:
             for s in iter_steps(operation.steps)
         )
     )
+    if slice_.composition is not None:
+        has_recovery = bool(slice_.tables[slice_.composition.table].final_state)
     counters = collect_counter_literals(slice_) if has_recovery else {}
-    consumers = find_consumers(slice_, monitor, has_recovery or monitor == "idempotency")
+    delivers_messages = has_recovery or monitor == "idempotency" or bool(slice_.composition)
+    consumers = find_consumers(slice_, monitor, delivers_messages)
     covered = {name for name, each in consumers.items() if each.is_covered}
     tracked_topics = _find_tracked_topics(slice_, monitor, monitored_operations | covered).union(
         each.operation.topic for each in consumers.values() if each.operation.topic is not None
@@ -307,6 +310,8 @@ def _find_fallback_outcomes(slice_: Slice) -> dict[int, tuple[Label, ...]]:
 def _find_tracked_topics(
     slice_: Slice, monitor: MonitorKind, monitored_operations: frozenset[str]
 ) -> frozenset[str]:
+    if slice_.composition is not None:
+        return frozenset(slice_.topics)
     if monitor in ("result_replay", "serialization", "invariants"):
         return frozenset()
     if monitor == "keeps_identity":

@@ -77,6 +77,8 @@ def _describe_initial_rows(context: ScenarioContext, phrases: Phrases) -> Iterab
         yield join_phrases(f"{row_id.table} has {rows}", "with", columns)
     keyed_tables = {each.table for each in context.scenario.keyed_rows}
     for table, row in sorted(context.scenario.initial_rows.items()):
+        if context.slice.composition and table == context.slice.composition.table:
+            continue
         other = "other " * (table in keyed_tables)
         if row is None:
             yield f"{table} has no other row" if other else f"{table} is empty"

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
+from retrycheck.model.expressions import Expression
 from retrycheck.model.steps import Call, Publish, Step, Write
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.traces import Violation
@@ -54,8 +55,23 @@ class HeadlineWriter:
         code, target = self._violation.code, self._violation.target
         return Violation(code, self._write_text(), step if step in self._steps else None, target)
 
+    def _describe_counters(self, condition: Expression) -> str:
+        row_id, composition = self._violation.row_id, self._context.slice.composition
+        assert row_id is not None and composition is not None
+        if composition.external is not None:
+            key = zip(self._context.slice.tables[row_id.table].key, row_id.key, strict=True)
+            return f"{composition.external} applied two calls for {self._phrases.format_pairs(key)}"
+        row, text = self._format_row(row_id), f"`{format_expression(condition)}`"
+        if self._violation.code == "unfinished-row":
+            return f"{row} at the end, which fails {text}"
+        if condition in self._context.slice.tables[row_id.table].invariant:
+            return f"{row}, which fails {text}"
+        return f"{row}, but {text} did not hold before that count"
+
     def _write_text(self) -> str:
         violation, phrases = self._violation, self._phrases
+        if violation.condition is not None:
+            return self._describe_counters(violation.condition)
         if violation.code == "surplus-work":
             return self._describe_surplus()
         if violation.code in ("lost-work", "dropped-input") and violation.step is None:

@@ -19,7 +19,14 @@ from retrycheck.search.kernel.tables import NONE, Monitor
 from retrycheck.search.kernel.terms import NULL, get_payload
 from retrycheck.search.kernel.transitions.events import apply_event
 from retrycheck.search.kernel.words import copy_words, fill_words, has_bit
-from retrycheck.search.native.primitives import compiled, get_pointer, get_slice, inlined
+from retrycheck.search.native.primitives import (
+    Abort,
+    abort,
+    compiled,
+    get_pointer,
+    get_slice,
+    inlined,
+)
 from retrycheck.search.native.records import Pointer, Record, Table, Vector
 
 
@@ -166,6 +173,8 @@ def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
     for slot in range(slot_count - 1, -1, -1):
         running_count += codes[slot] != 0
         free_slot = free_slot if codes[slot] != 0 else slot
+    if machine.model.is_composed and running_count == slot_count:
+        abort(Abort.STATE_TOO_WIDE)  # Its bound does not limit the attempts that run at once.
     is_observed = running_count == 0 or scenario.is_baseline
     if monitor == Monitor.IDEMPOTENCY or (machine.model.has_recovery and is_observed):
         is_violation = _add_moves(expander, OBSERVER, NONE, codes, nodes)

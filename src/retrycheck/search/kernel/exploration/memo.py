@@ -156,6 +156,7 @@ def _compute_moves(machine: Machine, actor: int) -> int:
     while has_path:
         transition.status = Status.RUNNING
         transition.has_attempt = transition.is_violation = False
+        transition.is_excluded = transition.has_counted = False
         transition.writes.count = transition.events.count = transition.actions.count = 0
         transition.choice_index, transition.past_visit = 0, NULL
         transition.changed_rows = transition.sent_messages = NULL
@@ -167,7 +168,7 @@ def _compute_moves(machine: Machine, actor: int) -> int:
             run_observer(machine)
         else:
             run_attempt(machine, actor - OBSERVER)
-        if transition.status != Status.DISABLED:
+        if transition.status != Status.DISABLED and not transition.is_excluded:
             _append_move(machine, first_move)
             violation_bit |= transition.is_violation
         has_path = select_next_path(machine)

@@ -1,7 +1,7 @@
 """The send of a call, and the application of a late one.
 
 A request is the name of its application's cell, which holds the key, and its values, which are the
-pair of a signature and a tuple.
+pair of a signature and a tuple. Its third element holds the increments of its counts.
 """
 
 from retrycheck.search.kernel.accessors import get_acting_input, get_operation, has_alternatives
@@ -39,6 +39,11 @@ from retrycheck.search.kernel.terms import (
     pop_term,
     push_operand,
     remove_member,
+)
+from retrycheck.search.kernel.transitions.counts import (
+    apply_increments,
+    evaluate_counts,
+    judge_counters,
 )
 from retrycheck.search.kernel.transitions.expressions import evaluate_name, evaluate_tuple
 from retrycheck.search.kernel.transitions.key_owners import check_key_reuse, create_owner
@@ -219,6 +224,7 @@ def _apply_call(
     if is_failed:
         _record_failure(machine, point, outcome_index)
     elif not step.is_bookkeeping and not call.is_read_only:
+        apply_increments(machine, get_element(machine.terms, request, 2))
         record_work(machine, point.step, outcome_index)
         record_execution(machine, step, False)
 
@@ -361,11 +367,9 @@ def send_call(machine: Machine, point: Point) -> int:
             record_access(machine)
         else:
             record_effect(machine, step)
+    request = make_triple(store, name, values, evaluate_counts(machine, step.counts))
     bind_members(machine, point, NULL)
-    request, transient_points = (
-        make_pair(store, name, values),
-        get_list(model, call.transient_points),
-    )
+    transient_points = get_list(model, call.transient_points)
     fault_count = 1 + len(transient_points) if allows_call_faults(machine, call, True) else 0
     fault = choose_alternative(machine, 1 + fault_count)
     if fault == 0:
@@ -415,3 +419,4 @@ def apply_late_call(machine: Machine, cell_index: int, position: int) -> None:
     result = generate_result(machine, call)
     _apply_call(machine, point, request, application_cell, outcome_index, result)
     record_late_call(machine, step)
+    judge_counters(machine)

@@ -7,6 +7,7 @@ from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.races.monitor import record_matched_write, record_race_commit
 from retrycheck.search.kernel.tables import Monitor
 from retrycheck.search.kernel.terms import (
+    FALSE,
     NULL,
     TRUE,
     Tag,
@@ -22,6 +23,7 @@ from retrycheck.search.kernel.terms import (
     remove_member,
 )
 from retrycheck.search.kernel.transitions.attempts import clear_transaction
+from retrycheck.search.kernel.transitions.counts import apply_increments
 from retrycheck.search.kernel.transitions.invariants import judge_changes
 from retrycheck.search.kernel.transitions.messages import deliver_message
 from retrycheck.search.kernel.transitions.monitors import record_execution, record_work
@@ -168,7 +170,10 @@ def _apply_effect(machine: Machine, effect: int) -> None:
         emit_event(machine, EventKind.INCREMENT, effect)
         record_row_conflict(machine, elements[2])
     elif step.is_publish:
-        deliver_message(machine, step_index, elements[2])
+        increments = NULL if elements[1] == FALSE else elements[1]
+        deliver_message(machine, step_index, elements[2], increments)
+    elif step.counts != 0:
+        apply_increments(machine, elements[2])
     else:
         if elements[1] == TRUE:
             record_work(machine, step_index, 0)
@@ -190,7 +195,7 @@ def commit_transaction(machine: Machine, is_serializable: bool) -> None:
         record_commit_effects(machine)
     elif machine.transition.monitor == Monitor.RACE_FREEDOM:
         record_race_commit(machine)
-    elif machine.transition.monitor == Monitor.INVARIANTS:
+    elif machine.transition.monitor == Monitor.INVARIANTS and not machine.model.is_composed:
         judge_changes(machine)
     _emit_replacement_events(machine)
     writes, effects = get_elements(store, attempt.writes), get_elements(store, attempt.effects)

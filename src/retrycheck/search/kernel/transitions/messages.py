@@ -5,6 +5,7 @@ from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.races.monitor import record_race_step
 from retrycheck.search.kernel.terms import FALSE, NULL, TRUE, append_element
+from retrycheck.search.kernel.transitions.counts import apply_increments, evaluate_counts
 from retrycheck.search.kernel.transitions.expressions import evaluate_name
 from retrycheck.search.kernel.transitions.monitors import (
     is_counted,
@@ -26,7 +27,7 @@ from retrycheck.search.native.primitives import compiled
 
 
 @compiled
-def deliver_message(machine: Machine, step_index: int, message: int) -> None:
+def deliver_message(machine: Machine, step_index: int, message: int, increments: int) -> None:
     """Let a publish take effect. `message` is `NULL` if the topic is not tracked."""
     step, is_repeat = machine.model.steps[step_index], False
     if message != NULL:
@@ -44,6 +45,7 @@ def deliver_message(machine: Machine, step_index: int, message: int) -> None:
         if is_repeat:
             record_repeat(machine, step_index)
         else:
+            apply_increments(machine, increments)
             record_work(machine, step_index, 0)
         record_execution(machine, step, False)
 
@@ -57,9 +59,10 @@ def run_publish(machine: Machine, point: Point) -> None:
     mark_step(machine, point.step, StepMark.REACHED)
     record_race_step(machine, point, False)
     message = name if step.is_tracked else NULL
+    increments = evaluate_counts(machine, step.counts)
     if not point.is_deferred:
         if not step.is_bookkeeping:
             record_effect(machine, step)
-        deliver_message(machine, point.step, message)
+        deliver_message(machine, point.step, message, increments)
     elif step.is_tracked or is_counted(machine, step):
-        defer_effect(machine, point.step, FALSE, message)
+        defer_effect(machine, point.step, FALSE if increments == NULL else increments, message)

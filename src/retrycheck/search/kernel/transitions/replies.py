@@ -40,7 +40,8 @@ def _resend_call(machine: Machine, point: Point, call: Call) -> int:
     spent_count = read_number(machine, cell_index)
     if spent_count == get_retry_limit(machine):
         set_status(machine, Status.DISABLED)
-    write_cell(machine, cell_index, make_number(spent_count + 1))
+    if not machine.model.is_composed:
+        write_cell(machine, cell_index, make_number(spent_count + 1))
     if point.reply_kind != ReplyKind.LOST:
         record_uncertain_timeout(machine)
     return call.send_point

@@ -1,6 +1,6 @@
 """Keys and rows that vanish between attempts."""
 
-from retrycheck.search.kernel.accessors import get_operation
+from retrycheck.search.kernel.accessors import get_operation, has_alternatives
 from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind, find_cell, find_cell_of
 from retrycheck.search.kernel.continuations.arrivals import update_consumer_inputs
 from retrycheck.search.kernel.continuations.lineage import are_linked
@@ -65,6 +65,17 @@ def _end_windows(machine: Machine, retention_index: int) -> None:
         machine.model.retentions[retention_index].seconds,
     )
     window = get_operation(machine, input_index).retry_window
+    if machine.model.is_composed:
+        # The windows of a chain add up. May ends no other input, and must all that have arrived.
+        for index in range(machine.scenario.input_count):
+            delivery = read_number(machine, machine.scenario.inputs[index].delivery_cell)
+            has_arrived = (
+                index >= machine.scenario.root_count or delivery & Delivery.IS_STARTED != 0
+            )
+            is_ended = index == input_index or (has_arrived and not has_alternatives(machine))
+            if is_ended and NONE < get_operation(machine, index).retry_window < seconds:
+                _end_input(machine, index)
+        return
     if not NONE < window < seconds:
         return
     _end_input(machine, input_index)

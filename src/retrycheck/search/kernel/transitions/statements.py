@@ -42,6 +42,7 @@ from retrycheck.search.kernel.transitions.contention import (
     find_key_history,
     store_key_history,
 )
+from retrycheck.search.kernel.transitions.counts import evaluate_counts
 from retrycheck.search.kernel.transitions.events import outdate_copies
 from retrycheck.search.kernel.transitions.expressions import (
     evaluate_condition,
@@ -136,7 +137,8 @@ def _write_row(machine: Machine, point: Point, row: int, is_append: bool) -> boo
     transition.new_row = row
     counts_change = is_counted(machine, step) and machine.model.monitor != Monitor.SERIALIZATION
     is_change = True
-    if (counts_change or point.skips_unchanged) and not is_append and not point.always_changes:
+    needs_change = counts_change or point.skips_unchanged or step.counts != 0
+    if needs_change and not is_append and not point.always_changes:
         is_change = not are_equal(machine, row, transition.row)
     if (is_change or not point.skips_unchanged) and not transition.is_hidden:
         _buffer_row(machine, point, row, is_append)
@@ -144,7 +146,9 @@ def _write_row(machine: Machine, point: Point, row: int, is_append: bool) -> boo
         defer_effect(machine, point.step, make_boolean(is_change), NULL)
     elif is_counted(machine, step):
         defer_effect(machine, point.step, FALSE, transition.row_name)
-    if transition.monitor == Monitor.INVARIANTS:
+    if step.counts != 0 and (is_change or step.counts_each_match):
+        defer_effect(machine, point.step, FALSE, evaluate_counts(machine, step.counts))
+    if transition.monitor == Monitor.INVARIANTS and not machine.model.is_composed:
         record_row_change(machine, point, row, is_append or transition.row == NULL)
     if step.version_columns != 0 and transition.row != NULL:
         outdate_copies(machine, machine.actor, point.step, transition.row_name)

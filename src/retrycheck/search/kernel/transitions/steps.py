@@ -20,7 +20,7 @@ from retrycheck.search.kernel.continuations.lineage import (
     read_inputs,
 )
 from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind, Delivery, Status
-from retrycheck.search.kernel.machine import Machine
+from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point, PointKind
 from retrycheck.search.kernel.races.monitor import has_open_skip, judge_skips, record_race_step
 from retrycheck.search.kernel.tables import NONE, Monitor, Reduction, get_list
@@ -28,6 +28,7 @@ from retrycheck.search.kernel.terms import NULL, Tag, make_number, make_value
 from retrycheck.search.kernel.transitions.attempts import clear_transaction, load_attempt
 from retrycheck.search.kernel.transitions.calls import send_call
 from retrycheck.search.kernel.transitions.commits import commit_transaction, take_snapshot
+from retrycheck.search.kernel.transitions.counts import judge_counters
 from retrycheck.search.kernel.transitions.expressions import (
     evaluate_condition,
     evaluate_node,
@@ -59,6 +60,7 @@ from retrycheck.search.kernel.transitions.transition import (
     choose_alternative_action,
     have_faults_stopped,
     is_running,
+    mark_step,
     read_number,
     record_action,
     record_indexed_action,
@@ -79,6 +81,8 @@ def _run_local_point(machine: Machine, point: Point) -> int:
     if point.kind == PointKind.BRANCH:
         is_taken = evaluate_condition(machine, point.expression)
         record_race_step(machine, point, is_taken)
+        if machine.model.is_composed and is_running(machine):
+            mark_step(machine, point.step, StepMark.IS_TRUE if is_taken else StepMark.IS_FALSE)
         return point.next_point if is_taken else point.other_point
     value = evaluate_node(machine, point.expression)
     if point.target != NONE and is_running(machine):
@@ -283,6 +287,7 @@ def _run_step(machine: Machine) -> None:
         attempt.is_disconnected &= kind == ActionKind.ERROR  # After that error it reconnects.
     else:
         next_point = _run_point(machine, point)
+        judge_counters(machine)
         if kind == ActionKind.ERROR_AFTER and is_running(machine):
             set_status(machine, Status.RAISED)
             if point.handler_point != NONE:
@@ -325,7 +330,7 @@ def _is_eager(machine: Machine) -> bool:
     """Return whether a fused attempt loses nothing by taking its next step or crashing now."""
     model, attempt = machine.model, machine.actor
     point = model.points[attempt.point]
-    if not is_fused(machine) or (
+    if not (is_fused(machine) or model.is_composed) or (
         model.has_observable_locks and holds_any_lock(machine.terms, attempt.locks)
     ):
         return False

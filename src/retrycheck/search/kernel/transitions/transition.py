@@ -20,6 +20,7 @@ from retrycheck.search.kernel.cells import (
 from retrycheck.search.kernel.enums import ActionKind, Claim, Delivery, Status
 from retrycheck.search.kernel.initial_rows import create_initial_row
 from retrycheck.search.kernel.machine import Attempt, Input, Machine, StepMark
+from retrycheck.search.kernel.points import PointKind, ReplyKind
 from retrycheck.search.kernel.stacks import push_word
 from retrycheck.search.kernel.tables import (
     MAX_INPUT_COUNT,
@@ -231,7 +232,27 @@ def choose_alternative_action(machine: Machine, kind: ActionKind) -> bool:
 
 
 @compiled
+def _is_charged(machine: Machine, kind: int) -> bool:
+    """The end of a lost call is no further fault, nor is the drop of an input that has no retry."""
+    if kind in (ActionKind.TIMEOUT, ActionKind.RESEND, ActionKind.CRASH):
+        point = machine.model.points[machine.actor.point]
+        return point.kind != PointKind.REPLY or point.reply_kind != ReplyKind.LOST
+    if kind == ActionKind.DROP:
+        flags = read_number(machine, get_acting_input(machine).delivery_cell)
+        can_retry = get_operation(machine, machine.actor.input_index).can_retry
+        return can_retry or not flags & Delivery.IS_STARTED
+    return ActionKind.REDELIVER <= kind <= ActionKind.FORGET_TABLE or (
+        ActionKind.EXPIRE <= kind <= ActionKind.LAG
+    )
+
+
+@compiled
 def record_indexed_action(machine: Machine, kind: int, choice: int, index: int) -> None:
+    if machine.model.is_composed and _is_charged(machine, kind):
+        scenario = machine.scenario
+        fault_count = read_number(machine, scenario.fault_cell) + 1
+        machine.transition.is_excluded |= fault_count > scenario.fault_limit
+        write_cell(machine, scenario.fault_cell, make_number(fault_count))
     push_word(machine.transition.actions, kind)
     push_word(machine.transition.actions, choice)
     push_word(machine.transition.actions, index)
@@ -319,7 +340,8 @@ def spend_budgets(machine: Machine, owner: Input) -> None:
 def mark_step(machine: Machine, step_index: int, mark: StepMark) -> None:
     scenario = machine.scenario
     is_peer = scenario.inputs[machine.actor.input_index].class_index == NONE
-    if not scenario.is_baseline and not (is_peer and mark == StepMark.REPEATED):
+    is_searched = not (scenario.is_baseline or machine.transition.is_excluded)
+    if is_searched and not (is_peer and mark == StepMark.REPEATED):
         scenario.step_marks[step_index] |= mark
 
 

@@ -1,0 +1,51 @@
+# The search of several services
+
+## The problem
+
+A correct booking saga had 21 of 21 obligations proven, and so had five broken ones, such as "a decline is reported as paid". Each
+service was right alone. Once `flows` and `once_per` could state the rule, nothing decided it: all but one rule's cases were unknown.
+
+## Options
+
+All labels are model-labelled.
+
+| Option | Result |
+|---|---|
+| Compare every execution with serial runs, without a declaration | The prototype flagged 358 of 479 faults that only a lint stops, and 70 of 730 correct models against 25. 105 of its 132 misses depend on intent. In the generated company it flagged 39 of 120 sampled cycles, and 54 exceeded 5 s. Not built as a default. |
+| A concurrent run without faults as the reference | 20 of 452 faults: most of these bugs need no fault. |
+| Six more questions that use no names | Each added 1 to 31 catches, at up to 27 false alarms. They are patterns again. |
+| Declared counters | The prototype flagged 36 of 36 faults and none of 15 fixes, with declarations that knew the fault. **Chosen.** |
+| Keep the prototype's explorer | It samples values at 7,000 states a second, so it proves nothing. |
+| One slice with qualified tables, in the kernel and the interpreter | **Chosen.** Subscribers were continuations already. Cache, workers, partitions, may and must, and replay apply unchanged. |
+
+## Wrong guesses
+
+- **Counters as bookkeeping tables that the steps write.** The prototype's notes advise that. An upsert in the user's transaction takes
+  a row lock and can conflict with a snapshot, which removes executions and so gives wrong proofs. A count is evaluated at its step, is
+  deferred like a publish, and changes a cell that no statement locks.
+- **Reuse the arrivals of continuations as they are.** They merge a message with an equal unsettled one, and disable a publish at their
+  capacity. Each cut-off would have been a proof here. A copy now gets an input of its own, and a full table of inputs is a limit.
+- **Budgets for each input.** They grow with the length of the saga. One count of faults does not, and it is a budget for subsumption.
+- **Eight slots suffice.** The first run decided 11 of 18 cases. In the sagas, attempts that had started but taken no step, or had none
+  left, filled all slots. Starting an attempt with its first block and ending it with its last gave 17 of 18, and each saga took 0.8
+  to 1.3 s of one core. The same change also tried the may trace in the must semantics first; the two were not measured apart.
+- **In the must semantics, a key expires only once every input with a shorter window is settled.** That included roots that had not
+  arrived, so the kernel's search of one component gave a trace that did not replay. It now concerns only inputs that have arrived.
+- **Pickle the check into the snapshot.** An unpickled string is not identical to the default of its member, so `msgspec` wrote it, and
+  the digest that the gate compares changed. The snapshot holds the encoded task.
+
+## Evidence
+
+`tests/differential/test_composed_search.py` generates models of up to three services. It compares the kernel's states and marks with
+the interpreter's, each reduction with the plain search, a proof with the search of all operations, and a warm pipeline after an edit
+of each operation with a new one. The first two use at most one fault, and skip the scenarios whose plain search is too large.
+One difference is known: the kernel marks a step as reached although `assume` discards that transition, so the rule against empty
+proofs does not notice an assumption that excludes a counted step.
+
+## Not built
+
+- **Callees.** Inlining fails for nested transactions and for work after the caller's timeout. The design: the send creates an input
+  that is never retried, the caller waits for a cell that the callee's return, failure or crash fills, and a timeout is a fault that
+  leaves the callee running. Its input must be reused once the reply is consumed, or free retries never end.
+- **Further findings** after the first, and **cycles of messages** under `final_state`, which have no stuck state to detect.
+- Using the search to confirm the traces of one service, or to replace lints.

@@ -1,0 +1,85 @@
+"""Decides a slice of several services (docs/flows.md)."""
+
+from msgspec.structs import replace
+
+from retrycheck.checker.assumptions import list_assumptions
+from retrycheck.checker.composed_guards import find_proof_obstacle
+from retrycheck.checker.coverage import is_exhaustive
+from retrycheck.checker.findings import FindingBuilder
+from retrycheck.checker.layers import LayeredSearch, UnsupportedFeaturesError
+from retrycheck.checker.missing_facts import MissingFactFinder
+from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
+from retrycheck.semantics.properties.checks import list_operations
+from retrycheck.slices.assumptions import ASSUMPTIONS
+from retrycheck.slices.initial_rows import list_inserted_tables, remove_inserted_rows
+from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.searches import SearchResult
+from retrycheck.slices.slices import Slice
+
+_FIRST_FINDING_ONLY = create_unknown(
+    "unconfirmed", "The search of several services ends at its first violation."
+)
+
+
+def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
+    try:
+        return _search_composition(slice_, search)
+    except UnsupportedFeaturesError as error:
+        reason = f"No search implements these features together: {error}. Model it without them."
+        return create_unknown("unsupported_feature", reason)
+
+
+def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
+    assert slice_.composition is not None
+    # A proof must not rest on the `invariant` of a table, which only its writers can keep.
+    tables = {
+        name: table if name == slice_.composition.table else replace(table, invariant=())
+        for name, table in slice_.tables.items()
+    }
+    widest, narrowest = replace(slice_, tables=tables), remove_inserted_rows(slice_)
+    may = search.run_search(widest, "may")
+    if is_exhaustive(may):
+        return find_proof_obstacle(widest, may) or _create_proof(widest, may)
+    builder = FindingBuilder(MissingFactFinder(search))
+    if (trace := may.find_violation()) and builder.is_violation(narrowest, trace):
+        finding = builder.confirm_in_must(narrowest, trace)
+        if finding is not None:
+            return add_findings(_FIRST_FINDING_ONLY, [finding])
+    must = search.run_search(narrowest, "must")
+    if trace := must.find_violation():
+        return add_findings(_FIRST_FINDING_ONLY, [builder.create_must_finding(narrowest, trace)])
+    if may.find_violation() is None:
+        return describe_early_end(may)
+    may = may if narrowest == widest else search.run_search(narrowest, "may")
+    if trace := may.find_violation():
+        finding = builder.create_may_finding(narrowest, trace)
+        if not is_exhaustive(must):
+            return add_findings(describe_early_end(must), [finding])
+        result = add_findings(_FIRST_FINDING_ONLY, [finding])
+        return replace(result, cause="absent_facts") if finding.missing_facts else result
+    return _describe_initial_rows(slice_) if is_exhaustive(may) else describe_early_end(may)
+
+
+def _describe_initial_rows(slice_: Slice) -> LocalResult:
+    if names := list_inserted_tables(slice_):
+        reason = (
+            "It is violated only from a row that exists before its insert has run. Declare "
+            f"`initial: absent` for {', '.join(names)}."
+        )
+    else:
+        reason = "It is violated only from a row that fails the `invariant` of its table."
+    return create_unknown("unconfirmed", reason)
+
+
+def _create_proof(slice_: Slice, may: SearchResult) -> LocalResult:
+    proof = create_proof(slice_, may, is_by_solver=False)
+    assumptions = {ASSUMPTIONS["no-earlier-effect"], ASSUMPTIONS["outside-senders"]}
+    if any(item.idempotency in ("by_key", "overwrite") for item in slice_.externals.values()):
+        assumptions.add(ASSUMPTIONS["distinct-provider-keys"])
+    operations = list_operations(slice_)
+    for operation in operations:
+        peers = tuple(other for other in operations if other is not operation)
+        assumptions.update(
+            list_assumptions(replace(slice_, operation=operation, peers=peers), proof)
+        )
+    return replace(proof, assumptions=tuple(sorted(assumptions)))

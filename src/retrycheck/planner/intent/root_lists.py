@@ -1,0 +1,123 @@
+"""Lists the roots and the faults of a composed search (docs/flows.md, "The bound")."""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import combinations, combinations_with_replacement, permutations
+from typing import NamedTuple
+
+from retrycheck.analysis.footprints import get_key
+from retrycheck.model.declarations import Operation
+from retrycheck.model.steps import (
+    Call,
+    Lookup,
+    PrefixRead,
+    Publish,
+    TableStatement,
+    Write,
+    get_step_target,
+    iter_steps,
+)
+from retrycheck.slices.slices import RootList
+
+MAX_SETUP_ROOT_COUNT = 2
+MAX_ROOT_LIST_COUNT = 200
+
+
+class _Source(NamedTuple):
+    """The operations that receive one root, and the tables and externals of all that it reaches.
+
+    With `names_two_rows`, one of those operations names a table by two different keys.
+    """
+
+    operations: tuple[str, ...]
+    written: frozenset[str]
+    accessed: frozenset[str]
+    names_two_rows: bool
+    has_sequence: bool
+
+
+class RootLists(NamedTuple):
+    """Without `is_complete`, some list needs more setup roots, or there are too many lists."""
+
+    lists: tuple[RootList, ...]
+    is_complete: bool
+
+
+def list_root_lists(
+    operations: Mapping[str, Operation], roots: Sequence[str], input_bound: int, fault_bound: int
+) -> RootLists:
+    receivers = defaultdict[tuple[str | None, str], list[str]](list)
+    for name in roots:
+        topic = operations[name].topic
+        receivers[topic, "" if topic else name].append(name)
+    sources = [_describe_source(operations, tuple(names)) for names in receivers.values()]
+    limits, is_complete = dict[tuple[_Source, ...], int](), True
+    for root_count in range(1, input_bound + 1):
+        fault_limit = max(0, fault_bound - root_count + 1)
+        for chosen in combinations_with_replacement(sources, root_count):
+            setups = _list_setup_sources(sources, chosen)
+            is_complete &= len(set(setups) - set(chosen)) <= MAX_SETUP_ROOT_COUNT
+            for order in _iter_orders(chosen, setups):
+                limits[order] = max(limits.get(order, 0), fault_limit)
+            if len(limits) > MAX_ROOT_LIST_COUNT:
+                return RootLists(_sort_lists(limits)[:MAX_ROOT_LIST_COUNT], False)
+    return RootLists(_sort_lists(limits), is_complete)
+
+
+def _describe_source(operations: Mapping[str, Operation], names: tuple[str, ...]) -> _Source:
+    reached = [operations[name] for name in names]
+    written, accessed, names_two_rows = set[str](), set[str](), False
+    for operation in reached:
+        steps = list(iter_steps(operation.steps))
+        statements = [step for step in steps if isinstance(step, TableStatement | PrefixRead)]
+        rows = {(step.table, get_key(step)) for step in statements}
+        names_two_rows |= len(rows) > len({table for table, _ in rows})
+        accessed.update(table for table, _ in rows)
+        accessed.update(step.target for step in steps if isinstance(step, Lookup))
+        written.update(get_step_target(step) for step in steps if isinstance(step, Write | Call))
+        topics = {step.topic for step in steps if isinstance(step, Publish)}
+        reached += [
+            other
+            for other in operations.values()
+            if other.topic in topics or (other.poll and other.poll.table in written)
+            if not any(other is known for known in reached)
+        ]
+    has_sequence = any(type_.kind == "sequence" for type_ in reached[0].input.fields.values())
+    return _Source(names, frozenset(written), frozenset(accessed), names_two_rows, has_sequence)
+
+
+def _list_setup_sources(sources: Sequence[_Source], chosen: Sequence[_Source]) -> list[_Source]:
+    """Return those that write what `chosen` access, also through each other, once for each row."""
+    needed = list(chosen)
+    for source in needed:
+        needed += [s for s in sources if s.written & source.accessed and s not in needed]
+    setups = needed[len(chosen) :]
+    if any(source.names_two_rows for source in chosen):
+        setups += [
+            source
+            for source in dict.fromkeys(needed)
+            if any(other != source and source.written & other.accessed for other in chosen)
+        ]
+    return setups
+
+
+def _iter_orders(
+    chosen: Sequence[_Source], setups: Sequence[_Source]
+) -> Iterator[tuple[_Source, ...]]:
+    """Only a `sequence` shows the order in which different sources produce their roots."""
+    for count in range(MAX_SETUP_ROOT_COUNT + 1):
+        for added in combinations(setups, count):
+            roots = tuple(sorted((*chosen, *added), key=lambda source: source.operations))
+            is_ordered = len({source for source in roots if source.has_sequence}) > 1
+            yield from permutations(roots) if is_ordered else (roots,)
+
+
+def _sort_lists(limits: Mapping[tuple[_Source, ...], int]) -> tuple[RootList, ...]:
+    return tuple(
+        RootList(
+            tuple(name for source in roots for name in source.operations),
+            tuple(index for index, source in enumerate(roots) for _ in source.operations),
+            limits[roots],
+        )
+        for roots in sorted(limits, key=len)
+    )

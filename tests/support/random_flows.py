@@ -1,0 +1,152 @@
+"""Small random models of several services, with one flow or one `once_per`."""
+
+import random
+
+_FIELDS = {"id": "string", "order": "string", "kind": ["a", "b"]}
+_CONDITIONS = {
+    "invariant": ["row.x <= 1", "row.x <= 2", "row.y <= row.x", "row.x + row.y <= 3", "row.x >= 0"],
+    "final_state": ["row.x == row.y", "row.x >= row.y", "row.x <= 1", "row.x + row.y >= 1"],
+}
+_SUBSCRIBER_FACTS = {
+    "delivery": ["at_least_once", "at_least_once", "at_least_once", "best_effort", None],
+    "routing": ["round_robin", None],
+    "retry_window": ["1h", "1h", "48h", None],
+}
+
+
+class _FlowGenerator:
+    """An operation publishes only to topics after its own, so that messages form no cycle."""
+
+    def __init__(self, seed):
+        self._rng = random.Random(seed)
+        self._is_flow = self._rng.random() < 0.7
+        self._topic_count = self._rng.randint(1, 3)
+        self._binding_count = 0
+
+    def _choose(self, *items):
+        return self._rng.choice(items)
+
+    def _create_binding(self):
+        self._binding_count += 1
+        return f"v{self._binding_count}"
+
+    def _add_counts(self, step):
+        if not self._is_flow or self._rng.random() < 0.45:
+            return step
+        options = self._choose({}, {}, {}, {"amount": -1}, {"when": "input.kind == a"})
+        counter = self._choose("sale.x", "sale.x", "sale.y")
+        return step | {"counts": {counter: {"key": "input.order", **options}}}
+
+    def _create_publish(self, level, **options):
+        values = {
+            "id": self._choose("input.id", "input.order"),
+            "order": "input.order",
+            "kind": self._choose("input.kind", "a", "b"),
+        }
+        topic = f"t{self._rng.randrange(level, self._topic_count)}"
+        return self._add_counts({"publish": topic, "values": values, **options})
+
+    def _create_call(self):
+        key = self._choose("input.order", "input.order", "input.id", ["input.kind", "input.order"])
+        return self._add_counts({"call": "psp", "key": key})
+
+    def _create_write(self, binding):
+        row = {"key": self._choose("input.order", "input.order", "input.id"), "as": binding}
+        source, target = self._rng.sample(["new", "sent", "done"], 2)
+        insert = {"insert": "rows", "on_conflict": "ignore", "values": {"status": "new"}}
+        update = {"update": "rows", "where": f"row.status == {source}", "set": {"status": target}}
+        return self._add_counts(self._choose(insert, insert, update) | row)
+
+    def _create_effect(self, level):
+        can_publish = level < self._topic_count and self._rng.random() < 0.6
+        return self._create_publish(level) if can_publish else self._create_call()
+
+    def _create_steps(self, level):
+        binding = self._create_binding()
+        match self._choose("effect", "effect", "guard", "outbox", "outbox", "read", "outcome"):
+            case "guard":
+                guarded = {"if": binding, "then": [self._create_effect(level)]}
+                return [self._create_write(binding), guarded]
+            case "outbox" if level < self._topic_count:
+                guarded = {"if": binding, "then": [self._create_publish(level, outbox="events")]}
+                return [{"transaction": [self._create_write(binding), guarded]}]
+            case "read":
+                steps = [self._create_effect(level), self._create_write(self._create_binding())]
+                read = {"read": "rows", "key": "input.order", "as": binding}
+                steps = [read, {"if": f"not exists({binding})", "then": steps}]
+                lock = {"lock": "order", "key": "input.order", "steps": steps}
+                return self._choose(steps, [lock | {"lifetime": self._choose("session", "ttl")}])
+            case "outcome":
+                guarded = {"if": f"{binding}.outcome == ok", "then": [self._create_effect(level)]}
+                return [self._create_call() | {"as": binding}, guarded]
+        return [self._create_effect(level)]
+
+    def _create_operation(self, level):
+        source = {"subscribe": f"t{level - 1}"}
+        if level == 0:
+            source = {"request": {"fields": _FIELDS, "identity": self._choose("id", "order")}}
+        steps = [s for _ in range(self._choose(1, 1, 2)) for s in self._create_steps(level)]
+        is_counted = self._is_flow and self._rng.random() < 0.25
+        return (
+            source
+            | {"steps": steps}
+            | ({"counts": {"sale.y": "input.order"}} if is_counted else {})
+        )
+
+    def _create_poller(self):
+        finish = {"update": "rows", "key": "input.order", "set": {"status": "done"}}
+        call = {"call": "psp", "key": "input.order"}
+        if self._is_flow:
+            call["counts"] = {"sale.x": "input.order"}
+        return {"poll": {"table": "rows", "where": "row.status == new"}, "steps": [call, finish]}
+
+    def _create_intent(self, external):
+        if not self._is_flow:
+            return {"externals": {"psp": external | {"once_per": "order"}}}
+        flow = {"key": "order", "counters": ["x", "y"]}
+        for name in self._choose(["invariant"], ["final_state"], list(_CONDITIONS)):
+            flow[name] = self._choose(*_CONDITIONS[name])
+        flow |= self._choose(
+            {}, {}, {}, {"before": {"x": "row.y >= 1"}}, {"assume": {"invariant": "row.y <= 1"}}
+        )
+        return {"externals": {"psp": external | {"once_per": "step"}}, "flows": {"sale": flow}}
+
+    def generate_document(self):
+        table = {
+            "key": "order",
+            "columns": {"status": ["new", "sent", "done"]},
+            "initial": "absent",
+        }
+        services = {name: {"tables": {"rows": table}, "operations": {}} for name in "abc"}
+        levels = [*range(self._choose(0, 0, 1), self._topic_count + 1)]
+        levels += self._choose([], [], [self._choose(*levels)])
+        facts = {}
+        for index, level in enumerate(levels):
+            service = self._choose(*services)
+            services[service]["operations"][f"op{index}"] = self._create_operation(level)
+            choices = {name: self._choose(*values) for name, values in _SUBSCRIBER_FACTS.items()}
+            facts[f"{service}.op{index}"] = {
+                name: value
+                for name, value in choices.items()
+                if value and (level or name != "delivery")
+            }
+        if self._rng.random() < 0.15:
+            services[service]["operations"]["sweep"] = self._create_poller()
+        external = {"outcomes": ["ok", "declined"], "failed_outcomes": "declined"} | self._choose(
+            {"idempotency": "none"},
+            {"idempotency": "by_key"},
+            {"idempotency": "by_key"},
+            {"idempotency": "by_key", "retention": "24h"},
+        )
+        return self._create_intent(external) | {
+            "topics": {
+                f"t{index}": {"fields": _FIELDS, "identity": self._choose("id", "id", "order")}
+                for index in range(self._topic_count)
+            },
+            "services": {name: item for name, item in services.items() if item["operations"]},
+            "runtime": {"operations": facts},
+        }
+
+
+def generate_flow_model(seed):
+    return _FlowGenerator(seed).generate_document()
