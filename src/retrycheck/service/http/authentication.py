@@ -36,6 +36,8 @@ class Authenticator:
         ):
             if self._reload is None or self._reload.done():
                 self._reload = asyncio.create_task(self._reload_tokens())
+                # Every request that waits for it can end before it fails.
+                self._reload.add_done_callback(lambda task: task.cancelled() or task.exception())
             await asyncio.shield(self._reload)
         token = self._tokens.get(digest)
         if token is None or token.revoked_at is not None:
