@@ -20,6 +20,7 @@ from retrycheck.model.errors import Diagnostic, InvalidModelError, build_limit_e
 from retrycheck.service.coordinator import Coordinator
 from retrycheck.service.errors import (
     LimitExceededError,
+    LostRunError,
     NotFoundError,
     RequestError,
     UnavailableError,
@@ -31,7 +32,11 @@ from retrycheck.service.storage import projects
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
 from retrycheck.service.storage.projects import Head, HeadChange, PublicationRequest
-from retrycheck.service.storage.publication_order import build_origin, check_order
+from retrycheck.service.storage.publication_order import (
+    build_origin,
+    check_order,
+    sum_missing_versions,
+)
 from retrycheck.service.storage.runs import RunDetails
 from retrycheck.service.storage.transactions import DamagedDataError, Mode
 from retrycheck.service.submissions import (
@@ -77,6 +82,8 @@ class PublicationService:
         self._planners = planners
         # The lock only saves repeated work. Other servers publish concurrently.
         self._locks = WeakValueDictionary[str, asyncio.Lock]()
+        # By project, what a scrub has not restored, such as the versions that `accept-loss` skips.
+        self._missing_version_sums: dict[str, int] = {}
 
     async def publish_component(
         self, sender: Sender, target: PublicationTarget, body: Publication, sent: SentFiles
@@ -112,8 +119,9 @@ class PublicationService:
         head = (await database.look_up(Mode.READ, projects.get_heads, [project])).get(
             project, Head()
         )
+        await self._restore_publications(request, head)
         # If a retry is saved after this read, the head is out of date, and so is not replaced.
-        if status := await database.run(Mode.READ, projects.find_publication, request):
+        if status := await self._find_publication(request):
             await database.confirm_earlier_writes()
             return status
         if not body.allow_older:
@@ -126,6 +134,25 @@ class PublicationService:
         if status is not None and change.run is not None:
             self._manifests.remember_files(change.run.files)
         return status
+
+    async def _restore_publications(self, request: PublicationRequest, head: Head) -> None:
+        """A row that a damaged page hides would let an earlier commit or a retry be published."""
+        database, project = self._database, request.project
+        arguments = (project, request.component, head.version)
+        missing_sum = await database.run(Mode.READ, sum_missing_versions, *arguments)
+        if database.guard and missing_sum not in (0, self._missing_version_sums.get(project)):
+            await database.guard.wait_for_scrub((project, missing_sum))
+            missing_sum = await database.run(Mode.READ, sum_missing_versions, *arguments)
+            self._missing_version_sums[project] = missing_sum
+
+    async def _find_publication(self, request: PublicationRequest) -> PublicationStatus | None:
+        database = self._database
+        try:
+            return await database.run(Mode.READ, projects.find_publication, request)
+        except LostRunError:
+            if database.guard:
+                await database.guard.wait_for_scrub((request.submitter, request.idempotency_key))
+        return await database.run(Mode.READ, projects.find_publication, request)
 
     async def _decide_change(
         self, request: PublicationRequest, body: Publication, head: Head

@@ -38,6 +38,24 @@ def build_origin(publication: Publication, now: float) -> Origin:
     return Origin(publication.labels.get(COMMIT_LABEL, ""), revision)
 
 
+def sum_missing_versions(
+    transaction: Transaction, project: str, component: str, head_version: int
+) -> int:
+    """Return the sum of the versions up to `head_version` that have no row in `publications`.
+
+    The rows of `component` are found as `check_order` finds them, and none in an index alone.
+    """
+    sql = (
+        "SELECT coalesce(sum(version), 0) FROM publications WHERE project = ? AND component {} ? "
+        "AND version <= ? AND length(request_digest) > 0"
+    )
+    stored_sum = sum(
+        int(transaction.query(sql.format(operator), project, component, head_version)[0][0])
+        for operator in ("=", "<>")
+    )
+    return head_version * (head_version + 1) // 2 - stored_sum
+
+
 def check_order(transaction: Transaction, project: str, component: str, origin: Origin) -> None:
     if origin.commit_id and (reason := _find_later_commit(transaction, project, component, origin)):
         message = (
