@@ -21,3 +21,8 @@ A fork returns its queries with the derived relations that they have read. Witho
 generated company. Sending the lints to the workers would need the whole model on each.
 
 The forks leave the planner's caches of data flows empty, so the first edits after a cold start do a little more work. That was not measured.
+
+## An ordinary edit on a cluster
+
+Earlier runs under overload cost the planners 3 to 5 CPU-seconds each, against 0.5 in one process. That did not recur: at scale 0.25, with two planners and 1 to 2 runs/s, a run cost 0.30. In a profile of one planner, 41% was in
+lints, 11% in the report, 8% in loading and 7% in the check of the rollout. The cause of the earlier figure is not known.
