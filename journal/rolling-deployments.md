@@ -99,3 +99,44 @@ options of the edit, and the planner derives its plan from the edit's. On three 
 
 On a tenth of the company, `check --base` of a seeded bug took 2.5 to 72 s, since the lowered model has each finding of the edit again. The gate fails for those edits
 anyway, so they now get no search.
+
+## An independent test
+
+A model that had not seen the package wrote pairs of a base and an edit from the user documents, and labelled them before any run with `--base`. Each half passes alone,
+except the base of a fix. It then read the source, and aimed further pairs at gaps. The pairs are the `blind_` and `aimed_` files of `tests/rollout/edits`.
+
+| Set, at its first run | Unsafe edits that pass | Safe edits that fail |
+|---|---|---|
+| 30 blind pairs | 0 of 15 (12 exit 1, 3 exit 3) | 0 of 15 |
+| 18 more blind pairs, of harder shapes | 0 of 12 (10 exit 1, 2 exit 3) | 0 of 6 |
+| 9 pairs aimed at gaps in the source (two have an unknown in each half) | 4 of 7 | 0 of 2 |
+| 8 variants of those four, written with their fixes and so not blind | 1 of 4 | 1 of 4 |
+
+The documents name most of the kinds that the blind pairs have, so those test the table of unsafe edits more than its completeness. All five wrong passes were between two
+operations, where no search looks:
+
+| Wrong pass | Cause | Change |
+|---|---|---|
+| A threshold, or a kind of message, moves from one subscriber to another (2) | Moved work was a change in the number of steps on a target | `moved_inputs` compares the reachable work for each value of a tested field |
+| The same, where the sender passes the field on under another name | Fields were matched by name | Fields that a step connects are one |
+| `on_hand - 1` moves from the order to the shipment, which both keep an update of the table | The same count | An assigned column is a unit of moved work too |
+| An increment and its decrement are added at once | Each is a new step that nothing observes | `new_counters` reports opposite changes by two operations that share a row |
+
+A wrong guess: the last change first excused a decrement that tests a mark of the new writer. But the old release then closes a marked row without the decrement. The
+decrement has to come first. That pull request is the safe edit that failed: its rollout is proven, but a step that no execution reaches is a weakening, so it needs `--allow-weakened`.
+
+A threshold on a column of a row that both operations read then still passed, so columns count as fields. A threshold on a sum stays a wrong pass: `reachability` fixes
+one value at a time, and does no arithmetic. That needs the solver on the two conditions.
+
+### Disproofs without harm
+
+Of the 44 gate cases that the check had changed from exit 3 to 1, 13 had a trace that shows no harm of the two releases together.
+
+| Cases | Trace | Now unknown if |
+|---|---|---|
+| 9 | `surplus-work` of two routes that end at one provider key, through a `bookkeeping` step or behind a new condition | The two executed steps have a keyed leaf in common |
+| 2 | `lost-work` of a set that becomes an increment, after a redelivery that the edit alone also gets wrong | The edit has a duplicate on that target, and one input writes it in two attempts |
+| 2 | Only the new release runs, with a `null` that only a deleted test of the base admits | An outside sender leaves out a field that the edit requires |
+
+One more finding had a request with both the old and the new name of a field, which no release sends. It is unknown too. A proof would be wrong in all of these, since the search stops
+at one execution for each finding, and a harmful one can hide behind it.

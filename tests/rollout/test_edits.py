@@ -1,4 +1,7 @@
-"""Each file of edits is a diff of a whole model, whose first line is its model-labelled verdict."""
+"""Each file of edits is a diff of a whole model, whose first line is its model-labelled verdict.
+
+Those named `blind_` were written from the user documents alone, and `aimed_` at gaps in the source.
+"""
 
 import asyncio
 import time
@@ -114,6 +117,27 @@ def test_edit_that_fails_alone_gets_no_search():
     assert (deployment.check_rollout(), deployment.executor.tasks) == (None, [])
 
 
+@pytest.mark.parametrize(
+    ("name", "operation"),
+    [
+        # Both topics lead to one provider key.
+        ("blind_topic_v2_in_one_step", "laboratory.release"),
+        # No release sends a message with both names of the field.
+        ("request_identity_renamed", "ledger.post"),
+    ],
+)
+def test_execution_without_harm_disproves_nothing(name, operation):
+    verdicts = {item.id: item.verdict for item in Deployment(name).check_rollout().obligations}
+    assert verdicts[f"{operation}/rollout"] == "unknown"
+
+
+@pytest.mark.xfail(strict=True, reason="Moved inputs are found by one value at a time.")
+def test_threshold_on_a_sum_that_moves_between_subscribers_is_not_proven():
+    replacement = "input.amount", "input.amount + input.amount"
+    deployment = Deployment("aimed_threshold_between_two_subscribers_moves", replacement)
+    assert not is_proven(deployment.check_rollout())
+
+
 def test_limit_is_a_regression():
     deployment = Deployment("guarded_amount_changes")
     deployment.executor = LimitedExecutor()
@@ -143,6 +167,7 @@ def test_deadline_that_has_passed_leaves_the_comparison_incomplete():
         ("message_value_changes", "Keep the identity"),
         ("lock_renamed", "both the old and the new lock"),
         ("topic_renamed", "handles both forms"),
+        ("aimed_increment_and_decrement_added_at_once", "undoes the count"),
     ],
 )
 def test_advice_fits_the_edit(name, expected_text):

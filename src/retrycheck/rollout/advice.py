@@ -44,6 +44,10 @@ ADVICE = {
         "First deploy the work in its new place too, with the same key and values, and remove it "
         "from the old place in a later pull request."
     ),
+    "new_counter": (
+        "First deploy the step that undoes the count, only for rows that have a new mark. Count "
+        "and mark them in a later pull request."
+    ),
     "changed_value": (
         "Deploy the reader first, so that it handles both values. Switch the writer in a second "
         "pull request, and drop the old value in a third."

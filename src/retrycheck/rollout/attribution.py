@@ -67,6 +67,11 @@ class KnownIssues:
         )
         return next((item for item in candidates if self._is_as_severe(item, issue)), None)
 
+    def has_duplicate(self, issue: Issue) -> bool:
+        """Tell whether this release repeats work on the target of `issue`."""
+        faults = (fault._replace(family="duplicate") for fault in _iter_faults(issue))
+        return any(fault in self.findings for fault in faults)
+
     def _is_as_severe(self, known: Issue, issue: Issue) -> bool:
         if known.finding is None or issue.finding is None:
             return known.finding is not None or not issue.is_certain

@@ -8,12 +8,15 @@ from retrycheck.report.reading import LazyReport
 from retrycheck.rollout.advice import ADVICE
 from retrycheck.rollout.assembly import ModelAssembler
 from retrycheck.rollout.attribution import Attributor, KnownIssues
+from retrycheck.rollout.confirmation import Confirmer
 from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.interfaces import Interfaces
 from retrycheck.rollout.issues import is_collision_of_keys, list_differing_issues
 from retrycheck.rollout.lowering import collect_rekeyed_externals, lower_operations
 from retrycheck.rollout.missed_rows import iter_missed_rows
+from retrycheck.rollout.moved_inputs import iter_moved_inputs
 from retrycheck.rollout.moved_work import iter_moved_work
+from retrycheck.rollout.new_counters import iter_unmatched_decrements
 from retrycheck.rollout.obligations import Failures, build_obligation, describe_note, list_advice
 from retrycheck.rollout.operations import find_operation
 from retrycheck.rollout.passed_values import iter_misread_values
@@ -35,6 +38,8 @@ class RolloutCheck:
         hazards = (
             *_iter_type_conflicts(unsupported),
             *iter_moved_work(releases),
+            *iter_moved_inputs(releases),
+            *iter_unmatched_decrements(releases),
             *iter_missed_rows(releases),
             *iter_misread_values(releases, interfaces),
         )
@@ -82,9 +87,9 @@ class RolloutCheck:
         issues, new_issues, old_issues = (*list_differing_issues(reports, self._lowered), [])[:3]
         releases, lowered = self._releases, self._lowered
         old = KnownIssues(old_issues, True, releases, lowered)
-        attributor = Attributor(
-            releases, lowered, old, KnownIssues(new_issues, False, releases, lowered)
-        )
+        new = KnownIssues(new_issues, False, releases, lowered)
+        attributor = Attributor(releases, lowered, old, new)
+        confirmer = Confirmer(releases, self.mixed.model)
         executed = {(issue.goal, issue.key) for issue in issues if issue.finding}
         notes: dict[object, str] = {}
         rekeyed = collect_rekeyed_externals(lowered.values())
@@ -97,6 +102,8 @@ class RolloutCheck:
             if known := attributor.find_earlier_form(issue):
                 notes.setdefault((subject, known.family), describe_note(subject, issue, known))
             elif not is_collision_of_keys(issue, rekeyed):
+                if confirmer.is_unconfirmed(issue, new.has_duplicate(issue)):
+                    issue = issue._replace(finding=None, is_certain=False)
                 failures[subject].issues.append(issue)
         # What blocks an obligation adds nothing to an execution that violates it.
         failed_ids = {

@@ -5,13 +5,15 @@ No search sees that, as each operation is complete in either release.
 
 from collections.abc import Iterator
 
-from retrycheck.model.declarations import Operation
+from retrycheck.model.declarations import Model, Operation
 from retrycheck.model.steps import Step
 from retrycheck.rollout.advice import ADVICE
 from retrycheck.rollout.hazards import Hazard
 from retrycheck.rollout.operations import WorkTarget, map_work, substitute_in_steps
 from retrycheck.rollout.releases import Releases
 from retrycheck.rollout.routes import Fields, Routes, is_same_work
+
+_COLUMN = "column"
 
 _Work = dict[WorkTarget, list[Step]]
 
@@ -20,11 +22,12 @@ def iter_moved_work(releases: Releases) -> Iterator[Hazard]:
     losses: list[tuple[Operation, WorkTarget, list[Step]]] = []
     gains: list[tuple[Operation, WorkTarget, list[Step]]] = []
     for name, (old, new) in releases.changed_operations.items():
-        old_work, work = map_work(old, releases.old), map_work(new, releases.new)
+        old_work, work = _map_parts(old, releases.old), _map_parts(new, releases.new)
         if old is not None and name not in releases.retired:
             losses += ((old, *item) for item in _subtract_work(old_work, work).items())
         if new is not None:
             gains += ((new, *item) for item in _subtract_work(work, old_work).items())
+    reported = set[tuple[str, str]]()
     for donor, target, old_steps in losses:
         for recipient, new_target, steps in gains:
             # A table that moves with its work is one of another service.
@@ -32,9 +35,23 @@ def iter_moved_work(releases: Releases) -> Iterator[Hazard]:
                 continue
             if not (releases.is_checked(donor.name) and releases.is_checked(recipient.name)):
                 continue
+            if target.namespace == _COLUMN and (donor.name, recipient.name) in reported:
+                continue
             if reason := _explain_move(releases, donor, recipient, old_steps, steps):
+                reported.add((donor.name, recipient.name))
                 text = f"The work on {target.name} moves from {donor.name} to {recipient.name}: "
                 yield Hazard(recipient.name, text + reason, ADVICE["moved_work"])
+
+
+def _map_parts(operation: Operation | None, model: Model) -> _Work:
+    """Return the work by target, and then by assigned column, which can move on its own."""
+    work = map_work(operation, model)
+    for target, steps in list(work.items()):
+        for step in steps:
+            for column in getattr(step, "assignments", None) or ():
+                key = WorkTarget(_COLUMN, f"`{column}` of {target.name}", target.service)
+                work.setdefault(key, []).append(step)
+    return work
 
 
 def _subtract_work(work: _Work, other: _Work) -> _Work:

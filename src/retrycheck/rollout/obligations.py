@@ -142,7 +142,7 @@ def _list_findings(
 def _describe_issue(issue: Issue) -> str:
     if issue.key is None or issue.obligation.cause == "dependency":
         return f"{_PREFIX}, {issue.obligation.id} is not proven. {issue.obligation.reason}"
-    return f"{_PREFIX}, {issue.goal} has the finding {issue.key.kind} on {issue.key.target}."
+    return f"{_PREFIX}, {issue.goal} may have {issue.key.kind} on {issue.key.target}."
 
 
 def _select_advice(segment: Segment, edit: LoadedModel) -> str:

@@ -13,7 +13,7 @@ from retrycheck.model.expressions import Constant, Expression
 from retrycheck.model.steps import Insert, Return, Update, iter_steps
 from retrycheck.rollout.advice import ADVICE
 from retrycheck.rollout.declarations import list_inserts
-from retrycheck.rollout.hazards import Hazard
+from retrycheck.rollout.hazards import Hazard, format_value
 from retrycheck.rollout.interfaces import Interfaces
 from retrycheck.rollout.merging import NULL
 from retrycheck.rollout.operations import WorkTarget, collect_read_columns
@@ -191,9 +191,7 @@ def _create_hazard(difference: _Difference, reader: str, verb: str, target: Work
     cell = difference.cell
     own, other = ("old", "new") if difference.is_old else ("new", "old")
     if not difference.is_omission:
-        action = (
-            f"gives `{cell.member}` of {cell.owner} the value {_format_value(difference.value)}"
-        )
+        action = f"gives `{cell.member}` of {cell.owner} the value {format_value(difference.value)}"
     elif cell.member:
         action = f"does not set `{cell.member}` of {cell.owner}"
     else:
@@ -204,7 +202,3 @@ def _create_hazard(difference: _Difference, reader: str, verb: str, target: Work
     )
     advice = ADVICE["missing_value" if difference.is_omission else "changed_value"]
     return Hazard(reader, reason, advice)
-
-
-def _format_value(value: Scalar) -> str:
-    return str(value).lower() if isinstance(value, bool) else str(value)

@@ -1,4 +1,4 @@
-# expect exit: 1
+# expect exit: 3
 # without rollout: 3
 topics:
   orders: {fields: {id: string}, identity: id}

@@ -1,4 +1,4 @@
-# expect exit: 1
+# expect exit: 3
 # without rollout: 3
 topics:
   orders: {fields: {event_id: string, order_id: string, amount: int, kind: [card, invoice]}, identity: event_id}

@@ -1,4 +1,4 @@
-# expect exit: 1
+# expect exit: 3
 # without rollout: 3
 # Without its test the token cannot be `null` in the model, although a null key deduplicates nothing.
 topics:
