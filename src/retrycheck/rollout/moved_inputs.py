@@ -54,6 +54,8 @@ def iter_moved_inputs(releases: Releases) -> Iterator[Hazard]:
         for old, new in releases.edited_parties
         if old.steps != new.steps and releases.is_checked(new.name)
     ]
+    if len(pairs) < 2:
+        return
     tests = [_collect_tests(*pair) for pair in pairs]
     cell_pairs = [
         (_map_cells(old, releases.old), _map_cells(new, releases.new)) for old, new in pairs
