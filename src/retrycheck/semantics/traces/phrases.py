@@ -77,6 +77,9 @@ class Phrases:
         return self.format_pairs(zip(self._context.slice.tables[table].columns, row, strict=True))
 
     def format_row_change(self, row_id: RowId, old_row: Row, new_row: Row) -> str:
+        composition = self._context.slice.composition
+        if composition and row_id.table == composition.table and new_row is not None:
+            old_row = old_row or (0,) * len(new_row)
         if new_row is None:
             change = "deleted"
         elif old_row is None:
