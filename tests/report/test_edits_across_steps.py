@@ -71,7 +71,12 @@ def format_branch(outcome, steps):
     ],
 )
 def test_reconciles_covers_only_the_reviewed_endings(base_steps, steps, expected_code):
-    base, report = (render_model(s, recoverability="true") for s in (base_steps, steps))
+    # A second effect after the timeout would get a question, which fails the gate by itself.
+    replacements = [("carrier: {idempotency: by_key", "carrier: {idempotency: overwrite")]
+    base, report = (
+        render_model(each, recoverability="true", replacements=replacements)
+        for each in (base_steps, steps)
+    )
     assert get_exit_code(report, base) == expected_code
 
 

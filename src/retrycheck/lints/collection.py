@@ -21,6 +21,7 @@ from retrycheck.lints.late_copies import iter_late_copies
 from retrycheck.lints.loop_sends import iter_loop_sends
 from retrycheck.lints.message_cycles import iter_early_callbacks, iter_message_cycles
 from retrycheck.lints.overtaken_messages import check_early_inputs, iter_blind_statuses
+from retrycheck.lints.questions.collection import iter_questions
 from retrycheck.lints.recreated_counters import iter_recreated_counters
 from retrycheck.lints.recurring_payments import iter_recurring_payments
 from retrycheck.lints.rejected_jobs import iter_rejected_jobs
@@ -174,4 +175,5 @@ ANALYSES = (
     _iter_late_calls,
     iter_double_routes,
     _iter_payments,
+    iter_questions,
 )

@@ -95,6 +95,8 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `shares_job_key` | a sender | a target, to which each poller and each resend sends its key |
     | `scopes_sequence` | a receiver | a `sequence`, which no key has without the whole identity |
     | `is_analyzed` | an operation, whose analysis of hazards raises no error | the same |
+    | `has_one_effect`, `keys_effects`, `handles_expiry` | an operation | a step's target |
+    | `orders_writes`, `finds_row`, `orders_job` | an operation | a step's target |
     | `invariants` | a writer of a table with an `invariant` | |
     """
 
@@ -136,6 +138,10 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return Goal(name, "recoverability", identity, level=premise.kind)
         case "absorbs_duplicates" | "result_replay" | "invariants":
             return Goal(name, premise.kind, identity)
+        case "has_one_effect" | "keys_effects" | "handles_expiry":
+            return None
+        case "orders_writes" | "finds_row" | "orders_job":
+            return None
         case "keeps_order":
             return _create_order_goal(premise, operation)
         case "keeps_type" | "sends_value" | "retries_within" | "returns_value":
@@ -190,6 +196,18 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
         case "counts_by":
             scope = premise.subject.replace(" ", ", ")
             return f"{senders} counts {names} " + (f"per {scope}" if scope else "in one row")
+        case "has_one_effect":
+            return f"its work on {names} is no second effect"
+        case "keys_effects":
+            return f"each effect at {names} has a key of its own"
+        case "handles_expiry":
+            return f"it handles a row of {names} that has expired"
+        case "orders_writes":
+            return f"its work on {names} takes effect in its senders' order"
+        case "finds_row":
+            return f"it sends to {names} only if its row exists"
+        case "orders_job":
+            return f"its job of {names} keeps the order"
         case "scopes_sequence":
             return f"each key with {names} tells its inputs apart"
         case "is_analyzed":

@@ -10,6 +10,12 @@ from retrycheck.schema.requirements import get_service_name
 # An operation accepts the findings of what others need of it under this requirement.
 _ACCEPTING_REQUIREMENTS = {
     "absorbs_duplicates": "idempotency",
+    "has_one_effect": "idempotency",
+    "keys_effects": "recoverability",
+    "handles_expiry": "recoverability",
+    "orders_writes": "race_freedom",
+    "finds_row": "race_freedom",
+    "orders_job": "ordering",
     "keeps_identity": "idempotency",
     "repeats_test": "race_freedom",
     "ends_calls": "recoverability",

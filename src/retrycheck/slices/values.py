@@ -10,6 +10,12 @@ from retrycheck.schema.values import Value
 from retrycheck.slices.facts import sort_facts
 
 HazardKind = Literal[
+    "has_one_effect",
+    "keys_effects",
+    "handles_expiry",
+    "orders_writes",
+    "finds_row",
+    "orders_job",
     "separates_keys",
     "ends_calls",
     "orders_locks",
@@ -34,6 +40,12 @@ HazardKind = Literal[
 
 # The properties whose proofs need each premise, or `None` if all do.
 _REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
+    "has_one_effect": ("idempotency",),
+    "keys_effects": ("recoverability",),
+    "handles_expiry": ("recoverability",),
+    "orders_writes": ("race_freedom",),
+    "finds_row": ("race_freedom",),
+    "orders_job": ("ordering",),
     "separates_keys": ("recoverability",),
     "ends_calls": ("recoverability",),
     "orders_locks": ("recoverability",),

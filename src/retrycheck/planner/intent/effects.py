@@ -6,9 +6,10 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.model.effect_values import get_effect_values
 from retrycheck.model.escaping import quote_name
-from retrycheck.model.expressions import BindingMember, Expression, Fresh, InputField
-from retrycheck.model.intent import Count
+from retrycheck.model.expressions import BindingMember, Expression, Fresh
+from retrycheck.model.intent import NO_COUNTS, Count
 from retrycheck.model.lists import get_scalar_fields
 from retrycheck.model.steps import Call
 from retrycheck.planner.intent.composition import EFFECT_COUNTER
@@ -41,15 +42,17 @@ def ask_for_declaration(view: RunView, goal: IntentGoal) -> IntentVerdict | None
 def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
     steps, named_calls, questions = [], [], []
     for call in view.list_calls(goal.name):
-        flow = view.get_profile(call.operation).get_data_flow(call.operation)
-        values = _find_values(view, call, goal.key)
+        profile, name = view.get_profile(call.operation), call.operation
+        flow, fields = profile.get_data_flow(name), profile.service.operations[name].input.fields
+        counts = profile.service.counts.get(name, NO_COUNTS)
+        values = get_effect_values(fields, counts, call.step, goal.key)
         if call.is_written:
             digests = (digest_expressions(flow, filter(None, values)),)
             steps.append(replace(call.description, counts=digests))
         if isinstance(named := _name_call(view, call, goal.key, values), NamedCall):
             named_calls.append(named)
         elif call.is_written:
-            key = ", ".join(f"input.{name.upper()}" for name in goal.key)
+            key = ", ".join(f"input.{part.upper()}" for part in goal.key)
             lines = (f"counts: {{{quote_name(goal.name)}: [{key}]}}",)
             reason = f"The call of {goal.name} in {call.operation} {named}."
             questions.append(OpenQuestion("unnamed-effect", call.description, reason, lines))
@@ -57,19 +60,10 @@ def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
     proof = prove_by_one_key(view, verdict, named_calls)
     if isinstance(proof, IntentVerdict):
         return proof
-    counts = defaultdict[str, list[Count]](list)
+    step_counts = defaultdict[str, list[Count]](list)
     for call, parts, _ in named_calls:
-        counts[call.operation].append(Count(call.step.index, goal.name, EFFECT_COUNTER, parts))
-    return decide_by_search(view, verdict, counts, proof)
-
-
-def _find_values(
-    view: RunView, call: ExternalCall, names: Sequence[str]
-) -> Sequence[Expression | None]:
-    if call.effect_key is not None:
-        return call.effect_key
-    fields = view.get_profile(call.operation).service.operations[call.operation].input.fields
-    return [call.step.values.get(n, InputField(n) if n in fields else None) for n in names]
+        step_counts[call.operation].append(Count(call.step.index, goal.name, EFFECT_COUNTER, parts))
+    return decide_by_search(view, verdict, step_counts, proof)
 
 
 def _name_call(

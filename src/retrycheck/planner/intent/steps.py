@@ -23,11 +23,10 @@ _NO_EXPRESSIONS = NamedDigest("")
 
 
 class ExternalCall(NamedTuple):
-    """`effect_key` is that of `counts`. A loop's later iterations are not `is_written`."""
+    """The calls in the later iterations of a loop are not `is_written`."""
 
     step: Call
     description: IntentStep
-    effect_key: tuple[Expression, ...] | None
     counted_flows: frozenset[str]
     is_written: bool
 
@@ -57,7 +56,6 @@ class ServiceSteps:
             operation.name, _OPERATION_INDEX, "", 0, _NO_EXPRESSIONS, _NO_EXPRESSIONS
         )
         self._add_counts(start, by_index[None], flow)
-        effect_keys = {key.index: key.values for key in counts.effect_keys}
         iterations = map_iterations(operation.steps) if operation.input.lists else {}
         ordinals = Counter[str]()
         for step in flow.steps:
@@ -72,9 +70,7 @@ class ServiceSteps:
                 self._add_counts(description, by_index[step.index], flow)
             if isinstance(step, Call):
                 flows = frozenset(count.flow for count in by_index[step.index])
-                self.calls[step.target].append(
-                    ExternalCall(step, description, effect_keys.get(step.index), flows, is_written)
-                )
+                self.calls[step.target].append(ExternalCall(step, description, flows, is_written))
 
     def _add_counts(self, step: IntentStep, counts: list[Count], flow: DataFlow) -> None:
         for name in sorted({count.flow for count in counts}):

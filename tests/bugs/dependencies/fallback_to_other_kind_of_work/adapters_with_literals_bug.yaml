@@ -1,5 +1,4 @@
 # After a timeout of one adapter, a second pays. One sends a currency literal.
-# expected failure: only two calls of externals with equal literals count as one payment
 # expect app.pay/idempotency: not_proven
 externals:
   bank: {idempotency: by_key}

@@ -1,5 +1,4 @@
 # After a timeout of the wallet's debit, the card is charged too.
-# expected failure: only two calls of externals with equal literals count as one payment
 # expect app.pay/idempotency: not_proven
 externals:
   card: {idempotency: by_key}

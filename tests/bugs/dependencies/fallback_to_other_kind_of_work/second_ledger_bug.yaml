@@ -1,5 +1,4 @@
 # After a timeout of one ledger, a second ledger is debited too.
-# expected failure: only two calls of externals with equal literals count as one payment
 # expect app.pay/idempotency: not_proven
 services:
   wallet:

@@ -1,5 +1,4 @@
 # After a timeout of the card's charge, the wallet is debited too.
-# expected failure: only two calls of externals with equal literals count as one payment
 # expect app.pay/idempotency: not_proven
 externals:
   card: {idempotency: by_key}

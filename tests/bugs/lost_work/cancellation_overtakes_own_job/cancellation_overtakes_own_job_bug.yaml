@@ -1,6 +1,5 @@
 # The carrier receives the cancellation before the booking.
-# expect app.cancel/recoverability: not_proven
-# expected failure: the two calls have different externals, and no failed outcome
+# expect app.book/race_freedom: not_proven
 topics:
   placed:
     fields: {order_id: string}

@@ -1,6 +1,5 @@
 # A renewal has an invoice for each period, and one call without `values` for the subscription.
-# expected failure: its steps equal those of a call that only ensures an account
-# expect app.renew/recoverability: not_proven
+# expect psp/once_per: unknown
 topics:
   due: {fields: {sub_id: string, period: string}, identity: [sub_id, period]}
 externals:

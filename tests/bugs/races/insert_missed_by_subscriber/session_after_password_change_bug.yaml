@@ -1,6 +1,5 @@
 # A login verifies the old password and creates a session in another service after the change has revoked all.
-# expect auth.login/race_freedom: not_proven
-# expected failure: no pattern relates two callees that each write after a change of another row
+# expect sessions.create/race_freedom: not_proven
 services:
   sessions:
     tables:

@@ -1,6 +1,5 @@
 # An ordered consumer hands the write to an unordered job queue.
 # expect app.apply/ordering: not_proven
-# expected failure: ordering does not cover the work of a job that the operation enqueues
 topics:
   changes:
     fields: {event_id: string, sku: string, price: int, version: sequence}

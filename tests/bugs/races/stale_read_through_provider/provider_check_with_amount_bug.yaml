@@ -1,6 +1,5 @@
 # Two requests both hear that the invoice is unpaid, and each charges its amount.
-# expect shop.collect/race_freedom: not_proven
-# expected failure: the same steps are correct for a debit whose refusal tests the balance again
+# expect psp/once_per: unknown
 externals:
   erp: {idempotency: read_only, outcomes: [unpaid, paid]}
   psp: {idempotency: by_key, outcomes: [ok, declined], failed_outcomes: declined}

@@ -1,6 +1,5 @@
 # Two requests both charge, and the loser of the status returns without a refund.
-# expect shop.pay/race_freedom: not_proven
-# expected failure: the same steps are correct for a call that each input needs
+# expect psp/once_per: unknown
 externals:
   psp: {idempotency: by_key}
 services:

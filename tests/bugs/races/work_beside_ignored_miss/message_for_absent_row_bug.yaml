@@ -1,6 +1,5 @@
 # The change is published although the user has no row.
 # expect shop.change/race_freedom: not_proven
-# expected failure: the same steps are correct if senders name only rows that exist
 topics:
   changes: {fields: {event_id: string, user_id: string}, identity: event_id}
 services:

@@ -1,0 +1,58 @@
+"""Asks about other work that follows the timeout of a call, which may have been applied."""
+
+from collections.abc import Iterator
+
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.footprints import can_reach_end
+from retrycheck.analysis.reachability import collect_reached_steps
+from retrycheck.lints.questions.effects import follows_call, iter_effects
+from retrycheck.lints.questions.sites import (
+    get_profile,
+)
+from retrycheck.model.expressions import BindingMember
+from retrycheck.model.steps import Call, Step, get_step_target, iter_steps
+from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.slices.values import Hazard
+
+
+def iter_fallbacks(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Without `reconciles`, the check of the operation itself compares the two endings."""
+    flow = profile.get_data_flow(name)
+    for call in flow.steps:
+        if not (isinstance(call, Call) and call.reconciles and call.on_timeout is not None):
+            continue
+        effects = list(iter_effects(relations, name, [call]))
+        asked = frozenset({call.target, *(target for _, target in effects)})
+        for step in _list_fallback_steps(relations, flow, call) if effects else ():
+            others = iter_effects(relations, name, [step], asked)
+            if found := next((item for item in others if item[1] not in asked), None):
+                target = get_step_target(step)
+                reason = (
+                    f"After a timeout of {call.target}, which may have been applied, its step on "
+                    f"{target} leads to other work: {found[1]} in {found[0]}. "
+                    "Repeat the call or look it up first. If both are intended, mark that step "
+                    "`compensates` or `bookkeeping`."
+                )
+                yield Hazard(name, "has_one_effect", target, reason)
+
+
+def _list_fallback_steps(relations: Relations, flow: DataFlow, call: Call) -> list[Step]:
+    """Return the steps that follow a timeout of `call`, but not each success, up to a repeat."""
+
+    def collect_steps(outcome: str) -> set[int]:
+        return collect_reached_steps(
+            flow, {BindingMember(call.binding or "", "outcome"): outcome}, call
+        )
+
+    if call.calls_operation:
+        successes = set(get_profile(relations, call.target).callees[call.target].outcomes)
+    else:
+        external = relations.externals[call.target]
+        successes = set(external.outcomes) - set(external.failed_outcomes)
+    handler = call.on_timeout or ()
+    indexes = collect_steps("timeout") if can_reach_end(handler) else set()
+    indexes -= set.intersection(*map(collect_steps, successes))
+    indexes.update(step.index for step in iter_steps(handler))
+    steps = [step for step in flow.steps if step.index in indexes]
+    return [step for step in steps if not follows_call(flow, step, steps, {call.target})]

@@ -1,0 +1,95 @@
+"""Asks about an input that follows applied work, and that a timer can overtake."""
+
+from collections.abc import Iterator
+
+from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.reachability import decide_condition
+from retrycheck.lints.questions.effects import iter_effects
+from retrycheck.lints.questions.sites import (
+    get_assignments,
+    get_flow,
+    get_profile,
+    is_applied_call,
+    iter_sends,
+    list_other_writers,
+)
+from retrycheck.model.expressions import Constant, Expired, Expression, RowColumn
+from retrycheck.model.steps import Call, If, Publish, Step, get_step_target
+from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.slices.values import Hazard
+
+
+def iter_late_inputs(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    flow = profile.get_data_flow(name)
+    for step in filter(get_assignments, flow.steps):
+        table = get_step_target(step)
+        timers = (
+            timer
+            for timer in list_other_writers(profile, table, name)
+            for column, value in _iter_expiries(relations, timer, table)
+            if get_assignments(step).get(column, value) != value
+            and not _handles_value(flow, table, column, value)
+        )
+        if (timer := next(timers, None)) and (work := _find_applied_work(relations, name)):
+            reason = (
+                f"Its input follows a call of {work[1]} in {work[0]}, and {timer} can let the row "
+                f"of {table} expire first. No step handles that case. Test the row, and undo the "
+                "call. If the write is right for an expired row too, say so in its `where`; if "
+                "nothing is owed then, return `abandoned`."
+            )
+            yield Hazard(name, "handles_expiry", table, reason)
+
+
+def _iter_expiries(relations: Relations, name: str, table: str) -> Iterator[tuple[str, Expression]]:
+    """Yield what `name` assigns to a tested column after a time, unless it can undo work."""
+    profile = get_profile(relations, name)
+    flow, poll = profile.get_data_flow(name), profile.service.operations[name].poll
+    conditions = [getattr(item, "where", None) for item in (poll, *flow.steps)]
+    nodes = flow.tested_expressions.union(flow.iter_nodes(filter(None, conditions)))
+    if Expired() in nodes and not any(_iter_sent_effects(relations, name)):
+        for step in (step for step in flow.steps if get_step_target(step) == table):
+            for column, value in get_assignments(step).items():
+                if RowColumn(column) in nodes:
+                    yield column, flow.resolve_binding(value)
+
+
+def _iter_sent_effects(relations: Relations, name: str) -> Iterator[tuple[str, str]]:
+    steps = (step for step in get_flow(relations, name).steps if isinstance(step, Call | Publish))
+    return iter_effects(relations, name, steps)
+
+
+def _handles_value(flow: DataFlow, table: str, column: str, value: Expression) -> bool:
+    """Tell whether a branch depends on `table`, or a `where` on `column` admits `value`."""
+
+    def admits_value(step: Step) -> bool:
+        where = getattr(step, "where", None)
+        if where is None or RowColumn(column) not in flow.iter_nodes([where]):
+            return False
+        return not isinstance(value, Constant) or (
+            decide_condition(flow, where, {RowColumn(column): value.value}) is not False
+        )
+
+    tested = {
+        dependency.index
+        for step in flow.steps
+        if isinstance(step, If)
+        for dependency in flow.list_dependencies(step)
+    }
+    steps = (step for step in flow.steps if get_step_target(step) == table)
+    return any(step.index in tested or admits_value(step) for step in steps)
+
+
+def _find_applied_work(relations: Relations, name: str) -> tuple[str, str] | None:
+    """Return an operation on the way to `name` that calls an external before its send, and that."""
+    queue, visited = [name], {name}
+    for receiver in queue:
+        for sender, send in iter_sends(relations, receiver):
+            flow = get_flow(relations, sender)
+            for step in flow.steps[: send.index]:
+                if is_applied_call(relations, step) and flow.can_both_run(step, send):
+                    return sender, get_step_target(step)
+            if sender not in visited:
+                visited.add(sender)
+                queue.append(sender)
+    return None
