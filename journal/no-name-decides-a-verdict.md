@@ -61,9 +61,11 @@ CPU-seconds, in one run each on a loaded machine, and no query reached the limit
 times with `once_per: step`. Many of the rest are real: two subscribers of one service add one weight to one row. Such a finding said
 nothing about duplicates, and yet blocked every publisher upstream, so it has a premise of its own, `works_once`. Giving that to
 resends too lost a proof's only blocker, as the writer of the row can be a callee without obligations.
+A tenth of the company now has 53 unknown obligations of 898, where it had 37. Twelve of the new ones are such pairs of subscribers, and two are a
+`serialization` beside a sender whose fields have other names.
 
 A review had listed two untested cut-offs: 64 nodes for an inlined binding, and 200 for a precondition. Padding each condition beyond them
-made 48 and 49 obligations proven. Both are now 256, and a larger expression is unknown.
+made 48 and 49 faulty obligations proven. Both are now 256, and a larger expression is unknown.
 
 But 37 of these needed no padding: `input.flag and <condition>` sufficed. The lints asked whether an answer decides a branch for
 every input, where some input is enough. `collect_decided_steps` and `find_decided_steps` give each test of fields the value that decides nothing.
