@@ -41,3 +41,15 @@ The fan-out is blunter, and is in effect a second limit, although it is reported
 300 would be cheap was wrong: a cycle permutes fields into thousands of variants, which took 100 s. The thresholds were chosen on these six seeds.
 
 These lints guess at intent, and declarations are to replace them, so they were bounded and not merged into the value flow.
+
+## End to end
+
+On an idle machine of 32 cores, with new seeds, and one run each:
+
+| Commit | Tangled: empty cache; report | Its pull requests |
+|---|---|---|
+| `f003e42b`, which still had the thresholds | 140 s; 591 MB | 36 had not all ended after 170 s |
+| `38ba1b4a`, with lints in forks and shared sets of blockers | 105 s; 180 MB | about 9 CPU-seconds each in the planners. Of about 190, 18 had not ended 250 s after the last one started; the reason was not found |
+| `8285fc41` | 110 s | only profiled: the report 56% (totals 22, obligations 12, the roles of hazards 11, blockers 8), the rollout 20%, planning 19% |
+
+The guess that planning was the whole problem was wrong: it is now a fifth. One traversal was missed at first, that of the senders of a writer, and cost 2.2 s of a mean edit until it was made the last test.
