@@ -1,6 +1,8 @@
 """The loss of one node, under writes."""
 
 import shutil
+import sys
+from pathlib import Path
 
 import psutil
 
@@ -11,7 +13,10 @@ from tests.support.replicated_store import (
     Writer,
     pause_wal_sender,
     query_node,
+    wait_for_other_leader,
 )
+
+END_OF_STREAM = "End of WAL reached on timeline"
 
 
 def test_killed_leader_is_replaced_and_returns_as_a_standby():
@@ -105,6 +110,36 @@ def test_old_leader_keeps_its_data_until_the_third_node_has_its_commits():
         store.restore_disk(new_leader)
         store.kill(old_leader, lagging)
         store.start(*INDEXES)
+        writer.wait_for_commits()
+        assert writer.find_lost_numbers() == set()
+
+
+def test_old_leader_confirms_no_commit_with_the_wal_of_its_own_timeline():
+    with ReplicatedStore() as store, Writer(store.url) as writer:
+        old_leader = store.wait_until_caught_up()
+        new_leader, lagging = set(INDEXES) - {old_leader}
+        pause_wal_sender(store, old_leader, lagging)
+        writer.wait_for_commits()
+        store.wait_for_statuses(
+            lambda nodes: lagging in nodes and nodes[lagging].database.is_replay_idle
+        )
+        store.find_process(lagging, "startup").suspend()
+        pause_wal_sender(store, old_leader, new_leader)
+        # The LSNs of the new leader's first commits lie within this message.
+        message = "pg_logical_emit_message(false, '', repeat('x', 4000000))"
+        query_node(store, old_leader, f"SELECT {message}; CHECKPOINT")
+        store.kill(old_leader)
+        wait_for_other_leader(store, old_leader)
+        count_waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'"
+        wait_until(lambda: query_node(store, new_leader, count_waiting))
+        confirmed_count = len(writer.confirmed)
+
+        stream_count = store.read_log(old_leader).count(END_OF_STREAM)
+        store.command = (sys.executable, Path(__file__).with_name("node_without_rewind.py"))
+        store.start(old_leader)
+        wait_until(lambda: store.read_log(old_leader).count(END_OF_STREAM) > stream_count + 3)
+        assert len(writer.confirmed) == confirmed_count
+        store.find_process(lagging, "startup").resume()
         writer.wait_for_commits()
         assert writer.find_lost_numbers() == set()
 

@@ -7,7 +7,8 @@ it can lead without any loss.
 
 A standby confirms commits only through this relay, so the relay also keeps its vote valid, however
 far Patroni or the WAL receiver lags: a stream is among the `upstreams` from before its first byte,
-and starts only if its sender then holds the leader key.
+and starts only if its sender then holds the leader key. It also lets the standby confirm no LSN
+beyond the WAL of that stream.
 """
 
 import asyncio
@@ -48,6 +49,10 @@ _COPY_DATA = b"d"
 # The type of the data, the LSN of the chunk, and the sender's position and clock.
 _CHUNK_HEADER = struct.Struct("!cQ16s")
 _WAL_DATA = b"w"
+# The type of the data, the standby's written, flushed and replayed LSNs, its clock and a flag.
+_STATUS = struct.Struct("!cQQQ9s")
+_STATUS_DATA = b"r"
+_STARTUP_LENGTH = struct.Struct("!I")
 _PEER_CREDENTIALS = struct.Struct("=iII")
 _LOGGER = logging.getLogger(__name__)
 
@@ -60,18 +65,59 @@ class Refusal(NamedTuple):
     end_lsn: int
 
 
+class _Replies:
+    """Passes a standby's messages to the sender, with no LSN beyond the WAL that it was sent.
+
+    A WAL receiver first reports the end of its own WAL, and the sender compares no timelines. The
+    WAL that a former leader wrote after the fork would so confirm commits of its successor.
+    """
+
+    def __init__(self, writer: asyncio.StreamWriter) -> None:
+        self._writer = writer
+        self._sent_lsn = 0
+        # The standby repeats no status while it receives WAL that it already has.
+        self._limited_status: bytes | None = None
+
+    async def forward_messages(self, reader: asyncio.StreamReader) -> None:
+        header = await reader.readexactly(_STARTUP_LENGTH.size)
+        (length,) = _STARTUP_LENGTH.unpack(header)
+        self._writer.write(header + await reader.readexactly(length - len(header)))
+        while True:
+            kind, body = await _read_message(reader)
+            if kind == _COPY_DATA and body.startswith(_STATUS_DATA):
+                await self._send_status(body)
+                continue
+            if kind != _COPY_DATA:
+                # The stream has ended, and the next one can be of another timeline.
+                self._sent_lsn, self._limited_status = 0, None
+            await _send_message(self._writer, kind, body)
+
+    async def raise_limit(self, end_lsn: int) -> None:
+        self._sent_lsn = end_lsn
+        if self._limited_status is not None:
+            await self._send_status(self._limited_status)
+
+    async def _send_status(self, status: bytes) -> None:
+        kind, *lsns, remainder = _STATUS.unpack(status)
+        self._limited_status = status if max(lsns) > self._sent_lsn else None
+        body = _STATUS.pack(kind, *(min(lsn, self._sent_lsn) for lsn in lsns), remainder)
+        await _send_message(self._writer, _COPY_DATA, body)
+
+
 class _Chunk:
     """One message with WAL, which can be sent in parts."""
 
-    def __init__(self, body: bytes, writer: asyncio.StreamWriter) -> None:
+    def __init__(self, body: bytes, writer: asyncio.StreamWriter, replies: _Replies) -> None:
         _, self.lsn, self._sender_state = _CHUNK_HEADER.unpack_from(body)
         self.content = body[_CHUNK_HEADER.size :]
         self._writer = writer
+        self._replies = replies
 
     async def send_until(self, end_lsn: int) -> None:
         if part := self.content[: max(0, end_lsn - self.lsn)]:
             body = _CHUNK_HEADER.pack(_WAL_DATA, self.lsn, self._sender_state) + part
             self.lsn, self.content = self.lsn + len(part), self.content[len(part) :]
+            await self._replies.raise_limit(self.lsn)
             await _send_message(self._writer, _COPY_DATA, body)
 
 
@@ -153,9 +199,10 @@ class WalRelay:
                 self._locks = {peer: locks}
                 checker = RemovalChecker(self._settings, peer, locks)
                 resources.callback(checker.close)
+                replies = _Replies(peer_writer)
                 async with asyncio.TaskGroup() as tasks:
-                    tasks.create_task(_forward_replies(reader, peer_writer))
-                    await self._forward_wal(peer, peer_reader, writer, checker)
+                    tasks.create_task(replies.forward_messages(reader))
+                    await self._forward_wal(peer, peer_reader, writer, checker, replies)
             except* (OSError, EOFError, EtcdUnavailableError) as errors:
                 # The standby logs its lost connection, and connects again.
                 _LOGGER.debug("the WAL stream of %s has ended: %s", peer.name, errors.exceptions)
@@ -182,15 +229,15 @@ class WalRelay:
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
         checker: RemovalChecker,
+        replies: _Replies,
     ) -> None:
         finder = RemovalFinder()
         while True:
-            kind, length = _MESSAGE_HEADER.unpack(await reader.readexactly(_MESSAGE_HEADER.size))
-            body = await reader.readexactly(length + 1 - _MESSAGE_HEADER.size)
+            kind, body = await _read_message(reader)
             if kind != _COPY_DATA or not body.startswith(_WAL_DATA):
                 await _send_message(writer, kind, body)
                 continue
-            chunk = _Chunk(body, writer)
+            chunk = _Chunk(body, writer, replies)
             end_lsn = chunk.lsn + len(chunk.content)
             for event in finder.find_events(chunk.lsn, chunk.content):
                 if self.refusal and is_same_record(self.refusal.event, event):
@@ -212,11 +259,9 @@ class WalRelay:
         self.refusal = refusal
 
 
-async def _forward_replies(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    while content := await reader.read(_BUFFER_BYTES):
-        writer.write(content)
-        await writer.drain()
-    raise EOFError
+async def _read_message(reader: asyncio.StreamReader) -> tuple[bytes, bytes]:
+    kind, length = _MESSAGE_HEADER.unpack(await reader.readexactly(_MESSAGE_HEADER.size))
+    return kind, await reader.readexactly(length + 1 - _MESSAGE_HEADER.size)
 
 
 async def _send_message(writer: asyncio.StreamWriter, kind: bytes, body: bytes) -> None:
