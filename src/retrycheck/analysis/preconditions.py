@@ -222,8 +222,10 @@ class Preconditions:
                 case Unary("not", operand):
                     return self._convert(operand, not value, write, expanded)
                 case Binary("and" | "or" as operator, left, right):
-                    parts = (self._convert(side, value, write, expanded) for side in (left, right))
-                    return _join((operator == "and") == value, parts)
+                    # A generator would triple the depth of the stack, which a long chain exhausts.
+                    first = self._convert(left, value, write, expanded)
+                    second = self._convert(right, value, write, expanded)
+                    return _join((operator == "and") == value, (first, second))
                 case Binary("==" | "!=" as operator, Binding() as left, Constant(bool(literal))):
                     return self._convert(
                         left, value == (literal == (operator == "==")), write, expanded
