@@ -39,8 +39,9 @@ All labels are model-labelled.
 `tests/differential/test_composed_search.py` generates models of up to three services. It compares the kernel's states and marks with
 the interpreter's, each reduction with the plain search, a proof with the search of all operations, and a warm pipeline after an edit
 of each operation with a new one. The first two use at most one fault, and skip the scenarios whose plain search is too large.
-One difference is known: the kernel marks a step as reached although `assume` discards that transition, so the rule against empty
-proofs does not notice an assumption that excludes a counted step.
+The kernel at first marked a step as reached although `assume` discarded that transition, and the test allowed for it. It now restores the
+mark. That does not make the rule against empty proofs notice an `assume` that excludes a counted step: both engines mark a call that times out, and a
+write before its commit. It needs a mark for each count, which is a known issue. A proof lists the `assume`.
 
 ## Not built
 

@@ -57,7 +57,7 @@ A tenth condition asked about two `required` calls with one key. It was removed,
 
 `tests/intent/closed_cases.yaml` has for each the question, an edit that adds the fault, the declared copy and the answer of the correct design.
 All labels are model-labelled. Of the 26 declared copies, the search of several services disproves 15. It does not cover nine, which are
-unknown by `unsupported_feature`, and two are unknown by the question about their key. **An independent review should confirm each correct design below.**
+unknown by `unsupported_feature`, and two are unknown by the question about their key.
 
 | Case | A correct design with the same steps | Asked by |
 |---|---|---|
@@ -82,3 +82,26 @@ declared it fails.
 
 Pairs 52, 68 and 80, `session_after_password_change` and `cancellation_overtakes_own_job` are asked on another obligation than the one that
 their first label named: that of the operation with the step.
+
+## The independent review
+
+A model that wrote none of this read the 26 cases, ran `retrycheck check` on each, and ran each with its answer. Each exits 3 with its question.
+The judgements are model-labelled. For 24 it confirmed that only intent separates the designs, but for seven of these not by the correct design above.
+Two more have a correct design, and are not closed, since the pull request that would add the fault passes.
+
+| Case | Judgement |
+|---|---|
+| `card_after_wallet`, `adapters_with_literals`, `dead_letter_refund`, pair 66 | Confirmed, as an alert: the second external is opaque. |
+| `second_ledger`, `wallet_after_card` | Confirmed by another design. The second step subtracts the amount whether or not the first was applied, so it voids nothing, and `compensates` is untrue of it. It can hold the amount in a suspense account until someone reconciles it. `bookkeeping` says that, and also gives the proof. |
+| `second_poster`, `second_winner`, pair 52, `message_for_absent_row`, `paid_after_expiry`, pair 12 | Confirmed. |
+| Pair 68 | Confirmed by another design: the code is reusable, and its hold is advisory. A free notice does not suffice, as the fault is the second use. Without that call the fault remains and nothing is asked: `tests/bugs/races/hold_taken_over` is a known issue. |
+| `flag_from_two_topics`, pair 46 | Confirmed by another design: the flag is a hint for a display. The sender in the model does not wait for the stop, so the design above depends on its outside callers. Both subscribers must answer, not one. |
+| `session_after_password_change`, `ordered_consumer_with_job`, `cancellation_overtakes_own_job` | Confirmed. |
+| Pair 80 | Confirmed by another design. The void is skipped, not reordered, so the first call must be harmless if it stays, as the warming of a cache is. |
+| `resend_with_other_literal/retry_topic` | Confirmed by another design. Nobody charges a fee for their own timeout, but the second call can ask the bank to trace the first. |
+| `publish_beside_other_work`, `provider_check_with_amount`, `renewal_without_values`, `payment_under_status` | Confirmed. |
+| `resend_with_other_literal/watchdog`, `charge_before_tested_status` | **Not closed.** The correct design is real. But the edit in `closed_cases.yaml` changes a key, and the edit that adds the watchdog, or moves the charge ahead of its claim, passes while the external is undeclared. Each is a known issue. |
+
+The review also added `once_per: step` to every undeclared external of 602 faulty models. The labelled obligation of 11 was then proven, and the
+last release had caught 8 of those: a second payment under another key or at another external. The declaration is false of them, but the upgrade
+step had offered it as the earlier meaning. It no longer does.

@@ -76,12 +76,6 @@ def compare_search(slice_, semantics, sample, state_limit):
     expected = explore_scenario(Interpreter(slice_, semantics, scenario), 0, 2 * state_limit)
     # Where inputs can arise, the kernel has one more state, before it opens the initial rows.
     state_count = actual.state_count - search.lowered.model.has_consumers
-    if slice_.composition and slice_.composition.assumed_invariant:
-        # The kernel marks a step as reached before `assume` discards its transition.
-        marks = tuple(
-            m for m in actual.summary.reached_steps if m in expected.summary.reached_steps
-        )
-        actual = replace(actual, summary=replace(actual.summary, reached_steps=marks))
     if replace(actual, digest=0, state_count=state_count) != expected:
         raise DisagreementError(f"{context}:\nkernel      {actual}\ninterpreter {expected}")
     return "states", None

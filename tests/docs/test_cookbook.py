@@ -40,10 +40,7 @@ def get_stated_verdicts(paragraph, obligation_ids):
 def test_example_has_the_stated_verdicts(text, paragraph, use_rules):
     obligations = get_obligations(run_model(load_text(text), use_rules=use_rules))
     assert obligations
-    is_disproven = any(o.verdict == "disproven" for o in obligations.values())
-    # No search decides `once_per`, so a variant that breaks the key leaves it unknown.
-    decidable = [o for o in obligations.values() if not (o.intent and is_disproven)]
-    assert not [o.reason for o in decidable if o.cause in INCONCLUSIVE_CAUSES]
+    assert not [o.reason for o in obligations.values() if o.cause in INCONCLUSIVE_CAUSES]
     verdicts = {name: obligation.verdict for name, obligation in obligations.items()}
     assert verdicts == get_stated_verdicts(paragraph, obligations)
 

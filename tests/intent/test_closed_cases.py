@@ -88,6 +88,23 @@ def test_pull_request_that_adds_a_resend_through_an_undeclared_call_fails():
     assert any(change.is_regression for change in changes.values())
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The edit changes no key.")
+def test_pull_request_that_moves_an_undeclared_call_ahead_of_its_claim_fails():
+    document = read_document("bugs/races/work_beside_ignored_miss/charge_before_tested_status_bug")
+    shop = document["services"]["shop"]
+    shop["tables"]["orders"]["columns"]["payer"] = {"optional": "string"}
+    claim = {"update": "orders", "key": "input.order_id", "where": "row.status == new"}
+    base_steps = [
+        claim | {"set": {"status": "paid", "payer": "input.request_id"}},
+        {"read": "orders", "key": "input.order_id", "as": "order"},
+        {"if": "order.payer != input.request_id", "then": {"return": "already_paid"}},
+        shop["operations"]["pay"]["steps"][0],
+    ]
+    base = edit_document(document, {"services/shop/operations/pay/steps": base_steps})
+    changes = compare_reports(render_document(base), render_document(document))
+    assert any(change.is_regression for change in changes.values())
+
+
 @pytest.mark.parametrize("path", PAIR_PATHS, ids=lambda path: path.stem)
 def test_pair_has_its_verdicts(path):
     assert list_mismatches(path) == []

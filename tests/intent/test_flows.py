@@ -8,8 +8,9 @@ import pytest
 from retrycheck.report.reading import LazyReport
 from tests.support.cases import list_mismatches
 from tests.support.intent_models import FLOW, build_files, create_publisher, create_service
+from tests.support.models import load_path
 from tests.support.reports import FORMATS, render_files, write_report
-from tests.support.runs import InlineExecutor, run_command
+from tests.support.runs import InlineExecutor, get_obligations, run_command, run_model
 
 DIRECTORY = Path(__file__).with_name("flows")
 CALLEE_PATH = DIRECTORY / "probes" / "public_endpoint_with_caller_bug.yaml"
@@ -29,6 +30,13 @@ def test_case_has_its_verdicts(path):
 @pytest.mark.xfail(strict=True, reason="The composed search runs no callee.")
 def test_bug_behind_a_call_of_an_operation_is_disproven():
     assert list_mismatches(CALLEE_PATH) == []
+
+
+def test_proof_lists_the_assume_of_its_flow():
+    path = DIRECTORY / "probes" / "webhook_assumed_fix.yaml"
+    obligation = get_obligations(run_model(load_path(path)))["order/invariants"]
+    assert obligation.verdict == "proven"
+    assert "flow-assume" in {assumption.code for assumption in obligation.assumptions}
 
 
 def test_call_of_an_operation_gives_no_proof():

@@ -26,7 +26,7 @@ def check_excerpts(history, runs):
         if set(run_ids.values()) - {None} <= report_digests.keys():
             reports = {member: read_report(id_) for member, id_ in run_ids.items() if id_}
             excerpt = json.loads(history.read_blob(exchange.excerpt))
-            for error in _list_errors(exchange.selection, excerpt, reports):
+            for error in list_excerpt_errors(exchange.selection, excerpt, reports):
                 message = f"{exchange.run_id} with {exchange.selection}: {error}"
                 yield Violation(Promise.EXCERPT_EQUALS_THE_REPORT, message)
 
@@ -70,20 +70,27 @@ def _list_entry_errors(entries, whole, other, covered):
             yield f"omits {path}"
 
 
-def _list_errors(selection, excerpt, reports):
+def list_excerpt_errors(selection, excerpt, reports):
     """`reports` maps the members `report` and `base` of `excerpt` to the whole reports."""
     covered = set(excerpt["services"])
     wholes = {member: _split_entries(report) for member, report in reports.items()}
+    included_paths = []
     for (member, (report, whole)), (_, other) in zip(
         wholes.items(), reversed(wholes.values()), strict=True
     ):
         # The check of a deployment depends on the base, and so is in no whole report.
-        content = {k: v for k, v in (excerpt.get(member) or {}).items() if k != "rollout"}
+        content = dict(excerpt.get(member) or {})
+        content.pop("rollout", None)
         content, entries = _split_entries(content)
+        included_paths.append({path for path in entries if other.get(path) == whole.get(path)})
         if content != report | _select_services(report, covered.__contains__):
             yield f"its {member} is not the whole one restricted to {sorted(covered)}"
         for error in _list_entry_errors(entries, whole, other, covered):
             yield f"its {member} {error}"
+    # The gate would take an equal entry that only one excerpt has for a change.
+    for path in sorted(included_paths[0] ^ included_paths[-1]):
+        if path[0] != "blocker_sets":
+            yield f"only one of its reports has the unchanged {path}"
     omitted = [_select_services(r, lambda name: name not in covered) for r in reports.values()]
     if omitted[0] != omitted[-1]:
         yield f"the reports differ outside {sorted(covered)}"

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.promises.excerpt_checks import _list_errors
+from tests.promises.excerpt_checks import list_excerpt_errors
 
 
 def create_report(steps, set_ids, sets):
@@ -27,7 +27,8 @@ REPORTS = {
     [
         ({"a.x": [1], "c.x": [3]}, SETS, []),
         ({"a.x": [1]}, SETS, ["omits ('exposed_steps', 'topic t', 'c.x')"]),
-        ({"c.x": [3]}, SETS, ["omits ('exposed_steps', 'topic t', 'a.x')"]),
+        ({"c.x": [3]}, SETS, ["omits ('exposed_steps', 'topic t', 'a.x')", "only one"]),
+        ({"a.x": [1], "b.x": [2], "c.x": [3]}, SETS, ["only one of its reports has the unchanged"]),
         ({"a.x": [0], "c.x": [3]}, SETS, ["has another"]),
         ({"a.x": [1], "c.x": [3]}, {}, ["omits the set"]),
     ],
@@ -38,6 +39,6 @@ def test_excerpt_needs_the_covered_changed_and_cited_entries(steps, sets, expect
         "report": create_report(steps, SET_IDS, sets),
         "base": create_report({"a.x": [1]}, SET_IDS, SETS),
     }
-    errors = list(_list_errors({}, excerpt, REPORTS))
+    errors = list(list_excerpt_errors({}, excerpt, REPORTS))
     assert len(errors) == len(expected)
     assert all(text in error for text, error in zip(expected, errors, strict=True))

@@ -20,6 +20,7 @@ from retrycheck.model.loader import ModelLoader
 from retrycheck.report.build import render_fault_report
 from retrycheck.report.chunks import index_chunk
 from retrycheck.schema.options import RunOptions
+from tests.promises.excerpt_checks import list_excerpt_errors
 from tests.support.blocked_models import EDITS as BLOCKER_EDITS
 from tests.support.blocked_models import create_blocked_document
 from tests.support.reports import create_charge_document, edit_document, read_corpus_document
@@ -94,6 +95,7 @@ class Runs:
     def check_outputs(self, run_id, base_id=None):
         contents = [self.client.wait_for_report(item) for item in (run_id, base_id) if item]
         base_options = ["--base", base_id] if base_id else []
+        self._check_excerpt(run_id, base_id, contents)
         for options in OUTPUT_OPTIONS:
             options = [*options, "--output", str(self._output_path)]
             expected = self._collect_result(self._write_whole_report(options, contents))
@@ -102,6 +104,12 @@ class Runs:
             assert actual == expected, options
             assert len(self.request_bodies) - earlier_count <= MAX_DOWNLOAD_COUNT, options
             self.exit_codes.add(actual[0])
+
+    def _check_excerpt(self, run_id, base_id, contents):
+        excerpt = self.client.wait_for_excerpt(run_id, ExcerptRequest(base=base_id))
+        reports = dict(zip(("report", "base"), map(json.loads, contents), strict=False))
+        members = {member: json.loads(bytes(getattr(excerpt, member))) for member in reports}
+        assert not list(list_excerpt_errors({}, members | {"services": excerpt.services}, reports))
 
     def _write_whole_report(self, options, contents):
         parser = argparse.ArgumentParser()

@@ -76,6 +76,9 @@ def _create_proof(slice_: Slice, may: SearchResult) -> LocalResult:
     assumptions = {ASSUMPTIONS["no-earlier-effect"], ASSUMPTIONS["outside-senders"]}
     if any(item.idempotency in ("by_key", "overwrite") for item in slice_.externals.values()):
         assumptions.add(ASSUMPTIONS["distinct-provider-keys"])
+    composition = slice_.composition
+    if composition and (composition.assumed_invariant or composition.assumed_final_state):
+        assumptions.add(ASSUMPTIONS["flow-assume"])
     operations = list_operations(slice_)
     for operation in operations:
         peers = tuple(other for other in operations if other is not operation)

@@ -17,6 +17,7 @@ AssumptionCode = Literal[
     "distinct-provider-keys",
     "distinct-results",
     "failures-end",
+    "flow-assume",
     "idempotent-peers",
     "increasing-sequence",
     "independent-reads",
@@ -56,6 +57,7 @@ _TEXTS: dict[AssumptionCode, str] = {
     "send for other topics, never collide",
     "distinct-results": "two applied calls return different values, apart from their outcomes",
     "failures-end": "once faults have stopped, no new call yields one of `failed_outcomes`",
+    "flow-assume": "every execution satisfies the `assume` of the flow",
     "idempotent-peers": "the other operations that write its tables are idempotent",
     "increasing-sequence": "senders make each `sequence` field increase",
     "independent-reads": "the work of one input does not change what a `read_only` external "

@@ -13,7 +13,7 @@ from retrycheck.search.kernel.cells import encode_value
 from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, Status
 from retrycheck.search.kernel.machine import Machine, Memo, Move
 from retrycheck.search.kernel.stacks import Stack, clear_cache, extend_stack, push_word
-from retrycheck.search.kernel.tables import MAX_INPUT_COUNT
+from retrycheck.search.kernel.tables import MAX_INPUT_COUNT, NONE
 from retrycheck.search.kernel.terms import NULL
 from retrycheck.search.kernel.transitions.attempts import encode_attempt
 from retrycheck.search.kernel.transitions.deliveries import run_input
@@ -158,7 +158,7 @@ def _compute_moves(machine: Machine, actor: int) -> int:
         transition.has_attempt = transition.is_violation = False
         transition.is_excluded = transition.has_counted = False
         transition.writes.count = transition.events.count = transition.actions.count = 0
-        transition.choice_index, transition.past_visit = 0, NULL
+        transition.choice_index, transition.past_visit, transition.marked_step = 0, NULL, NONE
         transition.changed_rows = transition.sent_messages = NULL
         if machine.model.has_consumers:
             peek_cell(machine, machine.scenario.arisen_cell)  # `Scenario.inputs` depends on it.

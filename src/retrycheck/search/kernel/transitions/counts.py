@@ -9,7 +9,7 @@ from enum import IntEnum
 from retrycheck.search.kernel.accessors import get_acting_input, get_operation
 from retrycheck.search.kernel.cells import CellKind, find_cell
 from retrycheck.search.kernel.machine import Machine
-from retrycheck.search.kernel.tables import get_list
+from retrycheck.search.kernel.tables import NONE, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
     TRUE,
@@ -129,8 +129,11 @@ def judge_counters(machine: Machine) -> None:
         transition.has_counted = False
         if has_failing_row(machine, model.assumed_invariants):
             transition.is_excluded = True
+            if transition.marked_step != NONE:
+                machine.scenario.step_marks[transition.marked_step] = transition.earlier_marks
         elif has_failing_row(machine, model.tables[model.counter_table].invariants):
             transition.is_violation = True
+    transition.marked_step = NONE
 
 
 @compiled

@@ -342,6 +342,8 @@ def mark_step(machine: Machine, step_index: int, mark: StepMark) -> None:
     is_peer = scenario.inputs[machine.actor.input_index].class_index == NONE
     is_searched = not (scenario.is_baseline or machine.transition.is_excluded)
     if is_searched and not (is_peer and mark == StepMark.REPEATED):
+        machine.transition.marked_step = step_index
+        machine.transition.earlier_marks = scenario.step_marks[step_index]
         scenario.step_marks[step_index] |= mark
 
 
