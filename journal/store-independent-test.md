@@ -67,6 +67,7 @@ A node of the replicated store that leads with a damaged large table is one sour
 | A retry on another server created a second run of one that was seconds old. A listing lacked a run | the load: one retry and two listings on PostgreSQL, and one listing on the replicated store | known issue. The documents had limited this to older runs |
 | After a rollback to an old copy, a server that had been down served the old head until the other one returned | reading, then a test | known issue |
 | A former leader confirmed commits that it lacked | the suite | second fix: [its own entry](bug-diverged-standby-confirms-commits.md) |
+| A server exited at its start with a duplicate key, if it merged a lost row before the replicated store's leader had rebuilt the index | the suite | the merge now waits for that repair. No history ran after this fix |
 | `Task exception was never retrieved`, 15 times in three histories | the servers' logs | harmless, and fixed: the shielded reload of tokens outlived its requests |
 
 The sum takes 0.13 s on SQLite and 0.03 to 0.05 s on PostgreSQL for each publication, with 100,000 earlier ones in the project. Checking only recent versions would miss a

@@ -635,7 +635,10 @@ def test_zeros_in_both_copies_of_a_locked_table_do_not_reach_the_standbys(nodes,
     wait_for_rows(nodes, expected_rows)
 
 
-def test_zeros_in_both_copies_that_reach_every_node_are_restored(nodes, store, deployment):
+@pytest.mark.parametrize("is_server_first", [False, True])
+def test_zeros_in_both_copies_that_reach_every_node_are_restored(
+    nodes, store, deployment, is_server_first
+):
     """With a catalog locked, a standby lists no used pages, and so accepts the WAL."""
     writes = AcknowledgedWrites(deployment, server := deployment.start_server())
     writes.write_later_rows(server)
@@ -649,5 +652,13 @@ def test_zeros_in_both_copies_that_reach_every_node_are_restored(nodes, store, d
         with contextlib.suppress(psycopg.Error):
             query_node(nodes, leader, statement)
         assert not query_node(nodes, wait_for_standby(nodes, leader), count_tokens)
-    writes.verify_writes(deployment.start_server(predecessor=server))
+        if is_server_first:
+            # Its merge meets the index entries of the lost rows, until the leader's repair.
+            deployment.start_server(predecessor=server, should_wait=False)
+            failed_merge = "INSERT INTO tokens (secret_digest, submitter, created_at, revoked_at"
+            wait_until(lambda: failed_merge in nodes.read_log(leader))
+    if not is_server_first:
+        deployment.start_server(predecessor=server)
+    wait_until(server.has_started)
+    writes.verify_writes(server)
     wait_until(lambda: all(query_until_readable(nodes, i, count_tokens) for i in INDEXES), 240)

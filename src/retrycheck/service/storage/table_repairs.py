@@ -35,11 +35,17 @@ DELETE_UNREADABLE_ROWS = """
     END $$
 """
 _INTERNAL_ERROR_CLASS = "XX"
+_UNIQUE_VIOLATION = "23505"
 
 
 def is_damaged_read(error: StoreError) -> bool:
     """Return whether PostgreSQL has found corrupt data."""
     return str(getattr(error.__cause__, "sqlstate", "")).startswith(_INTERNAL_ERROR_CLASS)
+
+
+def is_damaged_write(error: StoreError) -> bool:
+    """Return whether a merge has met corrupt data, or the index entry of a lost row."""
+    return is_damaged_read(error) or getattr(error.__cause__, "sqlstate", "") == _UNIQUE_VIOLATION
 
 
 def rebuild_table(transaction: Transaction, table: str) -> None:

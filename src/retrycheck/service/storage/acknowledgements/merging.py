@@ -12,7 +12,11 @@ from retrycheck.service.storage.acknowledgements.counts import Segment, StoreSta
 from retrycheck.service.storage.acknowledgements.directory import LogDirectory, StoreCopy
 from retrycheck.service.storage.acknowledgements.recording import Columns, TableRows
 from retrycheck.service.storage.database import Database
-from retrycheck.service.storage.table_repairs import is_damaged_read, rebuild_table
+from retrycheck.service.storage.table_repairs import (
+    is_damaged_read,
+    is_damaged_write,
+    rebuild_table,
+)
 from retrycheck.service.storage.transactions import (
     Mode,
     StoreError,
@@ -142,7 +146,15 @@ async def repair_rows(database: Database, logged: TableRows, rebuilt_tables: set
             if not is_damaged_read(error):
                 raise
         await rebuild_tables(database, batch, rebuilt_tables)
-        row_count += await database.run_unguarded(Mode.WRITE, _repair_batch, batch)
+        try:
+            row_count += await database.run_unguarded(Mode.WRITE, _repair_batch, batch)
+        except StoreError as error:
+            # The leader of the replicated store rebuilds its tables itself, in its next pass.
+            if is_damaged_write(error):
+                raise StoreUnavailableError(
+                    f"a damaged table is not yet rebuilt: {error}"
+                ) from error
+            raise
     if row_count:
         _LOGGER.error("the store had damaged rows", extra={"restored_row_count": row_count})
     return row_count
