@@ -146,7 +146,6 @@ def test_property_is_compared_on_each_omitted_feature(check_property, has_featur
         assert compare_within_limits(check_property, seed) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the first trace is judged")
 def test_removing_facts_keeps_an_unconfirmed_counterexample_unknown():
     check_property = properties.test_removing_facts_changes_a_verdict_only_to_unknown
     compare_within_limits(check_property, 14_000_773)

@@ -99,7 +99,7 @@ def test_work_does_not_move_to_a_marked_call_of_another_target(other_step, expec
     ("base_steps", "steps", "expected_code"),
     [
         (None, EVENT_CHARGE, 3),
-        (ORDER_CHARGE, EVENT_CHARGE, 3),
+        (ORDER_CHARGE, EVENT_CHARGE, 1),  # The base absorbs the duplicate, which is unknown there.
         (EVENT_CHARGE, f"{EVENT_CHARGE}, {EVENT_CHARGE.replace('psp', 'carrier')}", 3),
         (
             f"{ORDER_CHARGE}, {EVENT_CHARGE.replace('psp', 'carrier')}",
@@ -128,7 +128,7 @@ def test_known_duplicate_reaches_the_subscribers_of_a_forwarder():
 def test_known_duplicate_cannot_vary_the_key_of_an_unchanged_subscriber():
     subscriber = format_subscriber(ORDER_CHARGE)
     report = render_model(FRESH_PUBLISH.replace("input.order_id", "fresh()"), subscriber)
-    assert get_exit_code(report, render_model(FRESH_PUBLISH, subscriber)) == 3
+    assert get_exit_code(report, render_model(FRESH_PUBLISH, subscriber)) == 1
 
 
 @pytest.mark.parametrize("name", ["shipments", "event_id", "billing", "psp", "receive"])

@@ -4,16 +4,30 @@ from collections import defaultdict
 from collections.abc import Iterator
 from itertools import product
 
-from retrycheck.analysis.cell_accesses import get_assignments
+from retrycheck.analysis.continuations import map_effect_times
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import Channel, get_key
 from retrycheck.analysis.key_patterns import Origins, relate_keys
-from retrycheck.analysis.reachability import collect_reached_steps, collect_statuses
+from retrycheck.analysis.reachability import (
+    collect_reached_steps,
+    collect_statuses,
+    decide_condition,
+)
 from retrycheck.analysis.value_sets import create_literal_set
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.model.declarations import FieldType
-from retrycheck.model.expressions import Constant, Exists, InputField, Unary, iter_nodes
-from retrycheck.model.steps import Call, If, Insert, PrefixRead, Read, Return, Update, Write
+from retrycheck.model.expressions import (
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    InputField,
+    RowColumn,
+)
+from retrycheck.model.steps import Call, Delete, If, Insert, PrefixRead, Read, Return, Update, Write
+from retrycheck.premises.input_doubts import iter_input_doubts
+from retrycheck.premises.work_doubts import iter_work_doubts
 from retrycheck.relations.collisions import ProviderKey
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -44,10 +58,11 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
             yield Doubt(name, "changes_status", callee, writer)
         for status in _collect_excluded_statuses(profile, name, owners[callee], callee):
             yield Doubt(name, "excludes_status", callee, status)
-    for branch in (step for step in footprint.steps if isinstance(step, If)):
-        if upserted_table := _find_upserted_table(branch):
-            yield Doubt(name, "upserts_row", upserted_table)
+        for status in _collect_preceded_statuses(relations, profile, name, callee):
+            yield Doubt(name, "precedes_status", callee, status)
     yield from _iter_shared_keys(profile, name)
+    yield from iter_input_doubts(relations, profile, name)
+    yield from iter_work_doubts(relations, profile, name)
     channel, service = footprint.input_channel, profile.service.name
     if (
         channel.is_topic
@@ -99,20 +114,53 @@ def _are_related(first: Origins, second: Origins) -> bool:
     )
 
 
-def _find_upserted_table(branch: If) -> str | None:
-    """Return the table if `branch` only chooses, by `exists`, between an update and its upsert."""
-    match (*branch.then_steps, *branch.else_steps):
-        case (Update() as update, Insert() as upsert) | (Insert() as upsert, Update() as update):
-            if (
-                len(branch.then_steps) == 1
-                and all(isinstance(n, Exists | Unary) for n in iter_nodes([branch.condition]))
-                and (update.table, update.key) == (upsert.table, upsert.key)
-                and update.where is upsert.where is None
-                and update.assignments == get_assignments(upsert)
-                and all(isinstance(v, Constant | InputField) for v in update.assignments.values())
+def _collect_preceded_statuses(
+    relations: Relations, profile: ServiceProfile, name: str, callee: str
+) -> set[str]:
+    """Return the statuses that `callee` cannot return on a row as an earlier step has left it.
+
+    That step is in another callee of the operation, or precedes a send that may lead to its input.
+    """
+    owner, footprint = relations.profiles[get_service_name(callee)], profile.footprints[name]
+    flow, statuses = owner.get_data_flow(callee), set(owner.callees[callee].rejections)
+    statuses.update(owner.callees[callee].outcomes)
+    has_senders = footprint.input_channel in relations.sending_services
+    call_index = footprint.sends[Channel(callee, is_topic=False)][0].index
+    earlier_callees = {s.target for s in footprint.steps[:call_index] if isinstance(s, Call)}
+    excluded = set[str]()
+    for table in sorted(owner.footprints[callee].accessed_tables) if len(statuses) > 1 else ():
+        for writer in {writer for writer, _ in owner.table_writers.get(table, ())} - {callee}:
+            other, times = (
+                owner.footprints[writer],
+                map_effect_times(owner.service.operations[writer]),
+            )
+            send_times = [times[s.index] for steps in other.sends.values() for s in steps]
+            for write in (
+                s for s in other.steps if isinstance(s, Insert | Update) and s.table == table
             ):
-                return update.table
-    return None
+                is_announced = any(time >= times[write.index] for time in send_times)
+                if writer in earlier_callees or (has_senders and is_announced):
+                    reached = collect_reached_steps(flow, _map_row_values(flow, write))
+                    excluded |= statuses - collect_statuses(flow, reached)
+    return excluded
+
+
+def _map_row_values(flow: DataFlow, write: Insert | Update) -> dict[Expression, Scalar]:
+    """Return what the statements of `flow` bind on a row that `write` has stored."""
+    values = write.values if isinstance(write, Insert) else write.assignments
+    literals = {name: value.value for name, value in values.items() if isinstance(value, Constant)}
+    known: dict[Expression, Scalar] = {}
+    for step in flow.steps:
+        if not isinstance(step, Read | Update | Delete) or step.table != write.table:
+            continue
+        if isinstance(step, Read) and step.binding and not step.lagging:
+            known[Exists(step.binding)] = True
+            known.update((BindingMember(step.binding, n), value) for n, value in literals.items())
+        elif not isinstance(step, Read) and step.binding:
+            row: dict[Expression, Scalar] = {RowColumn(n): value for n, value in literals.items()}
+            is_match = step.where is None or decide_condition(flow, step.where, row)
+            known |= {} if is_match is None else {Binding(step.binding): is_match}
+    return known
 
 
 def _iter_status_writers(profile: ServiceProfile, name: str) -> Iterator[str]:

@@ -12,6 +12,7 @@ from retrycheck.model.steps import Call, Publish
 from retrycheck.relations.collisions import ProviderKey, SentMessage
 from retrycheck.relations.feeders import Feeder, iter_feeders
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.send_summaries import SendSummary, summarize_send
 
 
 class Contributions(NamedTuple):
@@ -35,6 +36,7 @@ class Contributions(NamedTuple):
     forwards: Mapping[str, dict[str, list[Republication]]]
     relays: Mapping[tuple[str, bool], dict[str, list[str]]]
     null_tests: Mapping[str, dict[str, list[tuple[str, str]]]]
+    send_summaries: Mapping[Channel, dict[str, list[SendSummary]]]
 
 
 NO_CONTRIBUTIONS = Contributions._make({} for _ in Contributions._fields)
@@ -103,6 +105,7 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
                         step.index,
                     )
                 )
+                values["send_summaries", channel].append(summarize_send(profile, name, step))
                 if isinstance(step, Publish) and step.outbox not in values["outboxes", step.topic]:
                     values["outboxes", step.topic].append(step.outbox)
                 if isinstance(step, Call) and step.compensates:

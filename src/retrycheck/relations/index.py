@@ -23,6 +23,7 @@ from retrycheck.relations.feeders import Feeder
 from retrycheck.relations.profiles import ServiceProfile as ServiceProfile
 from retrycheck.relations.route_collisions import IdentityComparison, KeyComparison, SharedKey
 from retrycheck.relations.routes import Senders
+from retrycheck.relations.send_summaries import SendSummary
 from retrycheck.relations.value_flow import Target
 from retrycheck.relations.views import DerivedRelations, find_projection_changes
 from retrycheck.schema.facts import FactPath, FactValue
@@ -63,6 +64,7 @@ class Relations(NamedTuple):
     forwarded_topics: Mapping[str, frozenset[Republication]]
     relays: Mapping[tuple[str, bool], list[str]]
     null_tests: Mapping[str, dict[str, str]]
+    send_summaries: Mapping[Channel, list[SendSummary]]
     callees: Mapping[str, tuple[str, ...]]
 
     def get_message(self, channel: Channel) -> Message:
@@ -178,6 +180,11 @@ class ModelIndex:
                 old.relays, changed["relays"], lambda key: _join_values(parts.relays, key) or None
             ),
             null_tests=_update_values(old.null_tests, changed["null_tests"], self._find_null_tests),
+            send_summaries=_update_values(
+                old.send_summaries,
+                changed["send_summaries"],
+                lambda key: list(dict.fromkeys(_join_values(parts.send_summaries, key))) or None,
+            ),
             callees=_update_values(
                 old.callees,
                 changed["callees"],

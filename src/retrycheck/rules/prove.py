@@ -23,6 +23,7 @@ from retrycheck.semantics.execution.ambiguous_reads import AmbiguousReads, find_
 from retrycheck.semantics.execution.runtime import OperationRuntime
 from retrycheck.semantics.features import INTERPRETER_FEATURES
 from retrycheck.semantics.races.copies import Copies, find_copies
+from retrycheck.semantics.races.flags import map_flags
 from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.features import collect_features
 from retrycheck.slices.results import RuleProof
@@ -99,8 +100,8 @@ def _iter_candidates(slice_: Slice) -> Iterator[_Candidate]:
             if (facts := find_facts(runtime.is_never_dropped)) is not None:
                 yield _create_path_candidate("resumed-work", prove_resumed_work, facts)
         case "race_freedom":
-            # The argument covers neither a number that is read back nor a copy at an external.
-            if find_copies(slice_) == Copies():
+            # The argument covers no number that is read back, no copy at an external, and no flag.
+            if find_copies(slice_) == Copies() and not map_flags(slice_):
                 yield _create_path_candidate("current-reads", prove_current_reads)
         case "invariants":
             yield _Candidate("kept-conditions", _prove_kept_conditions)

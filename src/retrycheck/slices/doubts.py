@@ -5,17 +5,17 @@ message arrive. An execution that needs what the model contradicts gives unknown
 """
 
 from collections.abc import Iterator
+from itertools import combinations
 from typing import Literal, assert_never
 
-from msgspec.structs import replace
-
-from retrycheck.schema.traces import Segment
+from retrycheck.schema.traces import Event, Segment
 from retrycheck.schema.values import Value
-from retrycheck.slices.results import Finding, LocalResult
 
 _TABLE_EVENTS = ("read", "insert", "update", "delete")
+_SEND_EVENTS = ("call", "publish", "outbox")
 # The violations that the choice between two equivalent statements can cause.
 _CHOICE_CODES = ("stale-read", "lost-work")
+_WAITING_CODES = ("never-completes", "unfinished-row")
 
 
 class Doubt(Value, frozen=True, order=True):
@@ -30,6 +30,16 @@ class Doubt(Value, frozen=True, order=True):
     | `follows_publish` | the topic of `operation` | its only publisher |
     | `shares_key` | an external | an operation, whose key may be of another namespace |
     | `upserts_row` | a table, to which two branches make the same write | |
+    | `precedes_status` | a callee | a status that the write of an earlier step may exclude |
+    | `sends_once` | the input channel | `fields`, in which two of its messages may never agree |
+    | `excludes_step` | the input channel | the index of a step that no sent literals reach |
+    | `awaits_input` | a table | an operation that writes it, and whose input the model sends |
+    | `ignores_field` | a topic | a generated field that its subscribers ignore |
+    | `repeats_call` | a topic | a target that its subscriber calls as `operation` does |
+    | `shares_work` | a target of work | a peer that does work with the same label |
+    | `reports_call` | an external | a peer that records its call for a message from outside |
+    | `reacts_to_miss` | a table | a target that `operation` sends to if its write misses |
+    | `undoes_work` | the target of a compensation | |
     """
 
     operation: str
@@ -41,58 +51,45 @@ class Doubt(Value, frozen=True, order=True):
         "follows_publish",
         "shares_key",
         "upserts_row",
+        "precedes_status",
+        "sends_once",
+        "excludes_step",
+        "awaits_input",
+        "ignores_field",
+        "repeats_call",
+        "shares_work",
+        "reports_call",
+        "reacts_to_miss",
+        "undoes_work",
     ]
     target: str
     subject: str = ""
+    fields: tuple[str, ...] = ()
 
 
-def apply_doubts(result: LocalResult, doubts: tuple[Doubt, ...]) -> LocalResult:
-    """Return `result` with a may finding in place of each must finding that a doubt concerns."""
-    if result.verdict != "disproven" or not doubts:
-        return result
-    findings = tuple(_weaken_finding(finding, doubts) for finding in result.findings)
-    if findings == result.findings:
-        return result
-    if confirmed := [finding for finding in findings if finding.semantics == "must"]:
-        return replace(result, findings=findings, reason=confirmed[0].reason)
-    return replace(
-        result,
-        verdict="unknown",
-        findings=findings,
-        reason=next(each.reason for each in findings if each not in result.findings),
-        cause=result.incomplete_cause or "unconfirmed",
-    )
-
-
-def _weaken_finding(finding: Finding, doubts: tuple[Doubt, ...]) -> Finding:
-    causes = (_explain_doubt(doubt, finding.segment) for doubt in doubts)
-    if finding.semantics == "must" and (cause := next(filter(None, causes), None)):
-        return replace(
-            finding, semantics="may", reason=f"This may happen: {finding.reason} {cause}"
-        )
-    return finding
+def explain_doubts(doubts: tuple[Doubt, ...], segment: Segment) -> str | None:
+    """Return why `segment` may be impossible or harmless, with the edit that settles it."""
+    causes = (_explain_doubt(doubt, segment) for doubt in doubts)
+    return next(filter(None, causes), None)
 
 
 def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
-    """Return why `segment` may be impossible, with the edit that settles it."""
     target, subject, events = doubt.target, doubt.subject, segment.events
     calls = list(_iter_call_indexes(doubt, segment))
+    code, blamed = segment.violation.code, segment.violation.target
+    own_events = _list_events(segment, doubt.operation)
     match doubt.kind:
         case "writes_table":
-            later = events[calls[0] :] if calls else ()
-            if any(each.kind in _TABLE_EVENTS and each.target == subject for each in later):
+            if calls and any(e.kind in _TABLE_EVENTS and e.target == subject for e in events):
                 return (
                     f"But {target} can write {subject}, which this execution leaves out. Put its "
                     "steps into the caller, or let it return what the caller needs."
                 )
         case "does_no_work":
-            if (segment.violation.code, segment.violation.target) == (
-                "rejected-after-work",
-                target,
-            ):
+            if (code, blamed) == ("rejected-after-work", target):
                 return f"But {target} has no step that does work. Mark its call as `bookkeeping`."
         case "changes_status":
-            if segment.violation.code == "never-completes" and len(calls) > 1:
+            if code == "never-completes" and len(calls) > 1:
                 return (
                     f"But {target} can answer a repeat differently once {subject} has written. Let "
                     "it `fail` until its answer is final."
@@ -120,14 +117,126 @@ def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
                     "`{namespace: messages}` if it identifies a message. If they do, add a prefix."
                 )
         case "upserts_row":
-            if segment.violation.target == target and segment.violation.code in _CHOICE_CODES:
+            if blamed == target and code in _CHOICE_CODES:
                 return (
                     f"But its update and its upsert of {target} store the same values, so the "
                     "read that chooses between them may not matter. Model the upsert alone."
                 )
+        case "precedes_status":
+            if any(segment.trace.actions[index].choice == subject for index in calls):
+                return (
+                    f"But a write that precedes the call may keep {target} from returning "
+                    f"{subject}. Test that status, and `fail` on it or return with `abandoned`."
+                )
+        case "sends_once":
+            if _has_equal_messages(doubt, segment):
+                names = ", ".join(doubt.fields)
+                return (
+                    f"But the senders of {target} may send only one message for each {names}. If "
+                    "so, declare such a field `unique`, or make it the identity. Otherwise change "
+                    "the steps as the fix says."
+                )
+        case "excludes_step":
+            if any(each.step and str(each.step.index) == subject for each in own_events):
+                return (
+                    f"But no sender of {target} in the model sends the values that reach one of "
+                    "those steps. Remove that branch, or narrow the type of its field."
+                )
+        case "awaits_input":
+            if code in _WAITING_CODES and _awaits_input(doubt, segment):
+                return (
+                    f"But {subject} gets no input there, although the model sends it some, and it "
+                    f"writes {target}. If it always follows, `accept` this finding."
+                )
+        case "ignores_field":
+            if (code, blamed) == ("duplicate-work", target):
+                return (
+                    f"But its subscribers in the model ignore {subject}, and may absorb the second "
+                    "message. Derive that field from the input."
+                )
+        case "repeats_call":
+            if code == "surplus-work" and {target, subject} <= {e.target for e in own_events}:
+                return (
+                    f"But the subscriber of {target} only repeats that request to {subject}. If "
+                    "the message has no other purpose, mark the publish `bookkeeping`."
+                )
+        case "shares_work":
+            if (code, blamed) == ("lost-work", target) and _has_shared_work(doubt, segment):
+                return (
+                    f"But {subject} does the same work on {target} there. If that is enough, mark "
+                    "this operation's step as `bookkeeping`."
+                )
+        case "reports_call":
+            if code == "lost-work" and _is_reported_before_call(doubt, segment):
+                return (
+                    f"But {subject} records a call that {target} has not applied. If its message "
+                    "only follows that call, `accept` this finding."
+                )
+        case "reacts_to_miss":
+            if (code, blamed) == ("lost-work", target) and _has_reaction(doubt, segment):
+                return (
+                    f"But after that write has missed, it sends to {subject}. If that undoes an "
+                    "earlier step, name that step with `as`, and give this one `compensates`."
+                )
+        case "undoes_work":
+            is_undone = any(each.target == target for each in own_events)
+            if code == "lost-work" and segment.violation.step is None and is_undone:
+                return (
+                    f"But no work is missing there, and the step on {target} undoes what was "
+                    "done. If that ending is intended, return with `abandoned` after it."
+                )
         case _:
             assert_never(doubt.kind)
     return None
+
+
+def _list_events(segment: Segment, operation: str) -> list[Event]:
+    return [each for each in segment.events if each.step and each.step.operation == operation]
+
+
+def _has_equal_messages(doubt: Doubt, segment: Segment) -> bool:
+    """A field that the reduced slice lacks can differ."""
+    messages = [e.fields for e in segment.trace.scenario.inputs if e.operation == doubt.operation]
+    return any(
+        all(name in first and first[name] == second[name] for name in doubt.fields)
+        for first, second in combinations(messages, 2)
+    )
+
+
+def _awaits_input(doubt: Doubt, segment: Segment) -> bool:
+    """Tell whether `subject` takes no step, although a `fail` waits or a send can lead to it."""
+    last = segment.events[-1]
+    if _list_events(segment, doubt.subject):
+        return False
+    if last.kind == "fail":
+        return last.target is None
+    return any(each.kind in _SEND_EVENTS for each in segment.events)
+
+
+def _has_shared_work(doubt: Doubt, segment: Segment) -> bool:
+    """Two inputs whose calls of one target are both applied do not share their work."""
+    own, other = (_list_events(segment, name) for name in (doubt.operation, doubt.subject))
+    applied = [
+        {e.target for e in events if e.kind == "call" and e.changes} for events in (own, other)
+    ]
+    return not set.intersection(*applied) and any(each.target == doubt.target for each in other)
+
+
+def _is_reported_before_call(doubt: Doubt, segment: Segment) -> bool:
+    first_event = next(iter(_list_events(segment, doubt.subject)), None)
+    earlier = segment.events[: segment.events.index(first_event)] if first_event else ()
+    calls = [each for each in earlier if each.target == doubt.target]
+    return bool(calls) and not any(each.changes for each in calls)
+
+
+def _has_reaction(doubt: Doubt, segment: Segment) -> bool:
+    """Tell whether one attempt reaches the blamed write, and then sends to `subject`."""
+    events = _list_events(segment, doubt.operation)
+    return any(
+        write.step == segment.violation.step and write.attempt == send.attempt
+        for write, send in combinations(events, 2)
+        if send.target == doubt.subject and send.kind in _SEND_EVENTS
+    )
 
 
 def _iter_call_indexes(doubt: Doubt, segment: Segment) -> Iterator[int]:

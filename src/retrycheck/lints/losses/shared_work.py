@@ -108,7 +108,7 @@ def _iter_writes(slice_: Slice, table: str) -> Iterator[_Access]:
 
 
 def _only_selects_work(slice_: Slice, read: Read, writes: list[_Access]) -> bool:
-    """Tell whether `read` is the only read, and decides no refusal and no value that can change."""
+    """Tell whether `read` is the only varying read, and decides no refusal and no such value."""
     flow = DataFlow(slice_.operation)
     changed = {name for _, step in writes for name in get_updates(step)}
     inserted = {name for _, s in writes if isinstance(s, Insert) for name in (EXISTENCE, *s.values)}
@@ -120,9 +120,15 @@ def _only_selects_work(slice_: Slice, read: Read, writes: list[_Access]) -> bool
             () if isinstance(step, If | Let | Return) else flow.collect_uses(get_expressions(step))
         )
         used = {use.member for use in uses if use.step_index == read.index}
-        if used & (changed | inserted) or (isinstance(step, Read) and step is not read):
+        is_other_read = isinstance(step, Read) and step is not read
+        if used & (changed | inserted) or (is_other_read and writes and _can_change(slice_, step)):
             return False
     return not any(isinstance(step, Delete) for _, step in writes)
+
+
+def _can_change(slice_: Slice, step: Step) -> bool:
+    table = get_step_target(step)
+    return table in slice_.foreign_written_tables or any(_iter_writes(slice_, table))
 
 
 def _is_equal_in_each_input(write: _Access, read: Read) -> bool:

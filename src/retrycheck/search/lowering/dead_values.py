@@ -101,7 +101,12 @@ class _ValueFlow:
         self._observed.update(checks.counter_limits)
         self._observed.update(
             Column(table, list(slice_.tables[table].columns)[position - 1])
-            for table, position in checks.copies.watched_cells
+            for table, position in checks.copies.watched_cells.union(
+                (table, position)
+                for flags in checks.flags.values()
+                for table, *positions in flags
+                for position in positions
+            )
         )
 
     def add_operation(self, operation: Operation) -> None:

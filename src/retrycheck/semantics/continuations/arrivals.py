@@ -50,7 +50,7 @@ class Arrivals:
         """A repeated message is delivered again if its input is settled."""
         transition = self._transition
         for consumer in self._consumers:
-            if consumer.operation.topic != note.step.topic or self._context.classes[sender] is None:
+            if consumer.operation.topic != note.step.topic or not self._is_followed(sender):
                 continue
             assert note.values is not None
             fields = tuple(zip(note.step.values, note.values, strict=True))
@@ -135,11 +135,19 @@ class Arrivals:
 
     def _find_parent(self, consumer: Consumer, row_id: RowId, writer: int | None) -> int | None:
         context = self._context
-        if consumer.is_continuation and writer is not None and context.classes[writer] is not None:
+        if consumer.is_continuation and writer is not None and self._is_followed(writer):
             return writer
         owners = (i for i in context.monitored_inputs if i < context.lineage.root_count)
         return next(
             (i for i in owners if consumer.shares_job and row_id in context.lineage.rows[i]), None
+        )
+
+    def _is_followed(self, index: int) -> bool:
+        """For `invariants`, an unmonitored continuation passes a row on to the next one."""
+        context = self._context
+        is_continuation = context.lineage.parents[index] is not None
+        return context.classes[index] is not None or (
+            is_continuation and context.checks.monitor == "invariants"
         )
 
     def _add_input(self, consumer: Consumer, fields: NamedData, parent: int | None) -> None:

@@ -35,6 +35,7 @@ from retrycheck.semantics.properties.provider_keys import CallPair, KeyRelation,
 from retrycheck.semantics.races.alternatives import map_rival_targets
 from retrycheck.semantics.races.analysis import RaceAnalysis
 from retrycheck.semantics.races.copies import Copies, find_copies
+from retrycheck.semantics.races.flags import Flag, map_flags
 from retrycheck.slices.slices import Slice
 
 MonitorKind = Literal[
@@ -73,7 +74,7 @@ class Checks(Value, frozen=True):
     analysis of each operation, and `copies` is that of the checked one. `raced_cells` holds each
     table and position that it can assign, and `raced_targets` the targets of its work, if it can
     ignore a miss or claim late. It includes `rival_targets`, on which another input's work competes
-    with the unclaimed work that has a step index.
+    with the unclaimed work that has a step index. `flags` is by the operation that sets them.
 
     With `has_recovery`, faults can stop. `consumers` holds the operations whose inputs can arise.
     With any, `required_labels` holds the labels of the `required` steps. `compensations` and
@@ -101,6 +102,7 @@ class Checks(Value, frozen=True):
     raced_targets: frozenset[str] = frozenset()
     rival_targets: dict[int, frozenset[str]] = {}
     copies: Copies = Copies()
+    flags: dict[str, tuple[Flag, ...]] = {}
     has_recovery: bool = False
     consumers: dict[str, Consumer] = {}
     required_labels: frozenset[Label] = frozenset()
@@ -242,6 +244,7 @@ def _add_race_checks(slice_: Slice, checks: Checks) -> Checks:
         races=races,
         rival_targets=rival_targets,
         copies=find_copies(slice_),
+        flags=map_flags(slice_),
         raced_cells=frozenset(
             (step.table, position)
             for step in writes

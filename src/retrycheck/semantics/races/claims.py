@@ -2,9 +2,11 @@
 
 from collections.abc import Callable, Sequence
 
+from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.analysis.step_dependencies import StepDependencies
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import RowColumn, iter_nodes
+from retrycheck.model.expressions import Constant, InputField, RowColumn, iter_nodes
 from retrycheck.model.steps import (
     Call,
     Delete,
@@ -49,6 +51,7 @@ def map_unclaimed_work(
             if step.index < write.index
             if not _commits_with(step, transaction, dependencies)
             if not _is_replaceable(step, write, is_volatile(step.index))
+            if not _is_keyed_by_row(slice_, step, write, all_work)
         ]
         reactions = _find_reactions(operation, write, transaction) if earlier else set()
         undoing = [step for step in all_work if step.index in reactions]
@@ -78,6 +81,26 @@ def _is_replaceable(step: Executable, write: Write, is_copy: bool) -> bool:
         return False
     uses_row = any(isinstance(node, RowColumn) for node in iter_nodes(get_updates(step).values()))
     return not uses_row and (is_copy or step.table == write.table)
+
+
+def _is_keyed_by_row(
+    slice_: Slice, step: Executable, write: Write, all_work: Sequence[Executable]
+) -> bool:
+    """Tell whether `step` is the only work before `write`, and a repeat for each rival in it."""
+    if not isinstance(step, Call) or step.calls_operation or not step.key or step.values:
+        return False
+    provider, nullable = get_provider(slice_, step), collect_nullable_fields(slice_.operation)
+    has_row_key = all(
+        part.value is not None
+        if isinstance(part, Constant)
+        else isinstance(part, InputField) and part in write.key and part.name not in nullable
+        for part in step.key
+    )
+    is_alone = all(each is step or each.index >= write.index for each in all_work) and not any(
+        write.table in compute_footprint(peer).written_tables for peer in slice_.peers
+    )
+    is_kept = provider.idempotency == "by_key" and provider.retention is None
+    return has_row_key and is_alone and is_kept
 
 
 def _find_reactions(

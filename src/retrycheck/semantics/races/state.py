@@ -56,7 +56,7 @@ class RaceState(Record, frozen=True):
     | `pending_touches` | how its open transaction has touched cells |
     | `snapshot_changes` | the changes of other inputs since its snapshot, in order |
     | `assigned_cells` | the cells that it has committed writes to |
-    | `overwritten_cells` | those that an input which relies on them has changed since, unread |
+    | `overwritten_cells` | those, or their flags, that another input has changed since, unread |
     | `stale_targets` | the targets of its stale work |
     | `has_stale_skip` | whether an `if` has skipped work that the current rows would not |
     | `conflicting_step` | its first write that conflicted, and whose finding is open |

@@ -103,6 +103,8 @@ class TouchRecorder(Monitor):
             for touch_kind in (RELIES, CHECKS_VERSION)
             if Touch(input_index, change.cell, touch_kind) in touches
         }
+        # The attempts that have assigned the first cell of a pair must not overwrite the second.
+        pairs = {(cell, cell) for cell in relied_cells} | self._collect_flags(transition, changes)
         for slot, other in transition.list_other_attempts() if changes else ():
             if (
                 other.input_index != input_index
@@ -117,9 +119,28 @@ class TouchRecorder(Monitor):
                     ),
                     snapshot_changes=(*race_state.snapshot_changes, *missed),
                     overwritten_cells=race_state.overwritten_cells
-                    | relied_cells & race_state.assigned_cells,
+                    | {later for cell, later in pairs if cell in race_state.assigned_cells},
                 )
                 transition.set_slot(slot, replace(other, race_state=race_state))
+
+    def _collect_flags(
+        self, transition: Transition, changes: list[CellChange]
+    ) -> set[tuple[Cell, Cell]]:
+        """Return each changed cell that has a flag, with that flag if the input has assigned it."""
+        flags = self.context.checks.flags.get(transition.program.operation, ())
+        assigned = {
+            touch.cell
+            for touch in (transition.state.history.touches if flags else ())
+            if touch.input_index == transition.attempt.input_index
+            and touch.touch_kind not in (RELIES, CHECKS_VERSION)
+        }
+        return {
+            (change.cell, Cell(change.cell.row_id, flag.position))
+            for change in changes
+            for flag in flags
+            if (flag.table, flag.data_position) == (change.cell.row_id.table, change.cell.position)
+            and Cell(change.cell.row_id, flag.position) in assigned
+        }
 
     def _record_watched_changes(self, transition: Transition, changed: set[Cell]) -> None:
         history, own = transition.state.history, transition.attempt.input_index

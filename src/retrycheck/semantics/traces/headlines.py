@@ -211,8 +211,8 @@ class HeadlineWriter:
         row, attempt = phrases.format_row_id(row_id), number_attempts(self._transitions)[-1]
         if self._violation.code == "blind-overwrite":
             return (
-                f"attempt {attempt} wrote {row} again, over a change that another input had based "
-                "on its first write"
+                f"attempt {attempt} wrote {row} again, over a change that another input had made "
+                "after its first write"
             )
         outdated = [visit for visit in visits.values() if visit.changers and visit.row_id]
         rows = " and ".join(

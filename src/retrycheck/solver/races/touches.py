@@ -37,7 +37,8 @@ class Touches:
         self._terms = executions.terms
         self.activities = executions.by_input[input_index]
         problem = executions.problem
-        self._analysis = problem.checks.races[problem.operations[input_index].name]
+        self.operation_name = problem.operations[input_index].name
+        self._analysis = problem.checks.races[self.operation_name]
         self._touches: defaultdict[tuple[str, int], list[Touch]] = defaultdict(list)
         self._build_change = cache(self._compute_change)
         self.list_changes = cache(self._collect_changes)

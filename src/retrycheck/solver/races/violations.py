@@ -223,12 +223,12 @@ class _Races:
         return terms.disjoin(*cases)
 
     def _is_overwritten(self, cell: Cell, commit: Event) -> Term:
-        """Return whether an input that relies on `cell` has changed an own write to it, unseen."""
+        """Return whether another input has changed an own write that `cell` concerns, unseen.
+
+        That input relies on `cell`, or has assigned it as the flag of the changed cell.
+        """
         terms, order, cases = self._terms, self._executions.order, []
-        own_writes = [e for e in self._staleness.list_own_writes(cell) if e[1].index < commit.index]
-        if (has_written := terms.disjoin(*[condition for condition, _ in own_writes])) == FALSE:
-            return FALSE
-        run = self._activity.run
+        run, own_writes = self._activity.run, self._list_earlier_writes(cell, commit)
         reads = [
             (terms.conjoin(each.is_done, covers_key(terms, each, cell.key)), each.event)
             for each in (*run.statements, *(access.read for access in run.prefix_reads))
@@ -236,9 +236,23 @@ class _Races:
             if each.event.index < commit.index
         ]
         for rival in self._staleness.rivals:
-            for event, is_changed, _ in rival.list_changes(cell):
-                is_last = [terms.imply(c, order.is_before(e, event)) for c, e in own_writes + reads]
-                is_relied_on = rival.has_touched(cell, _RELIANCE, event, includes_prefixes=False)
-                is_earlier = order.is_before(event, commit)
-                cases.append(terms.conjoin(is_changed, is_relied_on, is_earlier, *is_last))
-        return terms.conjoin(has_written, terms.disjoin(*cases))
+            assignments = [way for way in rival.list_ways(cell) if way not in _RELIANCE]
+            sources = [(cell, list(_RELIANCE))] + [
+                (cell._replace(position=flag.data_position), assignments)
+                for flag in self._problem.checks.flags.get(rival.operation_name, ())
+                if (flag.table, flag.position) == (cell.table, cell.position)
+            ]
+            for source, ways in sources:
+                writes = self._list_earlier_writes(source, commit)
+                for event, is_changed, _ in rival.list_changes(source) if writes else ():
+                    is_last = [
+                        terms.imply(c, order.is_before(e, event)) for c, e in own_writes + reads
+                    ]
+                    is_touched = rival.has_touched(cell, ways, event, includes_prefixes=False)
+                    is_between = order.has_preceded(writes, event), order.is_before(event, commit)
+                    cases.append(terms.conjoin(is_changed, is_touched, *is_between, *is_last))
+        return terms.disjoin(*cases)
+
+    def _list_earlier_writes(self, cell: Cell, commit: Event) -> list[tuple[Term, Event]]:
+        writes = self._staleness.list_own_writes(cell)
+        return [(c, event) for c, event in writes if c != FALSE and event.index < commit.index]

@@ -1,6 +1,5 @@
 # A redirect and a webhook each capture an unpaid order under one key, and the redirect also reads a setting. That is correct.
 # expect shop.on_redirect/recoverability: proven
-# expected failure: an operation with two reads has no fixed path
 topics:
   authorizations: {fields: {intent_id: string}, identity: intent_id}
 externals:

@@ -1,7 +1,7 @@
 """How each input has touched cells, and what its commits change. A touch is (cell, `Touch`)."""
 
-from retrycheck.search.kernel.accessors import get_table
-from retrycheck.search.kernel.cells import CellKind
+from retrycheck.search.kernel.accessors import get_operation, get_table
+from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind
 from retrycheck.search.kernel.enums import EventKind
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.races.visits import Visit, find_visit, get_cell_value, make_cell
@@ -132,9 +132,34 @@ def changes_cell(machine: Machine, row_name: int, position: int) -> bool:
 
 
 @compiled
+def _has_assigned_cell(machine: Machine, input_index: int, cell: int) -> bool:
+    touches = get_elements(machine.terms, read_touches(machine, input_index))
+    for index in range(len(touches)):
+        touch = get_elements(machine.terms, touches[index])
+        if touch[0] == cell and get_payload(touch[1]) > Touch.CHECKS_VERSION:
+            return True
+    return False
+
+
+@compiled
+def _collect_flags(machine: Machine, row_name: int, position: int) -> int:
+    """Return the set of pairs of a cell and each of its flags that the actor has assigned."""
+    store, input_index, pairs = machine.terms, machine.actor.input_index, NULL
+    flags = get_list(machine.model, get_operation(machine, input_index).flags)
+    for item in range(0, len(flags), 3):
+        table = get_payload(get_element(store, row_name, TARGET_ELEMENT))
+        if flags[item] == table and flags[item + 1] == position:
+            flag = make_cell(store, row_name, flags[item + 2])
+            if _has_assigned_cell(machine, input_index, flag):
+                pair = make_pair(store, make_cell(store, row_name, position), flag)
+                pairs = add_member(store, pairs, pair)
+    return pairs
+
+
+@compiled
 def emit_change_event(machine: Machine) -> None:
     """Tell the other attempts what the commit changes, as far as they can observe it."""
-    store, attempt, changes, relied_cells = machine.terms, machine.actor, NULL, NULL
+    store, attempt, changes, cell_pairs = machine.terms, machine.actor, NULL, NULL
     input_value = make_value(Tag.INPUT, attempt.input_index)
     writes = get_elements(store, attempt.writes if machine.scenario.input_count > 1 else NULL)
     for index in range(len(writes)):
@@ -144,10 +169,12 @@ def emit_change_event(machine: Machine) -> None:
             cell = make_cell(store, row_name, position)
             is_relied = relies_on_cell(machine, attempt.input_index, cell)
             is_followed = is_listed(machine.model, table.followed_positions, position)
-            is_observed = is_relied or is_followed or machine.model.has_snapshots
+            pairs = _collect_flags(machine, row_name, position)
+            pairs = add_member(store, pairs, make_pair(store, cell, cell)) if is_relied else pairs
+            is_observed = pairs != NULL or is_followed or machine.model.has_snapshots
             if is_observed and changes_cell(machine, row_name, position):
                 value = get_cell_value(store, get_element(store, write, 1), position)
                 changes = add_member(store, changes, make_triple(store, input_value, cell, value))
-                relied_cells = add_member(store, relied_cells, cell) if is_relied else relied_cells
+                cell_pairs = unite_sets(store, cell_pairs, pairs)
     if changes != NULL:
-        emit_event(machine, EventKind.CHANGE, make_pair(store, changes, relied_cells))
+        emit_event(machine, EventKind.CHANGE, make_pair(store, changes, cell_pairs))

@@ -22,7 +22,6 @@ from retrycheck.search.kernel.terms import (
     get_elements,
     get_payload,
     has_member,
-    intersect_sets,
     make_boolean,
     make_number,
     make_pair,
@@ -30,7 +29,6 @@ from retrycheck.search.kernel.terms import (
     push_operand,
     put_entry,
     replace_element,
-    unite_sets,
 )
 from retrycheck.search.kernel.values import covers_row
 from retrycheck.search.kernel.words import has_bit
@@ -173,7 +171,7 @@ def apply_cell_change(machine: Machine, visit: int, change: int) -> int:
 
 @compiled
 def apply_commit_event(machine: Machine, attempt: Attempt, event: Vector) -> None:
-    """`event` has the changes of a commit, and the changed cells on which its input relies."""
+    """`event` has the changes of a commit, and pairs of a changed cell and one not to overwrite."""
     store, changes = machine.terms, get_elements(machine.terms, event[0])
     is_own = get_payload(get_element(store, changes[0], 0)) == attempt.input_index
     if (
@@ -193,5 +191,8 @@ def apply_commit_event(machine: Machine, attempt: Attempt, event: Vector) -> Non
             missed_changes = add_member(store, missed_changes, changes[item])
     if missed_changes != NULL:
         attempt.snapshot_changes = append_element(store, attempt.snapshot_changes, missed_changes)
-    overwritten_cells = intersect_sets(store, event[1], attempt.assigned_cells)
-    attempt.overwritten_cells = unite_sets(store, attempt.overwritten_cells, overwritten_cells)
+    pairs = get_elements(store, event[1])
+    for item in range(len(pairs)):
+        if has_member(store, attempt.assigned_cells, get_element(store, pairs[item], 0)):
+            cell = get_element(store, pairs[item], 1)
+            attempt.overwritten_cells = add_member(store, attempt.overwritten_cells, cell)
