@@ -15,6 +15,8 @@ Labels are model-labelled. Each row had a faulty model that was proven, and now 
 | An early input only alerts | Any step that only it executes counted as handling | For the unknown, only one that the slice takes up does |
 | `null` through a row; in a callee's test | Neither was followed | Both are |
 | A counter under a new key | Two kinds of failure were listed | The steps that cannot fail are listed |
+| Appends under MySQL's SERIALIZABLE | The level takes a snapshot, and MySQL none | Unknown if a blind append precedes another statement and its table is read. No engine has the execution |
+| A message for an absent row | Only an update with `where` counted | An untested one of a request counts too. No correct model of 2,470 lost its proof |
 | Work after a failed outcome | No definition covered it | Unknown without a test or `reconciles` |
 | Work beside an untested update or delete; an amount behind a version guard | Exemptions for designs with equal steps | Deleted |
 

@@ -110,7 +110,6 @@ def test_pair_has_its_verdicts(path):
     assert list_mismatches(path) == []
 
 
-@pytest.mark.xfail(strict=True, reason="The search of one service disproves it.")
 @pytest.mark.parametrize("name", DISPROVEN_REPAIRS)
 def test_repair_is_not_disproven(name):
     mismatches = list_mismatches(DIRECTORY / "pairs" / f"{name}.yaml")

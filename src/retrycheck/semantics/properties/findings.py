@@ -3,13 +3,15 @@
 from collections import Counter
 from typing import get_args
 
+from msgspec.structs import replace
+
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Call, Publish, Write, iter_steps, map_iterations
 from retrycheck.model.targets import collect_namespaces, get_qualified_target
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import Value
-from retrycheck.semantics.properties.labels import Label
+from retrycheck.semantics.properties.labels import Label, create_work_label
 from retrycheck.slices.slices import Slice
 from retrycheck.slices.violations import ViolationCode
 
@@ -48,6 +50,15 @@ class FindingMasks(Value, frozen=True):
     ambiguous_targets: dict[str, set[str]] = {}
     step_parts: dict[int, tuple[Executable, str]] = {}
     failed_outcomes: frozenset[tuple[str, str]] = frozenset()
+    blamed_subject: LabelSubject | None = None
+
+    def close_key(self, key: FindingKey) -> "FindingMasks":
+        if key.namespace or key.part:
+            return replace(self, qualified_keys=self.qualified_keys | {key})
+        targets = {
+            k: v | {key.target} if k == key.kind else v for k, v in self.closed_targets.items()
+        }
+        return replace(self, closed_targets=targets)
 
     def is_closed(self, kind: ViolationCode) -> bool:
         return self.operation in self.closed_targets[kind]
@@ -123,6 +134,16 @@ def build_masks(slice_: Slice) -> FindingMasks:
         _map_step_parts(slice_.operation),
         frozenset((n, o) for n, each in slice_.externals.items() for o in each.failed_outcomes),
     )
+
+
+def list_loss_keys(slice_: Slice, kind: ViolationCode) -> list[FindingKey]:
+    """Return each key of a difference in totals: by the order of steps, and observations last."""
+    masks, name = build_masks(slice_), slice_.goal.operation
+    steps = (s for each in (slice_.operation, *slice_.peers) for s in iter_steps(each.steps))
+    work = (step for step in steps if isinstance(step, Executable) and not step.bookkeeping)
+    subjects = [masks.get_label_subject(create_work_label(step)) for step in work]
+    subjects += (name, "", ""), (name, "", REFUSALS)
+    return [FindingKey(kind, *subject) for subject in dict.fromkeys(subjects)]
 
 
 def _map_step_parts(operation: Operation) -> dict[int, tuple[Executable, str]]:

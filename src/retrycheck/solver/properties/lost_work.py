@@ -3,6 +3,7 @@
 from functools import cached_property
 
 from retrycheck.schema.traces import Trace
+from retrycheck.semantics.properties.findings import list_loss_keys
 from retrycheck.semantics.properties.labels import Label
 from retrycheck.slices.violations import ViolationCode
 from retrycheck.solver.baselines import (
@@ -65,7 +66,9 @@ def _find_loss(known: KnownStrategies, condition: Term, kind: ViolationCode) -> 
 def _has_closed_work(queries: Queries, kind: ViolationCode) -> bool:
     goal = queries.problem.slice.goal
     targets = {key.target for key in goal.closed_findings if key.kind == kind}
-    return goal.level == "atomic" and bool(targets - {goal.operation})
+    keys = list_loss_keys(queries.problem.slice, kind)
+    open_keys = (key for key in keys if key not in goal.closed_findings)
+    return bool(targets - {goal.operation}) and any(k.target != goal.operation for k in open_keys)
 
 
 def _prove_by_projection(
@@ -252,7 +255,7 @@ class _LossComparison(TotalComparison):
 
 
 class _ClosedWorkComparison(_LossComparison):
-    """Under `atomic`, work on a closed target needs a complete total whose open work is done."""
+    """Work on a closed target needs a complete total whose open work is done."""
 
     def __init__(
         self, known: KnownStrategies, premise: Term, kind: ViolationCode, condition: Term

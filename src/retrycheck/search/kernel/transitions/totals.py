@@ -234,14 +234,14 @@ def _is_orphaned(machine: Machine, label: int) -> bool:
 def has_shortfall(machine: Machine, kind: Violation) -> bool:
     """A component must explain all its work, since another's baseline could count more of it.
 
-    Under `atomic`, work on a closed target needs a complete total whose open work is contained.
+    Work on a closed target needs a complete total whose open work is contained.
     """
     counts, totals = _count_total(machine, machine.scenario.active_inputs), machine.scenario.totals
     _add_fallbacks(machine, kind, counts)
     # Label -1 stands for the condition that some complete total is contained at all.
     for label in range(-1, machine.model.work_label_count):
         is_open = label < 0 or _is_open(machine, kind, label)
-        if totals.count == 0 or not (is_open or machine.model.is_atomic):
+        if totals.count == 0:
             continue
         compared_count = len(counts) if is_open else machine.model.work_label_count
         explained_count = largest_count = -1
