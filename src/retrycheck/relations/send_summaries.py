@@ -87,9 +87,11 @@ class SingleKeyFinder:
     def find_keys(self, channel: Channel, depth: int = 0) -> set[FieldSet] | None:
         """Return `None` on a cycle, which sends nothing without a first message."""
         if channel not in self._keys and depth < _MAX_CHAIN_LENGTH:
-            self._keys[channel] = common = None
-            for send in self._summaries.get(channel) or [None]:
-                keys = set[FieldSet]() if send is None else self._find_send_keys(send, depth)
+            self._keys[channel] = None
+            sends = self._summaries.get(channel, [])
+            common: set[FieldSet] | None = None if sends else set()
+            for send in sends:
+                keys = self._find_send_keys(send, depth)
                 common = common if keys is None else keys if common is None else common & keys
                 if common == set():
                     break
