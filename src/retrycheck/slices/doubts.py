@@ -8,6 +8,8 @@ from collections.abc import Iterator
 from itertools import combinations
 from typing import Literal, assert_never
 
+from msgspec.structs import replace
+
 from retrycheck.schema.traces import Event, Segment
 from retrycheck.schema.values import Value
 
