@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from graphlib import CycleError, TopologicalSorter
 
-from retrycheck.checker.guards import check_lagging_expiry
+from retrycheck.checker.guards import check_unsearched_behaviors
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.steps import Call, If, Publish, Step, Write, get_step_target, iter_steps
 from retrycheck.schema.facts import Fact
@@ -27,7 +27,7 @@ def find_proof_obstacle(slice_: Slice, may: SearchResult) -> LocalResult | None:
             "Raise `bounds.faults` or `bounds.inputs`, or remove what cannot happen."
         )
         return create_unknown("low_bounds", reason)
-    return check_lagging_expiry(slice_)
+    return check_unsearched_behaviors(slice_)
 
 
 def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
