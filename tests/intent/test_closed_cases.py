@@ -19,7 +19,7 @@ CASES = {
 each_case = pytest.mark.parametrize("name", CASES, ids=lambda name: "/".join(name.split("/")[-2:]))
 # Its search takes over a minute.
 LARGE_PAIR = "82_payout_engine_fix"
-DISPROVEN_REPAIRS = (
+UNCONFIRMED_REPAIRS = (
     "26_announced_before_commit_fix",
     "64_cancel_during_capture_fix",
     "86_payment_intent_lifecycle_fix",
@@ -27,7 +27,7 @@ DISPROVEN_REPAIRS = (
 PAIR_PATHS = [
     path
     for path in sorted(DIRECTORY.glob("pairs/*.yaml"))
-    if path.stem not in (LARGE_PAIR, *DISPROVEN_REPAIRS)
+    if path.stem not in (LARGE_PAIR, *UNCONFIRMED_REPAIRS)
 ]
 
 
@@ -110,7 +110,7 @@ def test_pair_has_its_verdicts(path):
     assert list_mismatches(path) == []
 
 
-@pytest.mark.parametrize("name", DISPROVEN_REPAIRS)
+@pytest.mark.parametrize("name", UNCONFIRMED_REPAIRS)
 def test_repair_is_not_disproven(name):
     mismatches = list_mismatches(DIRECTORY / "pairs" / f"{name}.yaml")
     assert not any("got disproven" in mismatch for mismatch in mismatches)
