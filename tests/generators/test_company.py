@@ -149,12 +149,22 @@ def test_an_expiring_lock_around_one_publish_is_not_a_seeded_bug():
     assert company.seeded_bugs["payroll_store.forward_shipment/serialization"] == "lock_can_expire"
 
 
+UNCONFIRMED_BUG = "rail_exchange.accrue_shipment_v2/ordering"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="Its trace has two `ok` of a callee.")
+def test_seeded_bug_behind_a_callee_that_succeeds_once_is_disproven():
+    """The callee refuses the earlier input, but appends to its history after the later one."""
+    company = generate_company(seed=4, scale=0.05, wide_share=0, has_all_facts=True)
+    report = run_model(ModelLoader().load(company.files), select=(UNCONFIRMED_BUG,))
+    assert get_obligations(report)[UNCONFIRMED_BUG].verdict == "disproven"
+
+
 def test_with_all_facts_only_seeded_bugs_keep_obligations_from_being_proven():
     company = generate_company(seed=4, scale=0.05, wide_share=0, has_all_facts=True)
     obligations = get_obligations(run_model(ModelLoader().load(company.files)))
     causes = {n: obligations[n].cause for n in company.seeded_bugs}
-    # Its trace needs two `ok` for one shipment from a callee that advances a status once.
-    assert causes.pop("rail_exchange.accrue_shipment_v2/ordering") == "unconfirmed"
+    assert causes.pop(UNCONFIRMED_BUG) == "unconfirmed"
     assert {obligations[name].verdict for name in causes} == {"disproven"}
     faulty_services = {name.split(".")[0] for name in company.seeded_bugs}
     for name, obligation in obligations.items():
