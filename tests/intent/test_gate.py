@@ -49,6 +49,11 @@ CASES = {
     "last call removed": ([], [NO_CALL], ""),
     "first names": ([], [BY_ORDER], "better"),
     "first names show a bug": ([], [BY_ORDER, {"externals/psp/once_per": "amount"}], "worse!"),
+    "new call with its own values": (
+        [BY_ORDER],
+        [BY_ORDER, create_service("{call: psp, key: input.id, counts: {psp: input.id}}")],
+        "weakened!",
+    ),
     "first step": ([], [PER_STEP], "declared"),
     "step becomes names": ([PER_STEP], [BY_ORDER], "new"),
     "step removed": ([PER_STEP], [], "new! weakened!"),
@@ -94,6 +99,11 @@ FLOW_EDITS = {
     "condition of a count": (
         [],
         [{f"{CALL}/counts": "{sale.paid: {key: input.order_id, when: input.amount > 0}}"}],
+        True,
+    ),
+    "new call that counts nothing": (
+        [],
+        [create_service("{call: psp, counts: {sale.paid: {key: input.id, amount: 0}}}")],
         True,
     ),
     "count removed": ([], [{f"{CALL}/counts": None}], True),
@@ -144,3 +154,10 @@ def test_first_step_is_listed_and_passes(tmp_path, format_name):
 def test_new_finding_names_only_the_new_call():
     (change,) = list_changes([], [SECOND_CALL])
     assert [key.target for key in change.findings] == ["shop.pay"]
+
+
+def test_base_with_a_flow_and_no_service_is_comparable():
+    base = LazyReport(
+        render_files({"shared.yaml": build_files(FLOW, {"runtime": None})["shared.yaml"]})
+    )
+    assert base.obligations and not base.is_fault_report

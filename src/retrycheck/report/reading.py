@@ -125,7 +125,8 @@ class LazyReport:
     @property
     def is_fault_report(self) -> bool:
         """Whether the run crashed the checker, so that the report describes no service."""
-        return not self.encoded_services and any(self.header.summary.values())
+        is_described = bool(self.encoded_services or self.declarations)
+        return not is_described and any(self.header.summary.values())
 
     @cached_property
     def obligations(self) -> dict[str, ObligationReport]:

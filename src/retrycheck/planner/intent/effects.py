@@ -48,7 +48,9 @@ def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
         values = get_effect_values(fields, counts, call.step, goal.key)
         if call.is_written:
             digests = (digest_expressions(flow, filter(None, values)),)
-            steps.append(replace(call.description, counts=digests))
+            defaults = get_effect_values(fields, NO_COUNTS, call.step, goal.key)
+            overrides_count = None not in defaults and list(defaults) != list(values)
+            steps.append(replace(call.description, counts=digests, overrides_count=overrides_count))
         if isinstance(named := _name_call(view, call, goal.key, values), NamedCall):
             named_calls.append(named)
         elif call.is_written:

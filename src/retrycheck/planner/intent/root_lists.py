@@ -1,7 +1,7 @@
 """Lists the roots and the faults of a composed search (docs/flows.md, "The bound")."""
 
-from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Container, Iterator, Mapping, Sequence
 from itertools import combinations, combinations_with_replacement, permutations
 from typing import NamedTuple
 
@@ -9,6 +9,7 @@ from retrycheck.analysis.footprints import get_key
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import (
     Call,
+    Insert,
     Lookup,
     PrefixRead,
     Publish,
@@ -26,14 +27,23 @@ MAX_ROOT_LIST_COUNT = 200
 class _Source(NamedTuple):
     """The operations that receive one root, and the tables and externals of all that it reaches.
 
-    With `names_two_rows`, one of those operations names a table by two different keys.
+    `inserted` has only tables that start empty. With `names_two_rows`, one of those operations
+    names a table by two different keys.
     """
 
     operations: tuple[str, ...]
     written: frozenset[str]
     accessed: frozenset[str]
+    inserted: frozenset[str]
     names_two_rows: bool
     has_sequence: bool
+
+
+class _Inserters(NamedTuple):
+    """One root needs up to `count` setup roots of `candidates`."""
+
+    candidates: list[_Source]
+    count: int
 
 
 class RootLists(NamedTuple):
@@ -44,19 +54,29 @@ class RootLists(NamedTuple):
 
 
 def list_root_lists(
-    operations: Mapping[str, Operation], roots: Sequence[str], input_bound: int, fault_bound: int
+    operations: Mapping[str, Operation],
+    empty_tables: Container[str],
+    roots: Sequence[str],
+    input_bound: int,
+    fault_bound: int,
 ) -> RootLists:
     receivers = defaultdict[tuple[str | None, str], list[str]](list)
     for name in roots:
         topic = operations[name].topic
         receivers[topic, "" if topic else name].append(name)
-    sources = [_describe_source(operations, tuple(names)) for names in receivers.values()]
+    sources = [
+        _describe_source(operations, empty_tables, tuple(names)) for names in receivers.values()
+    ]
     limits, is_complete = dict[tuple[_Source, ...], int](), True
     for root_count in range(1, input_bound + 1):
         fault_limit = max(0, fault_bound - root_count + 1)
         for chosen in combinations_with_replacement(sources, root_count):
-            setups = _list_setup_sources(sources, chosen)
-            is_complete &= len(set(setups) - set(chosen)) <= MAX_SETUP_ROOT_COUNT
+            needs = [_list_inserting_sources(sources, source) for source in chosen]
+            writers = _list_setup_sources(sources, chosen)
+            inserters = Counter(other for need in needs for other in need.candidates)
+            setups = list((Counter(writers) | inserters).elements())
+            setup_count = max(len(set(writers) - set(chosen)), sum(need.count for need in needs))
+            is_complete &= setup_count <= MAX_SETUP_ROOT_COUNT
             for order in _iter_orders(chosen, setups):
                 limits[order] = max(limits.get(order, 0), fault_limit)
             if len(limits) > MAX_ROOT_LIST_COUNT:
@@ -64,9 +84,12 @@ def list_root_lists(
     return RootLists(_sort_lists(limits), is_complete)
 
 
-def _describe_source(operations: Mapping[str, Operation], names: tuple[str, ...]) -> _Source:
+def _describe_source(
+    operations: Mapping[str, Operation], empty_tables: Container[str], names: tuple[str, ...]
+) -> _Source:
     reached = [operations[name] for name in names]
     written, accessed, names_two_rows = set[str](), set[str](), False
+    inserted = set[str]()
     for operation in reached:
         steps = list(iter_steps(operation.steps))
         statements = [step for step in steps if isinstance(step, TableStatement | PrefixRead)]
@@ -75,6 +98,7 @@ def _describe_source(operations: Mapping[str, Operation], names: tuple[str, ...]
         accessed.update(table for table, _ in rows)
         accessed.update(step.target for step in steps if isinstance(step, Lookup))
         written.update(get_step_target(step) for step in steps if isinstance(step, Write | Call))
+        inserted.update(s.table for s in steps if isinstance(s, Insert) and s.table in empty_tables)
         topics = {step.topic for step in steps if isinstance(step, Publish)}
         reached += [
             other
@@ -83,7 +107,23 @@ def _describe_source(operations: Mapping[str, Operation], names: tuple[str, ...]
             if not any(other is known for known in reached)
         ]
     has_sequence = any(type_.kind == "sequence" for type_ in reached[0].input.fields.values())
-    return _Source(names, frozenset(written), frozenset(accessed), names_two_rows, has_sequence)
+    tables = frozenset(written), frozenset(accessed), frozenset(inserted)
+    return _Source(names, *tables, names_two_rows, has_sequence)
+
+
+def _list_inserting_sources(sources: Sequence[_Source], root: _Source) -> _Inserters:
+    """Each root can name rows of its own, which exist only after other roots have inserted them."""
+    row_count = 1 + root.names_two_rows
+    needed, tables = [root], set(root.inserted)
+    for source in needed:
+        for other in sources:
+            if other.inserted & source.accessed - tables:
+                needed.append(other)
+                tables |= other.inserted
+    missing = tables - root.inserted
+    candidates = [other for other in sources if other != root and other.inserted & missing]
+    own = [root] if root.names_two_rows and root.inserted else []
+    return _Inserters(candidates * row_count + own, (len(needed) - 1) * row_count)
 
 
 def _list_setup_sources(sources: Sequence[_Source], chosen: Sequence[_Source]) -> list[_Source]:

@@ -1,8 +1,10 @@
 """Decides the declarations that no rule covers, by a composed search."""
 
 import dataclasses
+from itertools import chain
 
-from retrycheck.model.intent import DEFAULT_FAULT_BOUND
+from retrycheck.model.expressions import Constant, RowColumn, iter_nodes
+from retrycheck.model.intent import DEFAULT_FAULT_BOUND, Flow
 from retrycheck.planner.intent.composition import (
     Counts,
     build_composed_slice,
@@ -29,7 +31,8 @@ _NO_ROOT = create_unknown(
 _TOO_MANY_ROOTS = create_unknown(
     "limit",
     f"The search found no violation, but its roots need more than {MAX_SETUP_ROOT_COUNT} others "
-    f"that set up rows, or form more than {MAX_ROOT_LIST_COUNT} lists.",
+    f"that set up rows, or form more than {MAX_ROOT_LIST_COUNT} lists. A table without "
+    "`initial: absent` needs none.",
 )
 
 
@@ -55,11 +58,19 @@ def decide_by_search(
         )
         return dataclasses.replace(verdict, result=create_unknown("unsupported_feature", reason))
     operations = lower_operations(view, scope, counts)
-    roots = list_root_lists(operations, scope.root_operations, goal.input_bound, goal.fault_bound)
+    empty_tables = {
+        f"{service.name}.{name}"
+        for service in (view.get_profile(name).service for name in operations)
+        for name, table in service.tables.items()
+        if table.initial == "absent"
+    }
+    roots = list_root_lists(
+        operations, empty_tables, scope.root_operations, goal.input_bound, goal.fault_bound
+    )
     slice_ = build_composed_slice(view, goal, operations, counts, roots.lists)
     return dataclasses.replace(
         verdict,
-        result=_check_bounds(goal) if roots.is_complete else _TOO_MANY_ROOTS,
+        result=_check_bounds(goal, counts) if roots.is_complete else _TOO_MANY_ROOTS,
         check=view.get_plan(scope.operations[0]).create_composed_check(slice_),
     )
 
@@ -75,7 +86,32 @@ def apply_outcome(verdict: IntentVerdict, outcome: Outcome) -> IntentVerdict:
     return resolved
 
 
-def _check_bounds(goal: IntentGoal) -> LocalResult | None:
+def _count_needed_roots(flow: Flow, counts: Counts) -> int:
+    """Return how many roots take a counter with constant amounts past each constant beside it."""
+    amounts = {
+        (count.counter, abs(count.amount.value))
+        for items in counts.values()
+        for count in items
+        if isinstance(count.amount, Constant) and isinstance(count.amount.value, int)
+    }
+    root_count = 0
+    for condition in chain(flow.invariant, flow.final_state, *flow.before.values()):
+        nodes = list(iter_nodes((condition,)))
+        values = [node.value for node in nodes if isinstance(node, Constant)]
+        limit = max((abs(value) for value in values if isinstance(value, int)), default=0)
+        for counter, amount in amounts:
+            if amount and RowColumn(counter) in nodes:
+                root_count = max(root_count, limit // amount + 1)
+    return root_count
+
+
+def _check_bounds(goal: IntentGoal, counts: Counts) -> LocalResult | None:
+    if goal.flow and (root_count := _count_needed_roots(goal.flow, counts)) > goal.input_bound:
+        reason = (
+            f"The search found no violation, but a counter needs {root_count} inputs to pass a "
+            f"constant of its condition. Give the flow `bounds: {{inputs: {root_count}}}`."
+        )
+        return create_unknown("low_bounds", reason)
     if goal.input_bound >= Bounds().inputs and goal.fault_bound >= DEFAULT_FAULT_BOUND:
         return None
     reason = (

@@ -74,8 +74,12 @@ class ServiceSteps:
 
     def _add_counts(self, step: IntentStep, counts: list[Count], flow: DataFlow) -> None:
         for name in sorted({count.flow for count in counts}):
-            digests = tuple(_iter_count_digests((c for c in counts if c.flow == name), flow))
-            self.counted[name].append(replace(step, counts=digests))
+            own = [count for count in counts if count.flow == name]
+            digests = tuple(_iter_count_digests(own, flow))
+            overrides_count = all(map(_can_count_nothing, own))
+            self.counted[name].append(
+                replace(step, counts=digests, overrides_count=overrides_count)
+            )
 
 
 def digest_expressions(
@@ -91,6 +95,11 @@ def digest_expressions(
         compute_digest((label, shape))[:_DIGEST_BYTE_COUNT].hex(),
         tuple(("", node.name) for node in nodes if isinstance(node, InputField)),
     )
+
+
+def _can_count_nothing(count: Count) -> bool:
+    value = count.amount.value if isinstance(count.amount, Constant) else None
+    return count.when is not None or (isinstance(value, int) and value < 1)
 
 
 def _iter_count_digests(counts: Iterable[Count], flow: DataFlow) -> Iterator[NamedDigest]:

@@ -198,6 +198,8 @@ class IntentComparer:
         for before, after in pairs:
             if before.counts != after.counts:
                 yield f"what {_describe_step(after)} counts was edited"
+        for step in (step for step in added if step.overrides_count):
+            yield f"{_describe_step(step)} is new, and decides by its own `counts` what counts"
         if flow is not None:
             covered = {f"call: {name}" for name in flow.get("covers", ())}
             yield from (f"{_describe_step(s)} no longer counts" for s in removed if s.counts)
