@@ -3,11 +3,13 @@
 from collections.abc import Iterator
 from graphlib import CycleError, TopologicalSorter
 
+from retrycheck.checker.generated_values import find_returned_value
 from retrycheck.checker.guards import check_unsearched_behaviors
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.steps import Call, If, Publish, Step, Write, get_step_target, iter_steps
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.semantics.bounds.outside_results import admit_outside_results
 from retrycheck.semantics.execution.environment import has_nested_wait
 from retrycheck.semantics.execution.runtime import resolve_facts
 from retrycheck.semantics.properties.checks import list_operations
@@ -41,6 +43,10 @@ def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
             yield f"{operation.topic} is ordered, and has both roots and a publisher"
         if any(len(item.elements) < DEFAULT_ITEM_COUNT for item in operation.input.lists.values()):
             yield f"`bounds.items` is below {DEFAULT_ITEM_COUNT}"
+    if clause := find_returned_value(slice_):
+        yield clause
+    if admit_outside_results(slice_, has_lookups=False) is not None:
+        yield "its steps can tell a result that is `null`, an integer or equal to another"
     if not slice_.tables[composition.table].final_state:
         return
     if _has_message_cycle(slice_):

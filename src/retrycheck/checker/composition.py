@@ -6,10 +6,10 @@ from retrycheck.checker.assumptions import list_assumptions
 from retrycheck.checker.composed_guards import find_proof_obstacle
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.findings import FindingBuilder
+from retrycheck.checker.flow_assumptions import check_flow_assumptions
 from retrycheck.checker.layers import LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.missing_facts import MissingFactFinder
 from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
-from retrycheck.model.expressions import Constant
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.slices.assumptions import ASSUMPTIONS
 from retrycheck.slices.initial_rows import list_inserted_tables, remove_inserted_rows
@@ -40,7 +40,7 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     widest, narrowest = replace(slice_, tables=tables), remove_inserted_rows(slice_)
     may = search.run_search(widest, "may")
     if is_exhaustive(may):
-        obstacle = find_proof_obstacle(widest, may) or _check_assumption(widest, search)
+        obstacle = find_proof_obstacle(widest, may) or check_flow_assumptions(widest, search)
         return obstacle or _create_proof(widest, may)
     builder = FindingBuilder(MissingFactFinder(search))
     if (trace := may.find_violation()) and builder.is_violation(narrowest, trace):
@@ -60,20 +60,6 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
         result = add_findings(_FIRST_FINDING_ONLY, [finding])
         return replace(result, cause="absent_facts") if finding.missing_facts else result
     return _describe_initial_rows(slice_) if is_exhaustive(may) else describe_early_end(may)
-
-
-def _check_assumption(slice_: Slice, search: LayeredSearch) -> LocalResult | None:
-    """A `final_state` that is false is violated by each final state that `assume` admits."""
-    composition = slice_.composition
-    if composition is None or not composition.assumed_final_state:
-        return None
-    counters = replace(slice_.tables[composition.table], final_state=(Constant(False),))
-    tables = slice_.tables | {composition.table: counters}
-    witness = search.run_search(replace(slice_, tables=tables), "may")
-    if witness.find_violation() is not None:
-        return None
-    reason = "No execution within the bounds ends in a state that meets `assume.final_state`."
-    return create_unknown("low_bounds", reason)
 
 
 def _describe_initial_rows(slice_: Slice) -> LocalResult:

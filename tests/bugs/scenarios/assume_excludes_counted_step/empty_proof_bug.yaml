@@ -1,5 +1,4 @@
 # Each attempt charges under a new key. The `assume` discards every execution with a charge, so the proof is empty.
-# expected failure: a call that times out counts as performed, although no execution applies it
 # expect order/invariants: not_proven
 externals:
   psp: {idempotency: by_key}

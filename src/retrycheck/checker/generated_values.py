@@ -1,0 +1,149 @@
+"""Finds where a root of a composed slice could carry a value that the slice generates.
+
+No field of a scenario equals a `fresh()` value or, in general, a member of a result. A search
+therefore misses the executions in which a client or a webhook sends one back.
+"""
+
+from collections.abc import Iterable, Iterator
+from itertools import pairwise
+
+from retrycheck.analysis.footprints import get_key, iter_assignments
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import (
+    Binary,
+    Binding,
+    BindingMember,
+    Expression,
+    Fresh,
+    InputField,
+    RowColumn,
+    iter_nodes,
+)
+from retrycheck.model.intent import Count
+from retrycheck.model.steps import (
+    Call,
+    Let,
+    Lock,
+    Lookup,
+    PrefixRead,
+    Publish,
+    Read,
+    Step,
+    TableStatement,
+    Write,
+    get_expressions,
+    iter_count_expressions,
+    iter_steps,
+)
+from retrycheck.semantics.bounds.call_results import can_repeat_values
+from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
+from retrycheck.semantics.properties.checks import list_operations
+from retrycheck.slices.slices import Slice
+
+# A kind, the name of its owner, and a name or an index.
+_Node = tuple[str, str, str | int]
+_LOGICAL_OPERATORS = ("and", "or")
+
+
+def find_returned_value(slice_: Slice) -> str | None:
+    """Return a clause on a generated value that can meet a root's field or an equal result."""
+    assert slice_.composition is not None
+    operations = {operation.name: operation for operation in list_operations(slice_)}
+    neighbors: dict[_Node, set[_Node]] = {}
+    for operation in operations.values():
+        for group in _ValueGroups(slice_, operation).iter_groups():
+            for left, right in pairwise(group):
+                neighbors.setdefault(left, set()).add(right)
+                neighbors.setdefault(right, set()).add(left)
+    roots = {name for item in slice_.composition.root_lists for name in item.operations}
+    root_fields = {
+        _get_field_node(operations[name], field): f"{field} of {name}"
+        for name in sorted(roots)
+        for field in operations[name].input.fields
+    }
+    for source in sorted((node for node in neighbors if node[0] in ("fresh", "result")), key=str):
+        reached = [source]
+        for node in reached:
+            reached += neighbors[node].difference(reached)
+        kind, owner, member = source
+        subject = f"`fresh()` in {owner}" if kind == "fresh" else f"the {member} of {owner}"
+        if fields := sorted(root_fields[node] for node in reached if node in root_fields):
+            return f"the field {fields[0]} can come from outside with the value of {subject}"
+        is_counted = any(node[0] == "counter" for node in reached)
+        if kind == "result" and is_counted and can_repeat_values(slice_, owner):
+            return f"two calls can return one value as {subject}, by which a step counts"
+    return None
+
+
+def _get_field_node(operation: Operation, name: str) -> _Node:
+    if operation.poll is not None:
+        return "column", operation.poll.table, name
+    return ("topic", operation.topic, name) if operation.topic else ("field", operation.name, name)
+
+
+class _ValueGroups:
+    """Yields the nodes that one operation copies into each other, compares, or uses as one key."""
+
+    def __init__(self, slice_: Slice, operation: Operation) -> None:
+        self._slice, self._operation = slice_, operation
+        self._steps = list(iter_steps(operation.steps))
+
+    def iter_groups(self) -> Iterator[list[_Node]]:
+        composition, poll = self._slice.composition, self._operation.poll
+        assert composition is not None
+        yield from self._iter_count_groups(composition.start_counts.get(self._operation.name, ()))
+        if poll is not None and poll.where is not None:
+            yield from self._iter_comparisons((poll.where,), poll.table)
+        for step in self._steps:
+            table = getattr(step, "table", "")
+            for node, expression in self._iter_assignments(step):
+                yield [node, *self._iter_nodes(expression, table)]
+            yield from self._iter_comparisons(get_expressions(step), table)
+            yield from self._iter_count_groups(getattr(step, "counts", ()))
+
+    def _iter_count_groups(self, counts: Iterable[Count]) -> Iterator[list[_Node]]:
+        for count in counts:
+            for index, part in enumerate(count.key):
+                yield [("counter", count.flow, index), *self._iter_nodes(part, "")]
+            yield from self._iter_comparisons(iter_count_expressions((count,)), "")
+
+    def _iter_comparisons(
+        self, expressions: Iterable[Expression], table: str
+    ) -> Iterator[list[_Node]]:
+        for node in iter_nodes(expressions):
+            if isinstance(node, Binary) and node.operator not in _LOGICAL_OPERATORS:
+                yield [*self._iter_nodes(node.left, table), *self._iter_nodes(node.right, table)]
+
+    def _iter_assignments(self, step: Step) -> Iterator[tuple[_Node, Expression]]:
+        if isinstance(step, TableStatement | PrefixRead):
+            table = self._slice.tables[step.table]
+            pairs = list(zip(table.key, get_key(step), strict=False))
+            pairs += iter_assignments(step, table) if isinstance(step, Write) else ()
+            yield from ((("column", step.table, name), value) for name, value in pairs)
+        elif isinstance(step, Publish):
+            yield from ((("topic", step.topic, name), v) for name, v in step.values.items())
+        elif isinstance(step, Let):
+            yield from ((("binding", self._operation.name, n), v) for n, v in step.bindings)
+        elif isinstance(step, Lock):
+            yield from ((("lock", step.name, i), part) for i, part in enumerate(step.key))
+        elif isinstance(step, Call | Lookup):
+            owner = f"{step.target} with {len(step.key)} parts"
+            yield from ((("key", owner, index), part) for index, part in enumerate(step.key))
+
+    def _iter_nodes(self, expression: Expression, table: str) -> Iterator[_Node]:
+        """Only an operand can hold a string, since no operator gives one."""
+        match expression:
+            case InputField(name):
+                yield _get_field_node(self._operation, name)
+            case RowColumn(name):
+                yield "column", table, name
+            case Binding(name):
+                yield "binding", self._operation.name, name
+            case Fresh(site):
+                yield "fresh", self._operation.name, site
+            case BindingMember(binding, member):
+                for step in (s for s in self._steps if getattr(s, "binding", None) == binding):
+                    if isinstance(step, Read):
+                        yield "column", step.table, member
+                    elif isinstance(step, Call | Lookup) and member != OUTCOME_MEMBER:
+                        yield "result", step.target, member

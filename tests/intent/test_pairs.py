@@ -1,0 +1,25 @@
+"""Faulty designs of several services and their repairs, written from the user documents alone.
+
+The labels are model-labelled. `pairs/unknown.txt` names the models that the check cannot decide.
+"""
+
+from pathlib import Path
+
+import pytest
+
+from tests.support.cases import list_mismatches
+
+DIRECTORY = Path(__file__).with_name("pairs")
+UNKNOWN_NAMES = (DIRECTORY / "unknown.txt").read_text().split()
+PATHS = sorted(DIRECTORY.glob("*.yaml"))
+
+
+@pytest.mark.parametrize("path", PATHS, ids=lambda path: path.stem)
+def test_pair_has_its_label_or_is_a_listed_unknown(path):
+    mismatches = list_mismatches(path)
+    assert ["got unknown" in line for line in mismatches] == [True] * (path.stem in UNKNOWN_NAMES)
+
+
+@pytest.mark.xfail(strict=True, reason="The composed search starts from later rows with no counts.")
+def test_refunds_within_a_stored_rest_are_proven():
+    assert list_mismatches(DIRECTORY / "partial_refunds_fix.yaml") == []
