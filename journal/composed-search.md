@@ -41,7 +41,20 @@ the interpreter's, each reduction with the plain search, a proof with the search
 of each operation with a new one. The first two use at most one fault, and skip the scenarios whose plain search is too large.
 The kernel at first marked a step as reached although `assume` discarded that transition, and the test allowed for it. It now restores the
 mark. That does not make the rule against empty proofs notice an `assume` that excludes a counted step: both engines mark a call that times out, and a
-write before its commit. It needs a mark for each count, which is a known issue. A proof lists the `assume`.
+write before its commit. So a search for a violation of a condition that each count, or each final state, violates shows that
+`assume` admits one. A proof lists the `assume`.
+
+Those tests compare engines, so they passed while the *scenarios* were wrong. An independent test then wrote 107 pairs from the user
+documents, the later ones aimed at gaps that the earlier had shown. **11 of the 107 faults were proven,** 82 disproven and 14 unknown; 101 repairs were proven.
+
+| Cause | Faults | Change |
+|---|---|---|
+| A list had one setup root of each source, but two roots can each need a row of their own. One seat was sold twice without a fault. | 7 | Each root brings the roots that insert its rows. More than two give unknown. |
+| No root carries a `fresh()` value or a result, and two results are never equal. The search of one service has further variants for these, which this one skipped. | 3 | Unknown if such a value is connected, by copies, keys and comparisons, to a root's field. |
+| `row.granted <= 2` cannot fail with two roots. | 1 | Unknown until `bounds.inputs` can pass the constant. |
+
+Afterwards no fault of those pairs is proven (88 disproven, 19 unknown), and 96 repairs are; these are tuned figures. The pairs are in
+`tests/intent/flow_pairs`, but for one repair that takes over 20 s.
 
 ## Not built
 

@@ -31,8 +31,8 @@ class IntentStep(Record, frozen=True, omit_defaults=True):
     `subject` is as in `Mark`, and `ordinal` numbers the operation's steps with that subject. `key`
     and `values` cover its expressions, and `counts` what it counts for the obligation.
     `has_stable_key` is false for a call whose key is absent, or differs between attempts.
-    `overrides_count` is true for a call whose `counts` replace its values for `once_per`, or whose count
-    has a `when` or a constant amount below 1.
+    `overrides_count` is true for a call whose `counts` replace its values for `once_per`, or
+    whose count has a `when` or a constant amount below 1.
     """
 
     operation: str

@@ -1,6 +1,6 @@
 """Faulty designs of several services and their repairs, written from the user documents alone.
 
-The labels are model-labelled. `pairs/unknown.txt` names the models that the check cannot decide.
+The labels are model-labelled. `unknown.txt` names the models that the check cannot decide.
 """
 
 from pathlib import Path
@@ -9,7 +9,7 @@ import pytest
 
 from tests.support.cases import list_mismatches
 
-DIRECTORY = Path(__file__).with_name("pairs")
+DIRECTORY = Path(__file__).with_name("flow_pairs")
 UNKNOWN_NAMES = (DIRECTORY / "unknown.txt").read_text().split()
 PATHS = sorted(DIRECTORY.glob("*.yaml"))
 
