@@ -75,7 +75,9 @@ def list_root_lists(
             writers = _list_setup_sources(sources, chosen)
             inserters = Counter(other for need in needs for other in need.candidates)
             setups = list((Counter(writers) | inserters).elements())
-            setup_count = max(len(set(writers) - set(chosen)), sum(need.root_count for need in needs))
+            setup_count = max(
+                len(set(writers) - set(chosen)), sum(need.root_count for need in needs)
+            )
             is_complete &= setup_count <= MAX_SETUP_ROOT_COUNT
             for order in _iter_orders(chosen, setups):
                 limits[order] = max(limits.get(order, 0), fault_limit)
