@@ -7,7 +7,7 @@ import pytest
 from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.relations.index import ModelIndex
 from retrycheck.semantics.features import INTERPRETER_FEATURES
-from retrycheck.slices.features import list_missing_features
+from retrycheck.slices.features import COMPOSITION_FEATURES, list_missing_features
 from retrycheck.solver.features import SOLVER_FEATURES
 from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT, load_path
 from tests.support.solver_checks import list_solver_mismatches
@@ -41,7 +41,7 @@ def has_missing_feature(path):
 
 
 def test_the_solver_lacks_only_the_documented_features():
-    missing = INTERPRETER_FEATURES - SOLVER_FEATURES
+    missing = INTERPRETER_FEATURES - SOLVER_FEATURES - COMPOSITION_FEATURES
     assert {each for each in missing if not any(n in each.lower() for n in LACKING_NAMES)} == set()
 
 

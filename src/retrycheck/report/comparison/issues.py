@@ -24,6 +24,7 @@ class Issue(NamedTuple):
     """A finding of the check of `goal`, or without `key` the `cause` for which it is unknown.
 
     An obligation has `finding_count` findings with this kind and target, each on another step.
+    `needs_absent_facts` is `None` for all but the possible findings of the obligation itself.
     """
 
     goal: str
@@ -34,6 +35,7 @@ class Issue(NamedTuple):
     is_accepted: bool = False
     finding_count: int = 1
     disproof_count: int = 0
+    needs_absent_facts: bool | None = None
 
 
 @dataclass
@@ -54,7 +56,8 @@ def iter_issues(obligation: ObligationReport) -> Iterator[Issue]:
         key, is_disproof = replace(item.key, part=""), item.semantics == "must"
         group = [f.semantics for f in list_findings(obligation) if replace(f.key, part="") == key]
         counts = len(group), group.count("must")
-        yield Issue(goal, digest, item.key, None, is_disproof, bool(item.acceptance), *counts)
+        issue = Issue(goal, digest, item.key, None, is_disproof, bool(item.acceptance), *counts)
+        yield issue if is_disproof else issue._replace(needs_absent_facts=bool(item.missing_facts))
     if obligation.check_cause is not None:
         yield Issue(goal, digest, None, obligation.check_cause)
     elif obligation.verdict == "unknown" and not (obligation.blockers or list_findings(obligation)):
@@ -187,6 +190,9 @@ def _includes(known: Issue, issue: Issue) -> bool:
         return known.is_disproof or not issue.is_disproof
     if known.cause not in (None, "dependency") and known.check_digest != issue.check_digest:
         # An unknown without a finding does not show what the edit did to its check.
+        return False
+    if known.needs_absent_facts and issue.needs_absent_facts is False:
+        # A fact could exclude the known finding, and the declared facts admit this one.
         return False
     if known.finding_count < issue.finding_count or (
         issue.is_disproof and known.disproof_count < issue.disproof_count
