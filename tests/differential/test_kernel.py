@@ -48,7 +48,9 @@ def list_samples(slice_):
 
 def compare_scenario(slice_, semantics, index, state_limit):
     """Compare again after closing each finding, and return the last outcome."""
-    sample = list_samples(slice_)[index]
+    samples = list_samples(slice_)
+    # Smaller bounds can have fewer samples than those for which `index` was drawn.
+    sample = samples[index % len(samples)]
     while True:
         outcome, violation = compare_search(slice_, semantics, sample, state_limit)
         if violation is None or (slice_ := close_finding(slice_, violation)) is None:
