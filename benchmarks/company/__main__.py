@@ -21,6 +21,7 @@ def main() -> None:
     parser.add_argument("--all-facts", action="store_true", help="omit no runtime fact")
     parser.add_argument("--legacy", action="store_true", help="the company of release 36732d9")
     parser.add_argument("--tangled", action="store_true", help="forward identifiers, in cycles too")
+    parser.add_argument("--flows", action="store_true", help="add sagas, with declared flows")
     arguments = parser.parse_args()
     output_directory = arguments.output_directory
     if output_directory.exists() and (
@@ -35,6 +36,7 @@ def main() -> None:
             has_all_facts=arguments.all_facts,
             is_legacy=arguments.legacy,
             is_tangled=arguments.tangled,
+            has_flows=arguments.flows,
         )
     except ValueError as error:
         parser.error(str(error))

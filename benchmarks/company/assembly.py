@@ -16,7 +16,12 @@ from benchmarks.company.designs import (
     iter_fragment_steps,
     iter_steps,
 )
-from benchmarks.company.files import render_service_files, render_shared_files, render_topic_files
+from benchmarks.company.files import (
+    render_saga_files,
+    render_service_files,
+    render_shared_files,
+    render_topic_files,
+)
 from benchmarks.company.forwarding import iter_forwards
 from benchmarks.company.fragments import (
     MAX_CALL_DEPTH,
@@ -26,6 +31,8 @@ from benchmarks.company.fragments import (
 )
 from benchmarks.company.handlers import render_steps
 from benchmarks.company.patterns import PATTERNS, get_pattern_bugs
+from benchmarks.company.sagas.assembly import design_sagas
+from benchmarks.company.sagas.bugs import get_saga_bugs
 from benchmarks.company.services import ServiceDesigner
 from benchmarks.company.tangled import KEY_PREFIX_SHARE, seed_blocking_bugs
 from benchmarks.company.vocabulary import (
@@ -89,8 +96,8 @@ def generate_company(seed: int, scale: float = 1, **options: Any) -> Company:
     regions = ["", *(f"_{region}" for region in REGIONS[1:])][: -int(-scale // 1)]
     catalog = Catalog(CompanyOptions(**options))
     is_legacy = catalog.options.is_legacy
-    if is_legacy and catalog.options.is_tangled:
-        raise ValueError("is_legacy and is_tangled cannot both be true")
+    if is_legacy and (catalog.options.is_tangled or catalog.options.has_flows):
+        raise ValueError("is_legacy excludes is_tangled and has_flows")
     wide_share = 0 if is_legacy else catalog.options.wide_share
     if not 0 <= wide_share <= MAX_WIDE_SHARE:
         raise ValueError(f"wide_share must be from 0 to {MAX_WIDE_SHARE}, not {wide_share}")
@@ -115,10 +122,14 @@ def generate_company(seed: int, scale: float = 1, **options: Any) -> Company:
     pattern_count = 0 if is_legacy else int(service_count * PATTERN_SHARE)
     patterns = list(itertools.islice(itertools.cycle(PATTERNS), pattern_count))
     narrow_count -= sum(PATTERNS[pattern].operation_count for pattern in patterns)
+    service_names = [f"{area}_{role}{region}" for area, role, region in names]
+    saga_plan = design_sagas(service_names, topics, rng) if catalog.options.has_flows else None
+    if saga_plan:
+        narrow_count -= saga_plan.count_operations()
     sizes = _distribute_operations(narrow_count, service_count, rng)
     services = []
-    for (area, role, region), operation_count in zip(names, sizes, strict=True):
-        service = _create_service(f"{area}_{role}{region}", area, catalog.options, rng)
+    for name, (area, _, _), operation_count in zip(service_names, names, sizes, strict=True):
+        service = _create_service(name, area, catalog.options, rng)
         designer = ServiceDesigner(catalog, service, rng)
         if not is_legacy:
             designer.design_service_facts()
@@ -132,9 +143,12 @@ def generate_company(seed: int, scale: float = 1, **options: Any) -> Company:
             seed_wide_bug(aggregate, rng)
     for service, pattern in zip(services, patterns, strict=False):
         _add_pattern(service, pattern, rng)
+    files, seeded_bugs = render_shared_files(is_legacy), {}
+    if saga_plan:
+        saga_plan.assign_roles(services)
+        files.update(render_saga_files(saga_plan))
     if not is_legacy:
         _declare_publish_orders(topics, services)
-    files, seeded_bugs = render_shared_files(is_legacy), {}
     for topic in topics + wide_topics:
         files.update(render_topic_files(topic))
     for handler in (handler for service in services for handler in service.handlers):
@@ -152,6 +166,7 @@ def get_seeded_bugs(service: Service) -> dict[str, str]:
     return (
         get_wide_bugs(service)
         | get_pattern_bugs(service)
+        | get_saga_bugs(service)
         | {
             f"{service.name}.{handler.name}/{BUGS[handler.bug].property_name}": handler.bug
             for handler in service.handlers
@@ -262,6 +277,7 @@ def _declare_publish_orders(topics: list[Topic], services: list[Service]) -> Non
             for handler in service.handlers
             for step in iter_fragment_steps(handler)
         }
+        | {role.saga.announcement["publish"] for role in service.list_coordinator_roles()}
     )
     for topic in topics:
         if publisher_counts[topic.name] > 1:

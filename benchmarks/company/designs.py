@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import Any, Literal
 
+from benchmarks.company.sagas.specifications import PlatformRole, SagaRole
 from benchmarks.company.vocabulary import Entity
 from benchmarks.company.wide.specifications import WideAggregate
 
@@ -36,13 +37,14 @@ class CompanyOptions:
 
     Without `has_all_facts`, teams omit a few runtime facts. `wide_share` is the share of
     operations that are wide handlers, of which the legacy company has none. `is_tangled` selects
-    the company that `tangled.py` describes.
+    the company that `tangled.py` describes, and `has_flows` adds the package `sagas`.
     """
 
     wide_share: float = 0.1
     has_all_facts: bool = False
     is_legacy: bool = False
     is_tangled: bool = False
+    has_flows: bool = False
 
 
 @dataclass
@@ -181,12 +183,17 @@ class Service:
     handlers: list[Handler] = field(default_factory=list)
     wide_aggregates: list[WideAggregate] = field(default_factory=list)
     patterns: list[PatternAggregate] = field(default_factory=list)
+    saga_roles: list[SagaRole] = field(default_factory=list)
+    platform_roles: list[PlatformRole] = field(default_factory=list)
     pools: dict[str, dict[str, Any]] = field(default_factory=dict)
     facts: dict[str, Any] = field(default_factory=dict)
     outbox_ordering: str | None = None
     has_runtime_file: bool = True
     has_key_prefix: bool = True
     comment: str = ""
+
+    def list_coordinator_roles(self) -> list[SagaRole]:
+        return [role for role in self.saga_roles if role.stage_index is None]
 
     def exclude_connection_loss(self) -> None:
         """Declare what calls under a session lock need: without a connection, they would go on."""

@@ -9,10 +9,18 @@ from dataclasses import dataclass, field
 
 from benchmarks.company.assembly import Company, get_seeded_bugs
 from benchmarks.company.bugs import get_applicable_bugs
-from benchmarks.company.designs import MAX_STEP_COUNT, Handler, Service, Topic, iter_fragment_steps
+from benchmarks.company.designs import (
+    MAX_STEP_COUNT,
+    Handler,
+    Service,
+    Step,
+    Topic,
+    iter_fragment_steps,
+)
 from benchmarks.company.files import render_service_files, render_topic_files
 from benchmarks.company.forwarding import is_forwarding_publish
 from benchmarks.company.fragments import FragmentGenerator, choose_topic
+from benchmarks.company.sagas.bugs import list_applicable_saga_bugs
 from benchmarks.company.services import (
     ServiceDesigner,
     count_steps,
@@ -38,9 +46,14 @@ EDIT_KINDS: Mapping[str, float] = {
     "wide_handler": 10,
     "new_forward": 8,
     "forward_removed": 8,
+    "saga_step": 10,
+    "saga_bug": 2,
+    "platform_step": 1,
 }
 # Only the tangled company has these.
 TANGLED_EDIT_KINDS = ("new_forward", "forward_removed")
+# Only the flows company has these.
+FLOW_EDIT_KINDS = ("saga_step", "saga_bug", "platform_step")
 MAX_ATTEMPT_COUNT = 2000
 WIDE_BUG_EDIT_PROBABILITY = 0.2
 # The topics below this index are not ordinary: an edit of each touches a large part of the company.
@@ -82,12 +95,19 @@ def iter_edits(
         remaining_weights.pop("wide_handler", None)
     for kind in () if company.catalog.options.is_tangled else TANGLED_EDIT_KINDS:
         remaining_weights.pop(kind, None)
+    for kind in () if company.catalog.options.has_flows else FLOW_EDIT_KINDS:
+        remaining_weights.pop(kind, None)
     while remaining_weights:
         (kind,) = editor.rng.choices(list(remaining_weights), list(remaining_weights.values()))
         if edit := editor.generate_edit(kind):
             yield edit
         else:
             del remaining_weights[kind]
+
+
+def _list_announcements(service: Service, topic: Topic) -> list[Step]:
+    steps = (role.saga.announcement for role in service.list_coordinator_roles())
+    return [step for step in steps if step["publish"] == topic.name]
 
 
 class _Editor:
@@ -112,6 +132,8 @@ class _Editor:
             if kind == "bug_fixed" and not any(handler.bug for handler in service.handlers):
                 continue
             if kind == "wide_handler" and not service.wide_aggregates:
+                continue
+            if kind in FLOW_EDIT_KINDS and not (service.saga_roles or service.platform_roles):
                 continue
             draft = _Draft(next(self.numbers), [copy.deepcopy(service)])
             getattr(self, f"edit_{kind}")(draft)
@@ -194,6 +216,22 @@ class _Editor:
         else:
             seed_wide_bug(aggregate, self.rng)
 
+    def edit_saga_step(self, draft: _Draft) -> None:
+        if roles := draft.services[0].saga_roles:
+            self.rng.choice(roles).edit_numbers.append(draft.number)
+
+    def edit_platform_step(self, draft: _Draft) -> None:
+        if roles := draft.services[0].platform_roles:
+            self.rng.choice(roles).edit_numbers.append(draft.number)
+
+    def edit_saga_bug(self, draft: _Draft) -> None:
+        """Add a bug to a saga that has none."""
+        known_bugs = self.company.seeded_bugs
+        roles = draft.services[0].saga_roles
+        if roles := [role for role in roles if f"{role.saga.name}/invariants" not in known_bugs]:
+            role = self.rng.choice(roles)
+            role.bug = self.rng.choice(list_applicable_saga_bugs(role))
+
     def edit_comment_only(self, draft: _Draft) -> None:
         draft.services[0].comment = f"See change request {draft.number}."
 
@@ -268,7 +306,10 @@ class _Editor:
                 for step in iter_fragment_steps(handler)
             )
             or any(topic.name in aggregate.event_topics for aggregate in service.wide_aggregates)
+            or _list_announcements(service, topic)
         ]
+        for step in (s for service in draft.services for s in _list_announcements(service, topic)):
+            step["values"][field_name] = "confirmed"
         for aggregate in (each for service in draft.services for each in service.wide_aggregates):
             if topic.name in aggregate.event_topics:
                 aggregate.event_topics[topic.name] = topic.fields

@@ -20,6 +20,13 @@ from benchmarks.company.designs import (
 )
 from benchmarks.company.handlers import get_table_declarations
 from benchmarks.company.patterns import render_pattern
+from benchmarks.company.sagas.assembly import SagaPlan
+from benchmarks.company.sagas.declarations import (
+    render_platform_declarations,
+    render_saga_declarations,
+)
+from benchmarks.company.sagas.roles import render_role
+from benchmarks.company.sagas.specifications import PlatformRole, SagaRole
 from benchmarks.company.vocabulary import EXTERNALS, EXTERNALS_WITHOUT_LATE_CALLS, PATTERN_EXTERNALS
 from benchmarks.company.wide.aggregates import render_wide_aggregate
 
@@ -83,6 +90,15 @@ def render_topic_files(topic: Topic) -> dict[str, bytes]:
     return {f"topics/{topic.name}.yaml": _dump_yaml(comment, document)}
 
 
+def render_saga_files(plan: SagaPlan) -> dict[str, bytes]:
+    documents = {saga.name: render_saga_declarations(saga) for saga in plan.sagas}
+    documents["platform"] = render_platform_declarations(plan.list_platform_roles())
+    return {
+        f"flows/{name}.yaml": _dump_yaml(f"What the services of {name} share.", document)
+        for name, document in documents.items()
+    }
+
+
 def render_service_files(service: Service) -> dict[str, bytes]:
     operations = {handler.name: render_operation(service, handler) for handler in service.handlers}
     tables = {}
@@ -92,6 +108,8 @@ def render_service_files(service: Service) -> dict[str, bytes]:
             tables[table] = declarations[table]
     aggregates = [render_wide_aggregate(service.name, each) for each in service.wide_aggregates]
     aggregates += [render_pattern(service.name, each) for each in service.patterns]
+    roles: list[SagaRole | PlatformRole] = [*service.saga_roles, *service.platform_roles]
+    aggregates += [render_role(service.name, role) for role in roles]
     for aggregate in aggregates:
         tables |= aggregate.tables
         operations |= aggregate.operations

@@ -1,5 +1,6 @@
 """Figures that describe a generated company."""
 
+import itertools
 import json
 import re
 import statistics
@@ -10,6 +11,7 @@ from benchmarks.company.assembly import Company
 from benchmarks.company.bugs import render_steps_with_bug
 from benchmarks.company.designs import BLOCK_OPTIONS, Step, iter_steps
 from benchmarks.company.patterns import PATTERNS
+from benchmarks.company.sagas.roles import render_role
 from benchmarks.company.wide.aggregates import render_wide_aggregate
 
 # The options that decide how a step behaves. The others hold names, keys and payloads.
@@ -64,13 +66,16 @@ def compute_statistics(company: Company) -> dict[str, Any]:
     step_counts = sorted(sum(1 for _ in iter_steps(steps)) for steps in bodies)
     aggregates = [each for service in company.services for each in service.wide_aggregates]
     patterns = [PATTERNS[each.pattern] for service in company.services for each in service.patterns]
+    roles = [r for s in company.services for r in itertools.chain(s.saga_roles, s.platform_roles)]
     subscriber_counts = Counter(handler.topic for handler in handlers if handler.topic)
     return {
         "file_count": len(company.files),
         "byte_count": sum(map(len, company.files.values())),
         "service_count": len(company.services),
         "operation_count": len(handlers)
-        + sum(each.operation_count for each in (*aggregates, *patterns)),
+        + sum(each.operation_count for each in (*aggregates, *patterns))
+        + sum(len(render_role("", role).operations) for role in roles),
+        "saga_count": sum(len(s.list_coordinator_roles()) for s in company.services),
         "topic_count": len(company.topics) + len(company.wide_topics),
         "min_step_count": step_counts[0],
         "median_step_count": step_counts[len(step_counts) // 2],

@@ -9,7 +9,7 @@ import pytest
 from benchmarks.company import EDIT_KINDS, generate_company, iter_edits
 from benchmarks.company.bugs import BUGS
 from benchmarks.company.designs import PatternAggregate, Service
-from benchmarks.company.edits import TANGLED_EDIT_KINDS
+from benchmarks.company.edits import FLOW_EDIT_KINDS, TANGLED_EDIT_KINDS
 from benchmarks.company.files import render_service_files, render_shared_files
 from benchmarks.company.patterns import PATTERNS, get_pattern_bugs
 from benchmarks.company.summary import compute_statistics
@@ -111,18 +111,26 @@ def test_legacy_company_and_its_edits_are_those_of_the_release():
     assert digests == ["71cb4a369ede2ea1", "ae2fdf8234a4356a"]
 
 
-@pytest.mark.parametrize("is_tangled", [False, True])
-def test_edits_are_valid_and_new(is_tangled):
-    small_company = generate_company(seed=2, scale=0.1, is_tangled=is_tangled)
+@pytest.mark.parametrize(
+    ("options", "absent_kinds"),
+    [
+        ({}, {*TANGLED_EDIT_KINDS, *FLOW_EDIT_KINDS}),
+        ({"is_tangled": True}, set(FLOW_EDIT_KINDS)),
+        ({"has_flows": True}, set(TANGLED_EDIT_KINDS)),
+    ],
+    ids=["ordinary", "tangled", "flows"],
+)
+def test_edits_are_valid_and_new(options, absent_kinds):
+    small_company = generate_company(seed=2, scale=0.1, **options)
     loader = ModelLoader()
     base_hash = loader.load(small_company.files).model.content_hash
     edits = list(itertools.islice(iter_edits(small_company, 1, dict.fromkeys(EDIT_KINDS, 1)), 150))
-    absent_kinds = set() if is_tangled else set(TANGLED_EDIT_KINDS)
     assert {edit.kind for edit in edits} == EDIT_KINDS.keys() - absent_kinds
     contents = [{}]
     for edit in edits:
         model = loader.load(small_company.files | edit.changed_files).model
-        assert edit.seeded_bugs.keys() <= set(iter_obligation_ids(model))
+        flow_ids = {f"{name}/invariants" for name in model.flows}
+        assert edit.seeded_bugs.keys() <= {*iter_obligation_ids(model), *flow_ids}
         assert (edit.changed_files in contents) == (edit.kind == "revert")
         if edit.kind != "revert":
             assert (model.content_hash == base_hash) == (edit.kind == "comment_only")
