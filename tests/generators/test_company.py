@@ -129,7 +129,7 @@ def test_edits_are_valid_and_new(options, absent_kinds):
     contents = [{}]
     for edit in edits:
         model = loader.load(small_company.files | edit.changed_files).model
-        flow_ids = {f"{name}/invariants" for name in model.flows}
+        flow_ids = {f"{name}/invariants" for name in model.intent.flows}
         assert edit.seeded_bugs.keys() <= {*iter_obligation_ids(model), *flow_ids}
         assert (edit.changed_files in contents) == (edit.kind == "revert")
         if edit.kind != "revert":
