@@ -57,6 +57,19 @@ def test_each_format_shows_the_failed_condition(tmp_path, format_name):
     assert "row.refunded" in (tmp_path / "report").read_text()
 
 
+@pytest.mark.parametrize(
+    ("format_name", "expected_lines"),
+    [
+        ("text", ["billing.refund, attempt 6", "73 | calls psp_refunds with key A"]),
+        ("markdown", ["participant P1 as billing", "P0->>P1: billing.refund#58; input 6"]),
+    ],
+)
+def test_counterexample_names_the_services(tmp_path, format_name, expected_lines):
+    write_report(tmp_path / "report", render_saga(BUG_PATH), options=("--format", format_name))
+    content = (tmp_path / "report").read_text()
+    assert [line for line in expected_lines if line not in content] == []
+
+
 def test_replay_rejects_a_counterexample_of_the_repaired_saga(tmp_path):
     report = tmp_path / "report.json"
     options = ("--select=booking_saga/*", "--jobs=2", "--output", report)

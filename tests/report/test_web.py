@@ -78,6 +78,19 @@ def test_keyboard_reaches_every_row_and_the_url_keeps_it(open_page, large_page):
     expect(page.get_by_role("option", selected=True)).to_be_in_viewport()
 
 
+def test_diagram_of_a_flow_has_one_lifeline_for_each_service(open_page):
+    path = REPOSITORY_ROOT / "tests/intent/flows/decline_reported_as_paid_bug.yaml"
+    report = reports.render_files({path.name: path.read_bytes()}, select=("booking_saga/*",))
+    page = open_page(render_run_page(report), width=1600)
+    participants = page.locator(".participants").first.locator(".participant")
+    expect(participants).to_have_text(
+        ["booking", "billing", "carrier", "psp", "shipping_line", "psp_refunds"]
+    )
+    arrow = page.locator(".step", has_text="input 3 is delivered").locator(".arrow.leftward")
+    receiver = participants.first.bounding_box()
+    assert arrow.bounding_box()["x"] == pytest.approx(receiver["x"] + receiver["width"] / 2, abs=2)
+
+
 def test_diagram_steps_through_a_counterexample(open_page):
     page = open_page(render_run_page(render_corpus_model("dual_write_loses_shipment")))
     current = page.locator('[aria-current="step"]')

@@ -96,6 +96,9 @@ class Event(Record, frozen=True, omit_defaults=True):
     - tables: `snapshot`, `read`, `insert`, `update`, `delete`, `outbox`, `commit`
     - other parties: `publish`, `call`, `reply`, `timeout`, `late`, `lock`, `unlock`, `deadlock`
     - the attempt itself: `branch`, `stale`, `disconnect`, `error`, `return`, `fail`, `crash`
+
+    In a trace of several services, `operation` is the one that has the input. A delivery's `sender`
+    is the operation that sent the input, unless it is a root.
     """
 
     kind: str
@@ -106,6 +109,8 @@ class Event(Record, frozen=True, omit_defaults=True):
     target: str | None = None
     changes: tuple[str, ...] = ()
     is_fault: bool = False
+    operation: str | None = None
+    sender: str | None = None
 
 
 class Violation(Record, frozen=True):

@@ -5,38 +5,32 @@ import textwrap
 from collections.abc import Iterator
 
 from retrycheck.model.escaping import escape_controls
+from retrycheck.report.formats.lifelines import lay_out_lifelines
 from retrycheck.schema.traces import Event, Segment
 
 _LABEL_WIDTH = 36
+_ARROWS = {"reply": "-->>", "timeout": "--x"}
 _SPECIAL_CHARACTER = re.compile(r"[^\w ,.()\[\]=/'-]")
 
 
 def iter_diagram_lines(segment: Segment) -> Iterator[str]:
-    attempts = sorted({event.attempt for event in segment.events if event.attempt is not None})
-    targets = dict.fromkeys(event.target for event in segment.events if event.target is not None)
-    target_aliases = {target: f"T{index}" for index, target in enumerate(targets)}
-    participants = {f"A{attempt}": f"attempt {attempt}" for attempt in attempts}
-    participants |= {alias: target for target, alias in target_aliases.items()}
-    aliases = list(participants or ["input"])
+    lifelines = lay_out_lifelines(segment)
+    aliases = [f"P{index}" for index in range(len(lifelines.participants))] or ["input"]
     everyone = f"{aliases[0]},{aliases[-1]}"
     yield "sequenceDiagram"
-    yield from (f"  participant {a} as {_escape_label(name)}" for a, name in participants.items())
-    for event in segment.events:
-        text = _escape_label(f"FAULT: {event.text}" if event.is_fault else event.text)
-        yield f"  {_format_statement(event, target_aliases, everyone)}: {text}"
+    for alias, participant in zip(aliases, lifelines.participants, strict=False):
+        yield f"  participant {alias} as {_escape_label(participant)}"
+    for event, span in zip(segment.events, lifelines.spans, strict=True):
+        text = f"{event.operation}: {event.text}" if span and event.operation else event.text
+        label = _escape_label(f"FAULT: {text}" if event.is_fault else text)
+        yield f"  {_format_statement(event, span, everyone)}: {label}"
     yield f"  Note over {everyone}: {_escape_label(f'VIOLATION: {segment.violation.text}')}"
 
 
-def _format_statement(event: Event, target_aliases: dict[str, str], everyone: str) -> str:
-    if event.attempt is None:
-        return f"Note over {everyone}"
-    attempt = f"A{event.attempt}"
-    if event.target is None:
-        return f"Note over {attempt}"
-    target = target_aliases[event.target]
-    if event.kind in ("reply", "timeout"):
-        return f"{target}{'-->>' if event.kind == 'reply' else '--x'}{attempt}"
-    return f"{attempt}->>{target}"
+def _format_statement(event: Event, span: tuple[int, ...], everyone: str) -> str:
+    if len(span) < 2:
+        return f"Note over {f'P{span[0]}' if span else everyone}"
+    return f"P{span[0]}{_ARROWS.get(event.kind, '->>')}P{span[1]}"
 
 
 def _escape_label(text: str) -> str:

@@ -1,4 +1,4 @@
-"""Lays out an execution as a table with one column for each attempt."""
+"""Lays out an execution as a table with one column for each attempt, or else as a list."""
 
 from collections.abc import Iterator
 
@@ -20,12 +20,15 @@ def iter_timeline_lines(
     for note in iter_scenario_notes(segment):
         yield from terminal.wrap_paragraph(f"{_INDENT}{note.label}: ", note.text)
     positions = _format_positions(item, segment)
-    table = _Table(segment, max(map(len, ["line", *positions])), terminal)
     yield ""
-    if any(event.attempt is not None for event in segment.events):
-        yield from table.iter_heading_lines()
-    for event, position in zip(segment.events, positions, strict=True):
-        yield from table.iter_event_lines(event, position)
+    if any(event.operation for event in segment.events):
+        yield from _iter_list_lines(segment, positions, terminal)
+    else:
+        table = _Table(segment, max(map(len, ["line", *positions])), terminal)
+        if any(event.attempt is not None for event in segment.events):
+            yield from table.iter_heading_lines()
+        for event, position in zip(segment.events, positions, strict=True):
+            yield from table.iter_event_lines(event, position)
     yield ""
     location = locate_step(item, segment.violation.step)
     suffix = f" ({view.settings.format_location(location)})" if location else ""
@@ -41,6 +44,22 @@ def _format_positions(item: Item, segment: Segment) -> list[str]:
         "" if each is None else str(each.line) if is_local else f"{each.file}:{each.line}"
         for each in locations
     ]
+
+
+def _iter_list_lines(segment: Segment, positions: list[str], terminal: Terminal) -> Iterator[str]:
+    """A trace of several services has too many attempts for columns."""
+    position_width = max(map(len, positions), default=0)
+    width = max(terminal.width - len(_INDENT + _SEPARATOR) - position_width, _MIN_COLUMN_WIDTH)
+    current_attempt = None
+    for event, position in zip(segment.events, positions, strict=True):
+        if event.attempt != current_attempt:
+            current_attempt = event.attempt
+            title = f"{event.operation}, attempt {event.attempt}" if event.attempt else "meanwhile"
+            yield _INDENT + terminal.apply_style("strong", title)
+        for text, style in _iter_cell_lines(event, width):
+            gutter = terminal.apply_style("frame", position.rjust(position_width) + _SEPARATOR)
+            yield _INDENT + gutter + terminal.apply_style(style, text)
+            position = ""
 
 
 class _Table:

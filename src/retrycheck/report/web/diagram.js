@@ -3,26 +3,47 @@
 // With less room than this for each participant, the steps are a plain list.
 const MIN_PARTICIPANT_PIXELS = 84;
 
-function listParticipants(segment) {
-  const attempts = new Map();
-  const targets = new Map();
-  for (const { attempt, input_index: inputIndex, target } of segment.events) {
-    if (attempt != null) attempts.set(attempt, [`attempt ${attempt}`, `input ${inputIndex + 1}`]);
-    if (target != null) targets.set(target, [target, null]);
+const INBOUND_KINDS = ["reply", "timeout"];
+
+// Returns the participants of an event, as formats/lifelines.py does: the ends of an arrow, or one.
+function listEnds({ attempt, kind, operation, sender, target }) {
+  if (attempt == null) return [];
+  const isCall = kind === "call" || INBOUND_KINDS.includes(kind);
+  const names = operation
+    ? [sender, operation, isCall ? target : null].map((name) => name?.split(".")[0])
+    : [`attempt ${attempt}`, target];
+  const ends = [...new Set(names.filter((name) => name != null))];
+  return INBOUND_KINDS.includes(kind) ? ends.reverse() : ends;
+}
+
+// Returns [name, detail] of each attempt or service, and then of their targets.
+function listParticipants(events) {
+  const details = new Map();
+  for (const { attempt, operation, input_index: inputIndex } of events) {
+    if (attempt == null) continue;
+    if (operation) details.set(operation.split(".")[0], null);
+    else details.set(`attempt ${attempt}`, `input ${inputIndex + 1}`);
   }
-  return new Map([...attempts, ...targets]);
+  const names = new Set([...details.keys(), ...events.flatMap(listEnds)]);
+  return [...names].map((name) => [name, details.get(name)]);
 }
 
 // A participant has two grid columns, and its lifeline is the grid line between them.
 function getLifeline(participants, name) {
-  return 2 * [...participants.keys()].indexOf(name) + 2;
+  return 2 * participants.findIndex(([other]) => other === name) + 2;
 }
 
 function createArrow(event, source, target) {
-  const direction = ["reply", "timeout"].includes(event.kind) ? "inbound" : "outbound";
-  const arrow = createElement(`div.arrow.${direction}`);
-  arrow.style.gridColumn = `${source} / ${target}`;
+  const arrow = createElement(`div.arrow.${source < target ? "rightward" : "leftward"}`);
+  arrow.classList.toggle("answer", INBOUND_KINDS.includes(event.kind));
+  arrow.style.gridColumn = `${Math.min(source, target)} / ${Math.max(source, target)}`;
   return arrow;
+}
+
+function createSpeaker({ attempt, operation }) {
+  if (attempt == null) return null;
+  if (operation == null) return createElement("span.speaker", `attempt ${attempt}: `);
+  return createElement("span.muted", `${operation}, attempt ${attempt}: `);
 }
 
 function createStep(event, participants) {
@@ -30,28 +51,22 @@ function createStep(event, participants) {
   const changes = (event.changes ?? []).filter((x) => event.kind !== "publish" && !event.text.includes(x));
   const content = createElement(
     "div",
-    event.attempt == null ? null : createElement("span.speaker", `attempt ${event.attempt}: `),
+    createSpeaker(event),
     event.is_fault ? createElement("strong", "Fault: ") : null,
     formatProse(event.text),
     changes.map((text) => createElement("div.change", text)),
   );
   const step = createElement(event.is_fault ? "li.step.fault" : "li.step", content);
   if (event.attempt != null) step.style.setProperty("--attempt", event.attempt - 1);
-  const source = getLifeline(participants, event.attempt);
-  if (event.attempt == null) {
-    content.className = "note everyone";
-  } else {
-    content.className = event.target == null ? "note" : "label";
-    content.style.gridColumn = `${source} / -1`;
-    if (event.target != null) {
-      step.append(createArrow(event, source, getLifeline(participants, event.target)));
-    }
-  }
+  const lifelines = listEnds(event).map((name) => getLifeline(participants, name));
+  content.className = ["note everyone", "note", "label"][lifelines.length];
+  if (lifelines.length > 0) content.style.gridColumn = `${Math.min(...lifelines)} / -1`;
+  if (lifelines.length > 1) step.append(createArrow(event, ...lifelines));
   return step;
 }
 
 function createGrid(participants, steps) {
-  const headings = [...participants.values()].map(([name, detail]) =>
+  const headings = participants.map(([name, detail]) =>
     createElement(
       "div.participant",
       addBreakPoints(name, /(?<=[._])/),
@@ -62,7 +77,7 @@ function createGrid(participants, steps) {
   const footer = header.cloneNode(true);
   footer.setAttribute("aria-hidden", "true");
   const grid = createElement("div.grid", header, createElement("ol.steps", steps), footer);
-  grid.style.setProperty("--participant-count", Math.max(participants.size, 1));
+  grid.style.setProperty("--participant-count", Math.max(participants.length, 1));
   return grid;
 }
 
@@ -75,7 +90,7 @@ function describeStep(stepLocations, segment, index) {
 }
 
 function createDiagram(stepLocations, segment, heading) {
-  const participants = listParticipants(segment);
+  const participants = listParticipants(segment.events);
   const steps = segment.events.map((event) => createStep(event, participants));
   const violation = createElement("div.violation", formatProse(segment.violation.text));
   steps.push(createElement("li.step", violation));
@@ -108,7 +123,7 @@ function createDiagram(stepLocations, segment, heading) {
   );
   const diagram = createElement("div.diagram", controls, createGrid(participants, steps));
   new ResizeObserver(() => {
-    const isCompact = diagram.clientWidth < participants.size * MIN_PARTICIPANT_PIXELS;
+    const isCompact = diagram.clientWidth < participants.length * MIN_PARTICIPANT_PIXELS;
     // A change of the height within this callback would be reported as a loop.
     requestAnimationFrame(() => diagram.classList.toggle("compact", isCompact));
   }).observe(diagram);

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from retrycheck.model.steps import Step
 from retrycheck.schema.goals import Goal, StepReference
-from retrycheck.schema.traces import Segment, Trace
+from retrycheck.schema.traces import Event, Segment, Trace
 from retrycheck.semantics.execution.notes import MonitorViolation
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import RowId
@@ -32,12 +32,23 @@ def build_segment(
     initial_rows = tuple(_describe_initial_rows(context, phrases))
     writer = EventWriter(phrases)
     events = tuple(map(writer.describe_transition, transitions, number_attempts(transitions)))
+    if context.slice.composition:
+        events = tuple(_add_operations(context, event) for event in events)
     description = HeadlineWriter(context, phrases, violation, transitions).describe_violation()
     hints = list_hints(context, violation, transitions)
     step = _find_step(context, violation.step)
     key = context.masks.get_finding_key(violation.code, violation.target, step, violation.labels)
     description = replace(description, hints=hints, namespace=key.namespace, part=key.part)
     return Segment(goal, trace, inputs, initial_rows, events, description)
+
+
+def _add_operations(context: ScenarioContext, event: Event) -> Event:
+    if event.input_index is None:
+        return event
+    operations = context.lineage.operations
+    parent = context.lineage.parents[event.input_index]
+    sender = operations[parent].name if parent is not None and event.kind == "deliver" else None
+    return replace(event, operation=operations[event.input_index].name, sender=sender)
 
 
 def _find_step(context: ScenarioContext, reference: StepReference | None) -> Step | None:
