@@ -72,6 +72,18 @@ def project(cluster, tmp_path):
     return Project(cluster, tmp_path)
 
 
+def test_graph_and_impact_read_the_head(project):
+    for component in COMPONENTS:
+        assert project.send("publish", component).returncode == 0
+    impact = project.run("impact", "shipments", "--project", project.name)
+    assert "mail.notify subscribes to it (mail/a.yaml:" in impact.stdout
+    graph = json.loads(project.run("graph", "--project", project.name, "--format=json").stdout)
+    assert {edge["target"] for edge in graph["edges"] if edge["source"] == "topic:shipments"} == {
+        "service:dispatch",
+        "service:mail",
+    }
+
+
 def test_pull_request_fails_for_the_subscriber_of_another_team_until_that_accepts(project):
     for component in COMPONENTS:
         assert project.send("publish", component).returncode == 0

@@ -26,6 +26,8 @@ _COMMANDS = {
     "publish": "replace the files of a component in the head of a project",
     "pull": "write the files of a project's head, or of a run",
     "runs": "list runs",
+    "graph": "print who sends to whom",
+    "impact": "list what a change of a topic, table, external or fact can affect",
     "replay": "replay the counterexamples of a report",
     "audit": "recompute the coverage records of a report",
     "init": "write a starter model",

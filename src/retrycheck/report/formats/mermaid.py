@@ -19,12 +19,12 @@ def iter_diagram_lines(segment: Segment) -> Iterator[str]:
     everyone = f"{aliases[0]},{aliases[-1]}"
     yield "sequenceDiagram"
     for alias, participant in zip(aliases, lifelines.participants, strict=False):
-        yield f"  participant {alias} as {_escape_label(participant)}"
+        yield f"  participant {alias} as {escape_label(participant)}"
     for event, span in zip(segment.events, lifelines.spans, strict=True):
         text = f"{event.operation}: {event.text}" if span and event.operation else event.text
-        label = _escape_label(f"FAULT: {text}" if event.is_fault else text)
+        label = escape_label(f"FAULT: {text}" if event.is_fault else text)
         yield f"  {_format_statement(event, span, everyone)}: {label}"
-    yield f"  Note over {everyone}: {_escape_label(f'VIOLATION: {segment.violation.text}')}"
+    yield f"  Note over {everyone}: {escape_label(f'VIOLATION: {segment.violation.text}')}"
 
 
 def _format_statement(event: Event, span: tuple[int, ...], everyone: str) -> str:
@@ -33,7 +33,7 @@ def _format_statement(event: Event, span: tuple[int, ...], everyone: str) -> str
     return f"P{span[0]}{_ARROWS.get(event.kind, '->>')}P{span[1]}"
 
 
-def _escape_label(text: str) -> str:
+def escape_label(text: str, width: int = _LABEL_WIDTH) -> str:
     """Wrap `text`, and write each character that Mermaid could interpret as an entity."""
-    lines = textwrap.wrap(escape_controls(text), _LABEL_WIDTH, break_on_hyphens=False)
+    lines = textwrap.wrap(escape_controls(text), width, break_on_hyphens=False)
     return "<br/>".join(_SPECIAL_CHARACTER.sub(lambda m: f"#{ord(m[0])};", line) for line in lines)

@@ -1,0 +1,1 @@
+"""Who sends to whom, for `graph` and `impact`. Nothing here decides a verdict."""
