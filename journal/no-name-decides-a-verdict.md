@@ -90,6 +90,31 @@ slice. For them, work that follows a relayed publish and shares a table with its
 
 ## What remains
 
-- A subscriber that publishes beside other work ends a double route, so two subscribers that pay in that way are proven under `once_per: step`.
+- A subscriber that publishes beside other work ends a double route to an external, so two subscribers that pay in that way need `once_per` by names.
 - A namespace counts where a value enters the model, and where it is used, but not on the channels in between.
 - A field and an initial cell, or a call's result, are still assumed to differ at a `by_key` external.
+
+## `once_per: step` settles nothing
+
+The rule above, that `step` settles two calls which can differ, was wrong. With `step` on every external, eight faulty models that the last release
+had caught were proven, and the upgrade step makes users write exactly that. `step` has no obligation, so nothing would check the claim. Now only names
+settle, for one external. Two externals need a literal in `values`. Three correct models changed their declaration, and none became unprovable.
+A test adds `step` to every faulty model. Seven then have no question left; the last release proved each, and each has a correct twin in `closed_cases.yaml`.
+
+## `unique` in an inbox
+
+`unique` on the `payment_id` of two topics proved an inbox that both share, so a refund was dropped as a duplicate of its payment. `unique` now separates
+only the values of one field on one channel. No correct test model relied on more.
+
+## Two identities in one provider key
+
+Two calls keyed by the `event_id` of two topics were disproven, as the fields have one name. A charge and a refund keyed by `order_id` have the same steps.
+
+| Option | Correct design | Faulty design |
+|---|---|---|
+| One name confirms the collision | disproven | disproven |
+| No name confirms one | unknown | unknown, also for a field outside the identity |
+| **No name confirms one of two sole identities** | unknown | unknown, unless the fields share a namespace or one operation forwards its own |
+
+The model does not say that two senders ever choose one identifier, so the trace may be impossible, and a wrong disproof cannot be repaired by a fact. Four faulty test
+models went from disproven to unknown, with the same trace in the reason. A field outside the identity cannot merely identify its message, so its name still confirms.

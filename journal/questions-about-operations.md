@@ -105,3 +105,14 @@ Two more have a correct design, and are not closed, since the pull request that 
 The review also added `once_per: step` to every undeclared external of 602 faulty models. The labelled obligation of 11 was then proven, and the
 last release had caught 8 of those: a second payment under another key or at another external. The declaration is false of them, but the upgrade
 step had offered it as the earlier meaning. It no longer does.
+
+## Two questions lose a condition
+
+Both known wrong proofs came from a condition that had been added to spare a model, so both conditions are gone.
+
+| Question | Was | Is | Further correct models asked | Company |
+|---|---|---|---|---|
+| A late input | its sender has called an external | any input | 0 | 0 |
+| One amount twice | only in callees | also directly, or through topics and jobs | 0 | 311 findings in 121 further operations, where the generator does add one amount twice |
+
+A mark on the sender's call no longer answers the first. `bookkeeping` on the timer's write does: it says that the expiry is advisory.

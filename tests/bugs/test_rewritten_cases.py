@@ -11,7 +11,7 @@ import pytest
 from tests.support.bug_cases import read_failure_reason
 from tests.support.models import REPOSITORY_ROOT, load_document, read_expected_verdicts
 from tests.support.random_slices import IS_LONG_MODE
-from tests.support.rewrites import rewrite_case
+from tests.support.rewrites import read_case, rewrite_case
 from tests.support.runs import get_obligations, run_model
 
 TEST_DIRECTORY = REPOSITORY_ROOT / "tests"
@@ -66,7 +66,11 @@ SAMPLED_GROUPS = {
 }
 SAMPLE_SIZE = 25
 # The text without which the rewrites of a group leave a model as it is.
-REQUIRED_TEXTS = {"busy_topics": "topics:", "forwarding_hops": "publish:"}
+REQUIRED_TEXTS = {
+    "busy_topics": "topics:",
+    "forwarding_hops": "publish:",
+    "once_per_step": "externals:",
+}
 
 
 def list_faulty_obligations(expected, verdicts):
@@ -124,3 +128,20 @@ def test_renaming_changes_no_verdict(renaming, path):
     cases = [rewrite_case(path, rewrites) for rewrites in ([], [renaming])]
     original, renamed = (check_obligations(c, [n for n in c.expected if "/" in n]) for c in cases)
     assert renamed == original
+
+
+@pytest.mark.parametrize(
+    ("group", "path"), list(iter_parameters("once_per_step", GUARDED_VERDICTS))
+)
+def test_once_per_step_hides_no_fault(group, path):
+    """It answers only `<external>/once_per`, which a correct design with the same steps has too."""
+    case = read_case(path)
+    for external in case.document["externals"].values():
+        if external["idempotency"] in ("none", "by_key"):
+            external.setdefault("once_per", "step")
+    names = list_faulty_obligations(case.expected, GUARDED_VERDICTS)
+    if names := [name for name in names if not name.endswith("/once_per")]:
+        assert "proven" not in check_obligations(case, names)
+    else:
+        closed_cases = (TEST_DIRECTORY / "intent" / "closed_cases.yaml").read_text()
+        assert f"{path.relative_to(TEST_DIRECTORY).with_suffix('')}:" in closed_cases

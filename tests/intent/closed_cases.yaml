@@ -64,7 +64,7 @@ intent/pairs/66_dead_letter_refunds_shipped_order_bug:
   answered: {services/care/operations/make_good/steps/0/bookkeeping: true}
 bugs/dependencies/second_poster/second_poster_bug:
   question: invoicing.post/idempotency
-  step: its call of ledger.post
+  step: its step on ledger.post
   without: {services/invoicing/operations/post/steps: []}
   intent: fee/invariants
   declared:
@@ -104,7 +104,7 @@ bugs/lost_work/paid_after_expiry/deposit_bug:
     flows: *honored
     services/cashier/operations/pay/steps/0/counts: {hold.paid: input.hold_id}
     services/space/operations/confirm/steps/counts: {hold.honored: input.hold_id}
-  answered: {services/cashier/operations/pay/steps/0/bookkeeping: true}
+  answered: {services/space/operations/expire/steps/bookkeeping: true}
 intent/pairs/12_paid_after_hold_lapsed_bug:
   question: space.confirm/recoverability
   step: let the row of holds expire
@@ -114,7 +114,7 @@ intent/pairs/12_paid_after_hold_lapsed_bug:
     flows: *honored
     services/cashier/operations/pay_deposit/steps/0/counts: {hold.paid: input.hold_id}
     services/space/operations/confirm/steps/0/transaction/0/counts: {hold.honored: input.hold_id}
-  answered: {services/cashier/operations/pay_deposit/steps/0/bookkeeping: true}
+  answered: {services/space/operations/reap/steps/bookkeeping: true}
 intent/pairs/68_promo_used_after_release_bug:
   question: promos.consume/recoverability
   step: let the row of codes expire
@@ -123,7 +123,7 @@ intent/pairs/68_promo_used_after_release_bug:
   declared:
     flows: {code: {key: code, counters: used, invariant: row.used <= 1}}
     services/promos/operations/consume/steps/0/transaction/2/counts: {code.used: input.code}
-  answered: {services/checkout/operations/pay/steps/2/bookkeeping: true}
+  answered: {services/promos/operations/release/steps/bookkeeping: true}
 bugs/races/flag_from_two_topics/stop_bug:
   question: dispatch.stop/race_freedom
   step: overwrite accounts.is_stopped

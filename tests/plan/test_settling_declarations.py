@@ -1,5 +1,7 @@
 """Each question that replaces an exemption by name is settled by the declaration that it names."""
 
+import json
+
 import pytest
 
 from tests.support.models import REPOSITORY_ROOT, load_document
@@ -57,10 +59,10 @@ def test_fields_of_one_key_differ_only_by_declaration(
         ("next_period_fix", None, "unknown"),
         ("next_period_fix", ["payout_id", "period"], "proven"),
         ("failure_webhook_fix", None, "unknown"),
-        ("failure_webhook_fix", "step", "proven"),
-        ("dispatcher_and_reaper_bug", "step", "unknown"),
+        ("failure_webhook_fix", "step", "unknown"),
+        ("failure_webhook_fix", "command_id", "proven"),
+        ("dispatcher_and_reaper_bug", "payout_id", "unknown"),
         ("resend_to_other_external_bug", "payout_id", "unknown"),
-        ("resend_to_other_external_bug", "step", "proven"),
     ],
 )
 def test_once_per_settles_only_calls_that_can_be_two_effects(name, once_per, verdict):
@@ -71,6 +73,17 @@ def test_once_per_settles_only_calls_that_can_be_two_effects(name, once_per, ver
     obligation = check_obligation(case.document, next(iter(case.expected)))
     assert obligation.verdict == verdict
     assert once_per or "`once_per`" in obligation.reason
+
+
+@pytest.mark.parametrize(
+    ("type_", "verdict"), [("string", "unknown"), ({"namespace": "payments"}, "disproven")]
+)
+def test_collision_of_two_identities_is_disproven_only_in_one_namespace(type_, verdict):
+    document = create_callers(type_, type_, "billing")
+    document = json.loads(json.dumps(document).replace("original_id", "payment_id"))
+    obligation = check_obligation(document, "billing.charge/recoverability")
+    assert obligation.verdict == verdict
+    assert ("{namespace: messages}" in obligation.reason) == (verdict == "unknown")
 
 
 @pytest.mark.parametrize(("depth", "verdict"), [(7, "proven"), (8, "unknown")])

@@ -28,7 +28,7 @@ from retrycheck.model.expressions import (
     InputField,
     RowColumn,
 )
-from retrycheck.model.intent import NO_EFFECT, ONCE_PER_STEP
+from retrycheck.model.intent import NO_EFFECT
 from retrycheck.model.steps import Call, Insert, Lookup, Read, Step, Write, get_step_target
 from retrycheck.relations.collisions import is_key_stored
 from retrycheck.schema.values import Scalar
@@ -297,18 +297,18 @@ def _collect_renumbered_names(original: Work, repeat: Work) -> set[str]:
 
 
 def can_differ(repeat: Repeat, is_ambiguous: bool = False) -> bool:
-    """Tell whether only `once_per` can say if `repeat` is one effect or two.
+    """Tell whether only the names of `once_per` can say if `repeat` is one effect or two.
 
-    That holds for two calls that differ in their external, in the literals of their keys or in a
-    number, and with `is_ambiguous` for any two calls.
+    That holds for two calls of one external that differ in the literals of their keys or in a
+    number, and with `is_ambiguous` for any two.
     """
     first, second = repeat.first.site.step, repeat.second.site.step
     return (
         isinstance(first, Call)
         and isinstance(second, Call)
+        and first.target == second.target
         and (
             is_ambiguous
-            or first.target != second.target
             or _collect_key_literals(first) != _collect_key_literals(second)
             or bool(_collect_renumbered_names(repeat.first, repeat.second))
         )
@@ -316,12 +316,10 @@ def can_differ(repeat: Repeat, is_ambiguous: bool = False) -> bool:
 
 
 def is_declared_apart(repeat: Repeat, is_ambiguous: bool = False) -> bool:
-    """The names of a `once_per` have an obligation that decides, but only for one external."""
-    targets = {get_step_target(work.site.step) for work in (repeat.first, repeat.second)}
-    effects = repeat.first.site.attempt.relations.effects
-    return can_differ(repeat, is_ambiguous) and any(
-        once_per == ONCE_PER_STEP or (once_per is not None and len(targets) == 1)
-        for once_per in [effects.get(target, NO_EFFECT).once_per for target in sorted(targets)]
+    """Names have an obligation that decides. `once_per: step` has none, so it settles nothing."""
+    attempt, step = repeat.first.site
+    return can_differ(repeat, is_ambiguous) and isinstance(
+        attempt.relations.effects.get(get_step_target(step), NO_EFFECT).once_per, tuple
     )
 
 

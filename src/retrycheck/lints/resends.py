@@ -383,8 +383,7 @@ def iter_repeat_hazards(
         reason = (
             f"{start}, which does not know the key of {first_target}. Send it to {first_target} "
             f"again under that key, or void it there first. If the call of {target} is other work, "
-            "such as a refund or an alert, say so by a literal in its `values`, or declare "
-            f"`once_per: step` for {target}."
+            "such as a refund or an alert, say so by a literal in its `values`."
         )
         yield Hazard(name, kind, target, reason)
     elif not keys:
@@ -394,7 +393,7 @@ def iter_repeat_hazards(
             "which the receiver passes on in the `values` of its call or the key of its inbox."
         )
         if can_differ(repeat, is_ambiguous):
-            reason += f" Or declare `once_per` for {target}, which says what is one effect."
+            reason += f" Or give {target} a `once_per` with the names of what is one effect."
         yield Hazard(name, kind, target, reason)
     elif all(key.retention for key in keys):
         retention, holder = max((key.retention or 0, key.holder[-1]) for key in keys)

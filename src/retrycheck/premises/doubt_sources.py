@@ -92,16 +92,38 @@ def _iter_shared_keys(profile: ServiceProfile, name: str) -> Iterator[Doubt]:
 
 
 def _can_identify_messages(profile: ServiceProfile, *keys: ProviderKey) -> bool:
-    """Tell whether `keys` have `unique` fields, without a namespace, of different channels."""
+    """Tell whether each of two `keys` has a field that may only identify its message.
 
-    def has_unique_field(key: ProviderKey) -> bool:
+    That is a sole identity or a `unique` field without a namespace. Their channels must differ, and
+    neither operation may send its own field as that of the other.
+    """
+
+    def collect_identifiers(key: ProviderKey) -> set[str]:
         flow = profile.get_data_flow(key.operation)
-        types = profile.service.operations[key.operation].input.fields
-        names = flow.collect_fields(get_key(flow.steps[key.step_index]))
-        return any(types[name].kind == "unique" and not types[name].namespace for name in names)
+        message = profile.service.operations[key.operation].input
+        return {
+            name
+            for name in flow.collect_fields(get_key(flow.steps[key.step_index]))
+            if message.fields[name].kind == "unique" or message.identity == (name,)
+            if not message.fields[name].namespace
+        }
+
+    def forwards_identifier(sender: ProviderKey, receiver: ProviderKey) -> bool:
+        flow, footprints = profile.get_data_flow(sender.operation), profile.footprints
+        sends = footprints[sender.operation].sends.get(footprints[receiver.operation].input_channel)
+        return any(
+            flow.resolve_value(send.values[name])
+            in set(map(InputField, collect_identifiers(sender)))
+            for send in sends or ()
+            for name in collect_identifiers(receiver) & send.values.keys()
+        )
 
     channels = {profile.footprints[key.operation].input_channel for key in keys}
-    return len(channels) > 1 and all(map(has_unique_field, keys))
+    return (
+        len(channels) > 1
+        and all(map(collect_identifiers, keys))
+        and not (forwards_identifier(*keys) or forwards_identifier(*keys[::-1]))
+    )
 
 
 def _are_related(first: Origins, second: Origins) -> bool:

@@ -116,7 +116,8 @@ def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
                 return (
                     f"But that needs one value in its key and in that of {subject}. If their "
                     "fields never hold one, give each its own `{namespace: NAME}`, or "
-                    "`{namespace: messages}` if it identifies a message. If they do, add a prefix."
+                    "`{namespace: messages}` if it identifies a message. If they do, add a prefix; "
+                    "one namespace on both confirms the finding."
                 )
         case "upserts_row":
             if blamed == target and code in _CHOICE_CODES:

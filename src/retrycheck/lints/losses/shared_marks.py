@@ -5,13 +5,13 @@ from itertools import product
 from typing import Literal, NamedTuple
 
 from retrycheck.analysis.data_flows import DataFlow
-from retrycheck.analysis.footprints import compute_footprint, get_key
+from retrycheck.analysis.footprints import compute_footprint, get_input_channel, get_key
 from retrycheck.analysis.key_patterns import can_hold_one_value
 from retrycheck.lints.losses.paths import list_conditions, simplify_expression
 from retrycheck.lints.losses.serial_slices import convert_poller
 from retrycheck.lints.remote_marks import is_barrier
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
-from retrycheck.model.declarations import FieldType, Operation
+from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -282,10 +282,16 @@ def _map_signs(operation: Operation, entry: _Mark) -> dict[tuple[str, str], set[
     return signs
 
 
-def _identify_different_inputs(first: FieldType, second: FieldType) -> bool:
-    """Tell whether the types say that two unrelated inputs differ in these fields."""
-    are_identifiers = all(t.kind == "unique" or t.is_message_identifier for t in (first, second))
-    return are_identifiers or not can_hold_one_value(first, second)
+def _identify_different_inputs(
+    operation: Operation, field: str, peer: Operation, peer_field: str
+) -> bool:
+    """Tell whether the types say that two unrelated inputs differ in these fields.
+
+    `unique` compares the values of one field on one channel only.
+    """
+    own, other = operation.input.fields[field], peer.input.fields[peer_field]
+    is_one_field = field == peer_field and get_input_channel(operation) == get_input_channel(peer)
+    return (is_one_field and own.kind == "unique") or not can_hold_one_value(own, other)
 
 
 def _is_shared_inbox(operation: Operation, own: _Mark, peer: Operation, other: _Mark) -> bool:
@@ -306,8 +312,7 @@ def _is_shared_inbox(operation: Operation, own: _Mark, peer: Operation, other: _
         return False
     if any(is_barrier(iter_steps(o.steps), m.step) for o, m in ((operation, own), (peer, other))):
         return False
-    fields, other_fields = operation.input.fields, peer.input.fields
-    if any(_identify_different_inputs(fields[name], other_fields[other]) for name, other in pairs):
+    if any(_identify_different_inputs(operation, name, peer, other) for name, other in pairs):
         return False
     has_identity = set(operation.input.identity) <= set(names)
     requirement = operation.requirements.get("idempotency")

@@ -1,4 +1,4 @@
-"""Asks about an input that follows applied work, and that a timer can overtake."""
+"""Asks about a write to a row that a timer can let expire first."""
 
 from collections.abc import Iterator
 
@@ -9,8 +9,6 @@ from retrycheck.lints.questions.sites import (
     get_assignments,
     get_flow,
     get_profile,
-    is_applied_call,
-    iter_sends,
     list_other_writers,
 )
 from retrycheck.model.expressions import Constant, Expired, Expression, RowColumn
@@ -31,11 +29,11 @@ def iter_late_inputs(relations: Relations, profile: ServiceProfile, name: str) -
             if get_assignments(step).get(column, value) != value
             and not _handles_value(flow, table, column, value)
         )
-        if (timer := next(timers, None)) and (work := _find_applied_work(relations, name)):
+        if timer := next(timers, None):
             reason = (
-                f"Its input follows a call of {work[1]} in {work[0]}, and {timer} can let the row "
-                f"of {table} expire first. No step handles that case. Test the row, and undo the "
-                "call. If the write is right for an expired row too, say so in its `where`; if "
+                f"{timer} can let the row of {table} expire before its input arrives, and no step "
+                "handles that case. Test the row and its holder, and undo earlier work if it has "
+                "expired. If the write is right for an expired row too, say so in its `where`; if "
                 "nothing is owed then, return `abandoned`."
             )
             yield Hazard(name, "handles_expiry", table, reason)
@@ -78,18 +76,3 @@ def _handles_value(flow: DataFlow, table: str, column: str, value: Expression) -
     }
     steps = (step for step in flow.steps if get_step_target(step) == table)
     return any(step.index in tested or admits_value(step) for step in steps)
-
-
-def _find_applied_work(relations: Relations, name: str) -> tuple[str, str] | None:
-    """Return an operation on the way to `name` that calls an external before its send, and that."""
-    queue, visited = [name], {name}
-    for receiver in queue:
-        for sender, send in iter_sends(relations, receiver):
-            flow = get_flow(relations, sender)
-            for step in flow.steps[: send.index]:
-                if is_applied_call(relations, step) and flow.can_both_run(step, send):
-                    return sender, get_step_target(step)
-            if sender not in visited:
-                visited.add(sender)
-                queue.append(sender)
-    return None

@@ -10,7 +10,7 @@ topics:
       status: [paid, failed]
     identity: payout_id
 externals:
-  bank: {idempotency: by_key, once_per: step}
+  bank: {idempotency: by_key, once_per: command_id}
 services:
   payouts:
     tables:

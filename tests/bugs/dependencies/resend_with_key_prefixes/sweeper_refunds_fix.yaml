@@ -12,7 +12,7 @@ topics:
     fields: {order_id: string}
     identity: [order_id]
 externals:
-  bank: {idempotency: by_key, on_mismatch: replay, once_per: step}
+  bank: {idempotency: by_key, on_mismatch: replay, once_per: [action, order_id]}
 services:
   shop:
     tables:
@@ -56,6 +56,7 @@ services:
         steps:
         - call: bank
           key: [refund, input.order_id]
+          counts: {bank: [refund, input.order_id]}
           values: {amount: input.amount}
         - update: payments
           where: row.status == new
@@ -69,6 +70,7 @@ services:
         steps:
         - call: bank
           key: [pay, input.order_id]
+          counts: {bank: [pay, input.order_id]}
           values: {amount: input.amount}
         - publish: paid
           values: {order_id: input.order_id}

@@ -1,5 +1,4 @@
 # Two subscribers each publish a command that adds the amount of one event to one balance.
-# expected failure: an amount that reaches one cell through topics is not followed
 # expect billing.post/idempotency: not_proven
 topics:
   events: {fields: {event_id: string, account_id: string, amount: int}, identity: event_id}

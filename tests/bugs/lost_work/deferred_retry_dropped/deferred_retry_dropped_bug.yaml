@@ -2,7 +2,7 @@
 # source: https://github.com/Particular/NServiceBus.AzureServiceBus/issues/201
 # expect endpoint.defer_retry/recoverability: disproven
 topics:
-  failed_messages: {fields: {message_id: string}, identity: message_id}
+  failed_messages: {fields: {message_id: {namespace: transport}}, identity: message_id}
 externals:
   queue:
     description: A queue with duplicate detection on the transport's message identifier.
@@ -11,7 +11,7 @@ services:
   endpoint:
     operations:
       send:
-        request: {fields: {message_id: string}, identity: message_id}
+        request: {fields: {message_id: {namespace: transport}}, identity: message_id}
         steps:
           - {call: queue, key: input.message_id, values: {message_id: input.message_id}, required: true}
         requires: {idempotency: false}

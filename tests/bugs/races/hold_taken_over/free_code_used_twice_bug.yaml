@@ -1,5 +1,4 @@
 # A timer releases the hold of a one-off code, and a second checkout takes it. Both checkouts then use it.
-# expected failure: a late input is questioned only if its sender has called an external
 # expect promos.consume/recoverability: not_proven
 topics:
   checkout_completed: {fields: {checkout: string, code: string}, identity: checkout}

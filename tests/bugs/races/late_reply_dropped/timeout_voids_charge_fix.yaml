@@ -12,7 +12,7 @@ topics:
     fields: {order_id: string}
     identity: [order_id]
 externals:
-  psp: {idempotency: by_key, once_per: step}
+  psp: {idempotency: by_key}
 services:
   orders:
     tables:
@@ -72,6 +72,7 @@ services:
         steps:
           call: psp
           key: [void, input.order_id]
+          values: {action: void}
 runtime:
   operations:
     orders.place: {routing: round_robin}
