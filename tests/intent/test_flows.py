@@ -13,8 +13,7 @@ from tests.support.reports import FORMATS, render_files, write_report
 from tests.support.runs import InlineExecutor, get_obligations, run_command, run_model
 
 DIRECTORY = Path(__file__).with_name("flows")
-CALLEE_PATH = DIRECTORY / "probes" / "public_endpoint_with_caller_bug.yaml"
-PATHS = sorted(set(DIRECTORY.rglob("*.yaml")) - {CALLEE_PATH})
+PATHS = sorted(DIRECTORY.rglob("*.yaml"))
 BUG_PATH = DIRECTORY / "decline_reported_as_paid_bug.yaml"
 
 
@@ -27,21 +26,11 @@ def test_case_has_its_verdicts(path):
     assert list_mismatches(path) == []
 
 
-@pytest.mark.xfail(strict=True, reason="The composed search runs no callee.")
-def test_bug_behind_a_call_of_an_operation_is_disproven():
-    assert list_mismatches(CALLEE_PATH) == []
-
-
 def test_proof_lists_the_assume_of_its_flow():
     path = DIRECTORY / "probes" / "webhook_assumed_fix.yaml"
     obligation = get_obligations(run_model(load_path(path)))["order/invariants"]
     assert obligation.verdict == "proven"
     assert "flow-assume" in {assumption.code for assumption in obligation.assumptions}
-
-
-def test_call_of_an_operation_gives_no_proof():
-    report = LazyReport(render_files({"model.yaml": CALLEE_PATH.read_bytes()}))
-    assert report.obligations["psp/once_per"].cause == "unsupported_feature"
 
 
 def test_counterexample_crosses_services():

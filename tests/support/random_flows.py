@@ -22,6 +22,8 @@ class _FlowGenerator:
         self._is_flow = self._rng.random() < 0.7
         self._topic_count = self._rng.randint(1, 3)
         self._binding_count = 0
+        # Pairs of a callee and the first topic to which it can publish.
+        self._callees = []
 
     def _choose(self, *items):
         return self._rng.choice(items)
@@ -37,14 +39,16 @@ class _FlowGenerator:
         counter = self._choose("sale.x", "sale.x", "sale.y")
         return step | {"counts": {counter: {"key": "input.order", **options}}}
 
-    def _create_publish(self, level, **options):
-        values = {
+    def _create_values(self):
+        return {
             "id": self._choose("input.id", "input.order"),
             "order": "input.order",
             "kind": self._choose("input.kind", "a", "b"),
         }
+
+    def _create_publish(self, level, **options):
         topic = f"t{self._rng.randrange(level, self._topic_count)}"
-        return self._add_counts({"publish": topic, "values": values, **options})
+        return self._add_counts({"publish": topic, "values": self._create_values(), **options})
 
     def _create_call(self):
         key = self._choose("input.order", "input.order", "input.id", ["input.kind", "input.order"])
@@ -61,7 +65,27 @@ class _FlowGenerator:
         can_publish = level < self._topic_count and self._rng.random() < 0.6
         return self._create_publish(level) if can_publish else self._create_call()
 
+    def _create_request(self, level, callee):
+        binding, values = self._create_binding(), self._create_values()
+        call = {"call": callee, "values": values, "as": binding} | self._choose(
+            {}, {}, {"on_timeout": []}, {"on_timeout": [self._create_effect(level)]}
+        )
+        condition = self._choose(f"{binding}.outcome == ok", f"{binding}.id == input.order")
+        return [call, *self._choose([], [{"if": condition, "then": [self._create_effect(level)]}])]
+
+    def _create_callee(self, level):
+        binding = self._create_binding()
+        end = self._choose({"return": "busy"}, {"return": "no", "rejected": True}, {"fail": "busy"})
+        guard = [self._create_write(binding), {"if": f"not {binding}", "then": [end]}]
+        steps = [*self._choose([], guard), *self._create_steps(level)]
+        steps.append({"return": "ok", "values": {"id": "input.id"}})
+        request = {"fields": _FIELDS, "identity": self._choose("id", "order")}
+        return {"request": request | self._choose({}, {}, {}, {"open": True}), "steps": steps}
+
     def _create_steps(self, level):
+        callees = [name for name, first_level in self._callees if level <= first_level]
+        if callees and self._rng.random() < 0.5:
+            return self._create_request(level, self._choose(*callees))
         binding = self._create_binding()
         match self._choose("effect", "effect", "guard", "outbox", "outbox", "read", "outcome"):
             case "guard":
@@ -121,6 +145,11 @@ class _FlowGenerator:
         levels = [*range(self._choose(0, 0, 1), self._topic_count + 1)]
         levels += self._choose([], [], [self._choose(*levels)])
         facts = {}
+        for index in range(self._choose(0, 0, 1, 1, 2)):
+            service, level = self._choose(*services), self._choose(1, self._topic_count)
+            services[service]["operations"][f"callee{index}"] = self._create_callee(level)
+            self._callees.append((f"{service}.callee{index}", level))
+            facts[self._callees[-1][0]] = self._choose({}, {"routing": "round_robin"})
         for index, level in enumerate(levels):
             service = self._choose(*services)
             services[service]["operations"][f"op{index}"] = self._create_operation(level)

@@ -3,10 +3,21 @@
 from collections.abc import Iterator
 from graphlib import CycleError, TopologicalSorter
 
+from retrycheck.analysis.call_graphs import map_callers
+from retrycheck.analysis.footprints import Channel, get_input_channel, get_output_channel, is_send
 from retrycheck.checker.generated_values import find_returned_value
 from retrycheck.checker.guards import check_unsearched_behaviors
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
-from retrycheck.model.steps import Call, If, Publish, Step, Write, get_step_target, iter_steps
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Publish,
+    Step,
+    Transaction,
+    Write,
+    get_step_target,
+    iter_steps,
+)
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.semantics.bounds.outside_results import admit_outside_results
@@ -51,17 +62,31 @@ def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
         return
     if _has_message_cycle(slice_):
         yield "its messages form a cycle, which might never reach a final state"
+    yield from _iter_waits_for_callers(slice_)
     paths = (("services", get_service_name(item.name), "lock_wait") for item in operations)
     if has_nested_wait(slice_) and not all(Fact(path, "bounded") in slice_.facts for path in paths):
         yield "its locks can wait for each other, unless each service has `lock_wait: bounded`"
 
 
+def _iter_waits_for_callers(slice_: Slice) -> Iterator[str]:
+    """Such a wait ends only by a timeout, so a search has no final state for it."""
+    operations = list_operations(slice_)
+    callers = map_callers(operations)
+    for operation in operations:
+        service, steps = get_service_name(operation.name), iter_steps(operation.steps)
+        enclosed = (s for t in steps if isinstance(t, Transaction) for s in iter_steps(t.steps))
+        targets = {step.target for step in enclosed if isinstance(step, Call)}
+        for name, names in callers.items():
+            if get_service_name(name) == service and not targets.isdisjoint({name, *names}):
+                yield f"{name} can wait for a transaction of {operation.name}, which waits for it"
+
+
 def _has_message_cycle(slice_: Slice) -> bool:
-    graph = TopologicalSorter[str]()
+    graph = TopologicalSorter[Channel]()
     for operation in list_operations(slice_):
         for step in iter_steps(operation.steps):
-            if isinstance(step, Publish) and operation.topic is not None:
-                graph.add(step.topic, operation.topic)
+            if is_send(step):
+                graph.add(get_output_channel(step), get_input_channel(operation))
     try:
         graph.prepare()
     except CycleError:

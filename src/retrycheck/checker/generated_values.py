@@ -28,6 +28,7 @@ from retrycheck.model.steps import (
     PrefixRead,
     Publish,
     Read,
+    Return,
     Step,
     TableStatement,
     Write,
@@ -126,6 +127,10 @@ class _ValueGroups:
             yield from ((("binding", self._operation.name, n), v) for n, v in step.bindings)
         elif isinstance(step, Lock):
             yield from ((("lock", step.name, i), part) for i, part in enumerate(step.key))
+        elif isinstance(step, Return):
+            yield from ((("reply", self._operation.name, n), v) for n, v in step.values.items())
+        elif isinstance(step, Call) and step.calls_operation:
+            yield from ((("field", step.target, name), v) for name, v in step.values.items())
         elif isinstance(step, Call | Lookup):
             owner = f"{step.target} with {len(step.key)} parts"
             yield from ((("key", owner, index), part) for index, part in enumerate(step.key))
@@ -146,4 +151,5 @@ class _ValueGroups:
                     if isinstance(step, Read):
                         yield "column", step.table, member
                     elif isinstance(step, Call | Lookup) and member != OUTCOME_MEMBER:
-                        yield "result", step.target, member
+                        is_reply = isinstance(step, Call) and step.calls_operation
+                        yield "reply" if is_reply else "result", step.target, member

@@ -5,6 +5,13 @@ from collections.abc import Iterator, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.call_graphs import count_call_depth
+from retrycheck.analysis.footprints import (
+    get_input_channel,
+    get_output_channel,
+    is_send,
+    list_return_statuses,
+)
 from retrycheck.model.declarations import External, FieldType, Message, Operation, Table
 from retrycheck.model.expressions import (
     Binary,
@@ -20,9 +27,11 @@ from retrycheck.model.steps import (
     Lock,
     PrefixRead,
     Publish,
+    Return,
     Step,
     TableStatement,
     Write,
+    get_step_target,
     iter_count_expressions,
     iter_steps,
     map_steps,
@@ -34,14 +43,15 @@ from retrycheck.schema.facts import Fact
 from retrycheck.schema.goals import Goal
 from retrycheck.schema.requirements import Bounds, get_service_name
 from retrycheck.slices.facts import sort_facts
-from retrycheck.slices.slices import Composition, RootList, Slice
+from retrycheck.slices.slices import Callee, Composition, RootList, Slice
 
 # The counts of a goal, by operation.
 Counts = Mapping[str, Sequence[Count]]
 
 EFFECT_COUNTER = "applied"
-# A search in which this many attempts run at once ends at a limit.
+# A search in which this many attempts run at once ends at a limit. Each level of calls adds some.
 _SLOT_COUNT = 8
+_SLOTS_PER_CALL = 3
 
 
 def find_unsupported_use(
@@ -64,13 +74,12 @@ def _iter_unsupported_uses(
 ) -> Iterator[str]:
     name, steps = operation.name, list(iter_steps(operation.steps))
     for step in steps:
-        if isinstance(step, Call) and step.calls_operation:
-            yield f"{name} calls the operation {step.target}"
-        if isinstance(step, Publish) and any(
-            other.topic == step.topic and other.input.fields.keys() != step.values.keys()
+        if is_send(step) and any(
+            get_input_channel(other) == get_output_channel(step)
+            and other.input.fields.keys() != step.values.keys()
             for other in operations
         ):
-            yield f"{name} and a subscriber of {step.topic} have different fields for it"
+            yield f"{name} and a receiver of {get_step_target(step)} have different fields for it"
     undone = {index for step in steps for index in getattr(step, "compensates", ())}
     for count in counts:
         binding = None if count.index is None else getattr(steps[count.index], "binding", None)
@@ -106,6 +115,10 @@ def _lower_operation(operation: Operation, counts: Sequence[Count]) -> Operation
             step = replace(step, table=f"{service}.{step.table}", bookkeeping=False)
         elif isinstance(step, Lock):
             step = replace(step, name=f"{service}.{step.name}")
+        elif isinstance(step, Return):
+            step = replace(step, rejected=False)
+        elif isinstance(step, Call) and step.calls_operation:
+            step = replace(step, retry=True)  # A proxy can repeat any request.
         if not isinstance(step, Write | Publish | Call):
             return step
         own = by_index[step.index]
@@ -135,7 +148,7 @@ def build_composed_slice(
         )
     }
     externals, topics, facts = dict[str, External](), dict[str, Message](), set[Fact]()
-    topic_sources = {}
+    topic_sources, callees = {}, dict[str, Callee]()
     for name, operation in operations.items():
         plan, service = view.get_plan(name), get_service_name(name)
         context, footprint = plan.context, plan.profile.footprints[name]
@@ -147,7 +160,15 @@ def build_composed_slice(
                 table, bookkeeping=False, transitions={}, final_state=()
             )
         externals |= {target: context.externals[target] for target in footprint.externals}
-        topics |= {channel.name: context.topics[channel.name] for channel in footprint.sends}
+        topics |= {
+            channel.name: context.topics[channel.name]
+            for channel in footprint.sends
+            if channel.is_topic
+        }
+        callees |= {
+            target: Callee(operations[target].input, list_return_statuses(operations[target]))
+            for target in footprint.callees
+        }
         if (topic := operation.topic) is not None:
             topic_sources[topic] = replace(context.topic_sources[topic], has_other_publisher=False)
         facts.update(context.operation_facts[name])
@@ -157,19 +178,22 @@ def build_composed_slice(
         for name in sorted(counts)
         if (own := tuple(count for count in counts[name] if count.index is None))
     }
+    slot_count = _SLOT_COUNT + _SLOTS_PER_CALL * count_call_depth(operations.values())
     return Slice(
         goal=Goal(first.name, "invariants", (), tuple(peer.name for peer in peers)),
         operation=first,
         peers=tuple(peers),
         tables=dict(sorted(tables.items())),
         externals=dict(sorted(externals.items())),
-        callees={},
+        callees=dict(sorted(callees.items())),
         topics=dict(sorted(topics.items())),
         topic_sources=dict(sorted(topic_sources.items())),
         foreign_written_tables=(),
-        bounds=Bounds(max(len(item.operations) for item in root_lists), _SLOT_COUNT),
+        bounds=Bounds(max(len(item.operations) for item in root_lists), slot_count),
         facts=sort_facts(facts),
-        continuations=tuple(n for n, o in operations.items() if o.poll or o.topic in topics),
+        continuations=tuple(
+            n for n, o in operations.items() if o.poll or o.topic in topics or n in callees
+        ),
         composition=Composition(
             goal.name,
             root_lists,

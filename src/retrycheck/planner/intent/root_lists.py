@@ -102,10 +102,13 @@ def _describe_source(
         written.update(get_step_target(step) for step in steps if isinstance(step, Write | Call))
         inserted.update(s.table for s in steps if isinstance(s, Insert) and s.table in empty_tables)
         topics = {step.topic for step in steps if isinstance(step, Publish)}
+        callees = {step.target for step in steps if isinstance(step, Call)}
         reached += [
             other
             for other in operations.values()
-            if other.topic in topics or (other.poll and other.poll.table in written)
+            if other.topic in topics
+            or other.name in callees
+            or (other.poll and other.poll.table in written)
             if not any(other is known for known in reached)
         ]
     has_sequence = any(type_.kind == "sequence" for type_ in reached[0].input.fields.values())

@@ -42,7 +42,7 @@ def find_scope(view: RunView, verdict: IntentVerdict) -> Scope:
         for source in sources:
             receivers[source].append(name)
         peers = (writer for items in writers.values() for writer in items)
-        for other in (*sources, *peers, *_iter_local_peers(view, name)):
+        for other in (*sources, *peers, *footprint.callees, *_iter_local_peers(view, name)):
             if other not in visited:
                 visited.add(other)
                 names.append(other)

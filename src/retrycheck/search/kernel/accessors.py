@@ -77,6 +77,13 @@ def is_poller(machine: Machine, input_index: int) -> bool:
     return get_operation(machine, input_index).polled_table != NONE
 
 
+@inlined
+def is_called(machine: Machine, input_index: int) -> bool:
+    """Return whether a call has given the input to an operation."""
+    is_arisen = input_index >= machine.scenario.root_count
+    return is_arisen and get_operation(machine, input_index).is_callee
+
+
 @compiled
 def pack_fields(machine: Machine, input_index: int, fields: Vector, start: int, stride: int) -> int:
     """Return the tuple of the fields of an input that every `stride`th item of `fields` names."""

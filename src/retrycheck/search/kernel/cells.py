@@ -62,6 +62,7 @@ class CellKind(IntEnum):
         34  # `NULL`: true once a relaxed search has started its one judged attempt.
     )
     FAULTS = 35  # `NULL`: the number of faults that a composed search has spent.
+    REPLY = 36  # Input: see `transitions.callees`.
 
 
 class Cell(Record):

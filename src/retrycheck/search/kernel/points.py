@@ -92,6 +92,7 @@ class ReplyKind(IntEnum):
     REFUSED = 1
     TRANSIENT = 2
     LOST = 3
+    AWAITED = 4
 
 
 class Output(IntEnum):
@@ -122,6 +123,7 @@ class Point(Record):
     | `result_parts` | a list of the positions at which an inserted key is the result of a call |
     | `handler_...` | the start of its `on_error`, and the number of locks around that |
     | `is_pause_point`, `leads_to_abandonment` | it is among `pause_points`, `abandoning_points` |
+    | `status`, `member_numbers` | the literal of a `return`, and a list that names its `values` |
     | `is_failure` | a `fail` that settles its input |
     | `skips_unchanged` | a write that keeps no new version of a row that it leaves as it is |
     | `can_replace`, `can_miss` | a statement that can replace a row, or miss the replacement |
@@ -155,6 +157,8 @@ class Point(Record):
     reply_kind: ReplyKind
     entry: int
     result_parts: int
+    status: int
+    member_numbers: int
     handler_point: int
     handler_lock_count: int
     is_silent: bool

@@ -55,6 +55,10 @@ class CallLowering:
             duplicate_point=self._get_point(duplicate_point),
             refused_point=self._get_point(send.refused_point),
             lost_point=self._get_point(send.lost_point),
+            callee=NONE
+            if send.awaited_point is None
+            else list(context.programs).index(step.target),
+            awaited_point=self._get_point(send.awaited_point),
             timeout_entry=self.get_outcome_entry(step, TIMEOUT_OUTCOME),
             result_fields=self._lower_result_fields(step),
             key_relations=self._lower_key_relations(send),

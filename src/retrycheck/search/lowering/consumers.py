@@ -53,6 +53,9 @@ def lower_consumer(context: LoweringContext, expressions: ExpressionLowering) ->
         members["arisen_key"] = add_list(map(fields.index, consumer.class_key))
     if operation.poll is not None:
         return members | _lower_poll(context, expressions, operation.poll)
+    if operation.topic is None:
+        sources = add_list(map(sorted(fields).index, fields))
+        return members | {"is_callee": True, "field_sources": sources}
     return members | {
         "consumed_topic": context.names.get_number(operation.topic),
         "field_sources": add_list(KEY_ELEMENT + sorted(fields).index(name) for name in fields),

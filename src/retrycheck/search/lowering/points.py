@@ -15,6 +15,7 @@ from retrycheck.semantics.bounds.counters import Column
 from retrycheck.semantics.execution import program as points
 from retrycheck.semantics.execution.dataflow import compute_live_registers
 from retrycheck.semantics.execution.program import Variable, is_silent, uses_connection
+from retrycheck.semantics.execution.providers import runs_callee
 
 _STATEMENT_KINDS = {
     syntax.Read: PointKind.READ,
@@ -127,12 +128,20 @@ class PointLowering:
                     "is_rejected": point.step.rejected,
                     "is_abandoned": point.step.abandoned,
                     "is_failure": self._is_instance(point.step, syntax.Fail),
+                    **self._lower_callee_reply(point.step),
                 }
             case points.Abort():
                 return {"kind": PointKind.ABORT}
             case points.Aggregate():
                 return self._lower_aggregate(point)
         assert_never(point)
+
+    def _lower_callee_reply(self, step: syntax.Return) -> Members:
+        context = self._context
+        if not runs_callee(context.slice, self._operation.name):
+            return {}
+        numbers = context.lists.add_list(map(self._calls.get_member_number, step.values))
+        return {"status": context.codec.encode_value(step.status), "member_numbers": numbers}
 
     def _is_instance(self, step: syntax.Step, step_class: type) -> bool:
         """Test the step as it was written, for which a point can have a stand-in."""

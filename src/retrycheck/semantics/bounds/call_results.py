@@ -28,6 +28,7 @@ from retrycheck.model.steps import (
     PrefixRead,
     Publish,
     Read,
+    Return,
     Step,
     TableStatement,
     get_expressions,
@@ -36,6 +37,7 @@ from retrycheck.model.steps import (
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.bounds.memo import memoize_analysis
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
+from retrycheck.semantics.execution.providers import runs_callee
 from retrycheck.slices.slices import Slice
 
 
@@ -102,7 +104,7 @@ class _ResultFlows:
         self._members = defaultdict[_Location, set[_Member]](set)
         targets = defaultdict[tuple[str, str | None], list[str]](list)
         for operation, step in self._steps:
-            if isinstance(step, Call | Lookup):
+            if isinstance(step, Call | Lookup) and not runs_callee(slice_, step.target):
                 targets[operation.name, step.binding].append(step.target)
         for operation, _, node in self._iter_nodes():
             if isinstance(node, BindingMember) and node.member != OUTCOME_MEMBER:
@@ -198,6 +200,14 @@ class _ResultFlows:
             for each in self._operations:
                 for name, value in step.values.items() if each.topic == step.topic else ():
                     yield _locate_value(operation, step, value), (each.name, InputField(name))
+        elif isinstance(step, Call) and runs_callee(self._slice, step.target):
+            for name, value in step.values.items():
+                yield _locate_value(operation, step, value), (step.target, InputField(name))
+            for callee, end in self._steps:
+                values = end.values if isinstance(end, Return) else {}
+                for name, value in values.items() if callee.name == step.target else ():
+                    member = BindingMember(step.binding or "", name)
+                    yield _locate_value(callee, end, value), (operation.name, member)
         elif isinstance(step, TableStatement):
             table = self._slice.tables[step.table]
             assignments = [*get_updates(step).items()]

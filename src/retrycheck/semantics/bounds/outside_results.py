@@ -45,6 +45,7 @@ from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.bounds.generated_keys import add_input_fields
 from retrycheck.semantics.bounds.lookups import list_callers, name_call_table
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
+from retrycheck.semantics.execution.providers import runs_callee
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
 from retrycheck.slices.slices import Slice
@@ -111,7 +112,8 @@ def _map_member_values(slice_: Slice) -> dict[str, dict[str, list[Expression]]]:
         ):
             if not isinstance(operand, BindingMember) or operand.member == OUTCOME_MEMBER:
                 continue
-            for target in (call.target for call in calls if call.binding == operand.binding):
+            targets = (call.target for call in calls if call.binding == operand.binding)
+            for target in (name for name in targets if not runs_callee(slice_, name)):
                 value = constant or InputField(f"{operand.member} of {target}")
                 known = values.setdefault(target, {}).setdefault(operand.member, [])
                 known += [value] * (value not in known)

@@ -109,7 +109,8 @@ class AttemptActions:
         of serialization. A statement that `on_error` guards survives it too.
         """
         attempt, point = self.attempt, self.point
-        if not self._environment.loses_connections:
+        operation = self._context.programs[attempt.input_index].operation
+        if not self._environment.loses_connections or operation in self._environment.connected:
             return
         survives = (
             isinstance(point, Send)
@@ -195,7 +196,7 @@ class AttemptActions:
             yield self._create_action(actions.STEP)
             return
         stored = calls.find_repeated_application(self._state, point, request)
-        if point.is_lookup:
+        if point.is_lookup or point.awaited_point is not None:
             yield self._create_action(actions.STEP)
         elif stored is None:
             yield from self._iter_outcomes(point)

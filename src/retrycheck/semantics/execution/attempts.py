@@ -2,8 +2,16 @@
 
 from typing import assert_never
 
-from retrycheck.model.steps import Let, Write
-from retrycheck.semantics.execution import actions, calls, commits, locks, prefix_reads, tables
+from retrycheck.model.steps import Fail, Let, Write
+from retrycheck.semantics.execution import (
+    actions,
+    callees,
+    calls,
+    commits,
+    locks,
+    prefix_reads,
+    tables,
+)
 from retrycheck.semantics.execution.attempt_actions import lacks_snapshot
 from retrycheck.semantics.execution.evaluation import Evaluator
 from retrycheck.semantics.execution.messages import run_publish
@@ -25,7 +33,7 @@ from retrycheck.semantics.execution.program import (
     is_silent,
     uses_connection,
 )
-from retrycheck.semantics.execution.state import OpenTransaction
+from retrycheck.semantics.execution.state import CalleeReply, OpenTransaction
 from retrycheck.semantics.execution.transition import (
     AttemptFailedError,
     StepDisabledError,
@@ -108,7 +116,14 @@ def advance_attempt(transition: Transition, monitor: Monitor, point_index: int) 
 
 def crash_attempt(transition: Transition) -> None:
     locks.orphan_locks(transition)
+    callees.stop_waiting(transition)
+    if _is_called(transition):
+        callees.end_request(transition, callees.ERROR_REPLY)
     transition.set_slot(transition.slot, None)
+
+
+def _is_called(transition: Transition) -> bool:
+    return transition.context.lineage.is_called(transition.attempt.input_index)
 
 
 def _run_point(transition: Transition, monitor: Monitor, point: Point) -> int | None:
@@ -185,6 +200,11 @@ def _return_result(transition: Transition, monitor: Monitor, point: Finish) -> N
         _count_failure(transition)
         return
     transition.update_delivery(input_index, is_settled=True)
+    if _is_called(transition):
+        index = point.step.index
+        is_failure = index >= 0 and isinstance(transition.program.steps[index], Fail)
+        reply = CalleeReply(True, point.step.status, values)
+        callees.end_request(transition, callees.ERROR_REPLY if is_failure else reply)
     is_repeat = input_index >= lineage.root_count and input_index in state.history.returned_inputs
     if state.have_faults_stopped and not is_repeat:
         transition.restart_failure_counts()
@@ -194,7 +214,10 @@ def _fail_attempt(transition: Transition, note: FailureNote) -> None:
     """Roll the transaction back and release every lock, both of which are part of the attempt."""
     transition.notes.append(note)
     transition.set_slot(transition.slot, None)
-    _count_failure(transition)
+    if _is_called(transition):
+        callees.end_request(transition, callees.ERROR_REPLY)
+    else:
+        _count_failure(transition)
 
 
 def _count_failure(transition: Transition) -> None:

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.model.steps import Lookup
-from retrycheck.semantics.execution import actions
+from retrycheck.semantics.execution import actions, callees
 from retrycheck.semantics.execution.counts import apply_increments, evaluate_counts
 from retrycheck.semantics.execution.evaluation import Evaluator
 from retrycheck.semantics.execution.notes import AlternativeNote, CallNote, CallStatus, FailureNote
@@ -96,6 +96,9 @@ def send_call(transition: Transition, monitor: Monitor, point: Send) -> int:
     if action.kind == actions.TRANSIENT:
         _add_note(transition, point, request, "transient")
         return point.transient_points[str(action.choice)]
+    if point.awaited_point is not None:
+        callees.send_request(transition, point, request.values)
+        return point.awaited_point
     if step.calls_operation:
         monitor.record_send(transition, step, request.values)
     if point.is_lookup:
@@ -290,6 +293,8 @@ def _bind_members(transition: Transition, point: Send, result: CallValues | None
 
 def receive_reply(transition: Transition, monitor: Monitor, point: Reply) -> int:
     step = point.step
+    if point.kind == "awaited":
+        return callees.receive_callee_reply(transition, point)
     if not step.bookkeeping and not point.is_read_only:
         monitor.record_effect(transition, step)
     if point.next_point is None or point.outcome is None:
@@ -305,6 +310,7 @@ def receive_reply(transition: Transition, monitor: Monitor, point: Reply) -> int
 
 
 def handle_timeout(transition: Transition, monitor: Monitor, point: Reply) -> int:
+    callees.stop_waiting(transition)
     if point.timeout_point is None:
         raise AttemptFailedError(FailureNote("timeout"))
     label = create_outcome_label(point.step.target, TIMEOUT_OUTCOME)
@@ -315,6 +321,7 @@ def handle_timeout(transition: Transition, monitor: Monitor, point: Reply) -> in
 
 
 def resend_call(transition: Transition, monitor: Monitor, point: Reply) -> int:
+    callees.stop_waiting(transition)
     if point.kind != "lost":
         monitor.record_uncertain_timeout(transition)
     input_index = transition.attempt.input_index

@@ -8,6 +8,7 @@ from retrycheck.model.intent import Count
 from retrycheck.model.steps import Let
 from retrycheck.schema.goals import StepReference
 from retrycheck.semantics.execution import actions
+from retrycheck.semantics.execution.callees import has_callee_failed
 from retrycheck.semantics.execution.evaluation import Evaluator, NotAnIntegerError
 from retrycheck.semantics.execution.notes import MonitorViolation
 from retrycheck.semantics.execution.program import IMPLICIT_RETURN_INDEX, Reply
@@ -121,6 +122,8 @@ def charge_fault(transition: Transition, can_retry: bool) -> None:
     if action.slot is not None and (attempt := state.slots[action.slot]):
         point = transition.context.programs[attempt.input_index].points[attempt.point]
         if isinstance(point, Reply) and point.kind == "lost" and action.kind in _ENDS_OF_LOST_CALL:
+            return
+        if action.kind == actions.RESEND and has_callee_failed(state, attempt.awaited_input):
             return
     is_started = action.input_index is not None and state.deliveries[action.input_index].is_started
     if action.kind == actions.DROP and is_started and not can_retry:

@@ -34,6 +34,7 @@ class Environment(Value, frozen=True):
     Without it, it takes only those that all of them share. `late_targets` holds the externals
     that can apply a call late, and `varying_callees` the callees whose repeats yield any result.
     `retry_windows` has those that are shorter than some `retention`, in seconds, by operation.
+    The operations of `connected` are exempt from `loses_connections`.
     """
 
     has_alternatives: bool = False
@@ -43,6 +44,7 @@ class Environment(Value, frozen=True):
     late_targets: frozenset[str] = frozenset()
     varying_callees: frozenset[str] = frozenset()
     retry_windows: dict[str, int] = {}
+    connected: frozenset[str] = frozenset()
 
 
 def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
@@ -52,9 +54,11 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
         return resolve_fact(facts, (section, name, attribute), semantics) == value
 
     service = get_service_name(slice_.operation.name)
-    # The services of a composition share one setting: the weakest in may, the strictest in must.
-    services = {get_service_name(operation.name) for operation in list_operations(slice_)}
-    losses = [is_possible("services", name, "connection_loss") for name in services]
+    names = [operation.name for operation in list_operations(slice_)]
+    connected = frozenset(
+        n for n in names if not is_possible("services", get_service_name(n), "connection_loss")
+    )
+    loses_connections = len(connected) < len(names) and observes_connection_loss(slice_)
     early_path = ("operations", slice_.operation.name, "early_inputs")
     is_recoverability = get_monitor_kind(slice_.goal) == "recoverability"
     retentions = [each.retention or 0 for each in slice_.tables.values()]
@@ -70,8 +74,8 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
             if isinstance(window, int) and window < max(retentions, default=0)
         },
         has_alternatives=semantics == "may",
-        loses_connections=(any(losses) if semantics == "may" else all(losses))
-        and observes_connection_loss(slice_),
+        loses_connections=loses_connections,
+        connected=connected if loses_connections else frozenset(),
         can_deadlock=is_recoverability
         and is_possible("services", service, "lock_wait", "unbounded")
         and has_nested_wait(slice_),

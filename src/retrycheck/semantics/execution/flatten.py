@@ -43,7 +43,12 @@ from retrycheck.semantics.execution.program import (
     is_silent,
     list_successor_points,
 )
-from retrycheck.semantics.execution.providers import get_provider, get_status, is_keyed_call
+from retrycheck.semantics.execution.providers import (
+    get_provider,
+    get_status,
+    is_keyed_call,
+    runs_callee,
+)
 from retrycheck.semantics.properties.checks import Checks, build_checks, list_static_parts
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
 from retrycheck.semantics.properties.provider_keys import find_source_cell, resolve_aliases
@@ -336,6 +341,13 @@ class _Builder:
             )
 
         answers = dict.fromkeys((*provider.outcomes, *filter(None, [on_duplicate])))
+        answered_points = {outcome: add_reply("answered", outcome) for outcome in answers}
+        awaited_point = None
+        if runs_callee(self._slice, step.target):
+            replies = tuple(answered_points.values())
+            awaited_point = self._add_point(
+                Reply(step, "awaited", None, is_read_only, None, timeout_point, send_point, replies)
+            )
         rewrite = _replace_fresh if step.retry else lambda expression: expression
         has_result = step.target in self._opaque_targets
         source_cell, source_row = self._sources.get(step.index, (None, ()))
@@ -350,7 +362,7 @@ class _Builder:
             on_duplicate=on_duplicate,
             site=self._first_call_site + step.index if has_result else None,
             members=members,
-            answered_points={outcome: add_reply("answered", outcome) for outcome in answers},
+            answered_points=answered_points,
             transient_points={o: add_reply("transient", o) for o in provider.transient_outcomes},
             refused_point=add_reply("refused") if is_keyed and not step.calls_operation else None,
             lost_point=add_reply("lost"),
@@ -361,6 +373,7 @@ class _Builder:
             storage=None if is_lookup else self._choose_storage(step),
             is_lookup=is_lookup,
             ignores_rejection=ignores_rejection(self._operation.steps, step),
+            awaited_point=awaited_point,
         )
         return self._add_hoisted_values(step, send_point) if step.retry else send_point
 

@@ -91,8 +91,9 @@ class Interpreter(Machine):
         attempts = [acting.attempt for acting in running]
         for acting in running:
             yield from acting.iter_steps()
-        if len(attempts) < (1 if state.have_faults_stopped else len(state.slots)):
-            for input_index in range(len(state.deliveries)):
+        for input_index, delivery in enumerate(state.deliveries):
+            runs_alone = state.have_faults_stopped and delivery.reply is None
+            if len(attempts) < (1 if runs_alone else len(state.slots)):
                 kind = self._get_start_kind(state, attempts, input_index)
                 if kind is not None and self._can_start(state, attempts, input_index):
                     yield Action(kind, input_index)
@@ -134,6 +135,8 @@ class Interpreter(Machine):
         delivery, admits = state.deliveries[input_index], self.runtime[input_index].transitions
         if not delivery.is_started:
             return None if delivery.is_settled else actions.DELIVER
+        if self.context.lineage.is_called(input_index):
+            return None
         if delivery.is_settled or _is_running(attempts, input_index):
             if delivery.is_dropped and self.runtime[input_index].is_drop_final:
                 is_admitted = False

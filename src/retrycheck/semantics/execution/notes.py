@@ -19,13 +19,23 @@ FailureCause = Literal[
     "read_conflict",
     "refused",
     "timeout",
+    "callee",
     "lock_wait",
     "error",
     "error_after",
     "disconnected",
 ]
 CallStatus = Literal[
-    "applied", "failed", "repeated", "replayed", "varied", "refused", "transient", "lost", "lookup"
+    "applied",
+    "failed",
+    "repeated",
+    "replayed",
+    "varied",
+    "refused",
+    "transient",
+    "lost",
+    "lookup",
+    "sent",
 ]
 Alternative = Literal[
     "mismatch",
@@ -107,6 +117,14 @@ class CallNote(NamedTuple):
     status: CallStatus
 
 
+class ReplyNote(NamedTuple):
+    """The reply of a callee that runs. An error has no `status`."""
+
+    step: Call
+    status: str | None
+    values: NamedData
+
+
 class LockNote(NamedTuple):
     step: Lock
     lock: HeldLock | None
@@ -144,6 +162,7 @@ Note = (
     | PrefixNote
     | PublishNote
     | CallNote
+    | ReplyNote
     | LockNote
     | ReturnNote
     | FailureNote

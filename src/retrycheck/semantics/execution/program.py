@@ -31,7 +31,7 @@ from retrycheck.semantics.properties.provider_keys import SourceCell
 
 # What an expression can read of a binding. The register of `Exists` holds true or `None`.
 Variable = Binding | BindingMember | Exists
-ReplyKind = Literal["answered", "refused", "transient", "lost"]
+ReplyKind = Literal["answered", "refused", "transient", "lost", "awaited"]
 NOT_FOUND = "not found"
 
 
@@ -158,7 +158,8 @@ class Send(Value, frozen=True):
 
     `storage` tells what the target keeps under the key: the `first` application, the `latest` one
     for `overwrite`, or the latest one `for_lookup` only. A lookup is a `read_only` call with
-    `is_lookup`, whose `answered_points` include `NOT_FOUND`.
+    `is_lookup`, whose `answered_points` include `NOT_FOUND`. If the target is an operation that
+    runs in the slice, the caller waits for it at `awaited_point`.
     """
 
     step: Call
@@ -181,6 +182,7 @@ class Send(Value, frozen=True):
     storage: Literal["first", "latest", "for_lookup"] | None
     is_lookup: bool
     ignores_rejection: bool
+    awaited_point: int | None
 
 
 class Reply(Value, frozen=True):
@@ -189,7 +191,8 @@ class Reply(Value, frozen=True):
     `step` goes to `next_point` if the kind is `answered` or `transient`, fails the attempt if it is
     `refused`, and is disabled if it is `lost`. Every kind but `transient` can time out, to
     `timeout_point` or into a failure, and with `retry` can resend, to `send_point`. `Assign` points
-    at `next_point` and `timeout_point` bind the outcome.
+    at `next_point` and `timeout_point` bind the outcome. At the kind `awaited`, `step` waits for
+    the callee, and then continues as one of `answered_points` does.
     """
 
     step: Call
@@ -199,6 +202,7 @@ class Reply(Value, frozen=True):
     next_point: int | None
     timeout_point: int | None
     send_point: int
+    answered_points: tuple[int, ...] = ()
 
 
 class Commit(Value, frozen=True):
@@ -316,12 +320,12 @@ def list_successor_points(point: Point) -> list[int]:
             targets = (point.then_point, point.else_point)
         case Send():
             replies = (*point.answered_points.values(), *point.transient_points.values())
-            targets = (*replies, point.refused_point, point.lost_point)
+            targets = (*replies, point.refused_point, point.lost_point, point.awaited_point)
         case Reply(kind="transient"):
             targets = (point.next_point,)
         case Reply():
             resend_point = point.send_point if point.step.retry else None
-            targets = (point.next_point, point.timeout_point, resend_point)
+            targets = (point.next_point, point.timeout_point, resend_point, *point.answered_points)
         case Acquire():
             targets = (point.next_point, point.busy_point)
         case Finish() | Abort():

@@ -20,6 +20,11 @@ def get_provider(slice_: Slice, call: Call) -> External:
     return External("by_key", (*callee.outcomes, *rejections), failed_outcomes=rejections)
 
 
+def runs_callee(slice_: Slice, target: str) -> bool:
+    """Tell whether the steps of the operation `target` run when it is called."""
+    return slice_.composition is not None and target in slice_.continuations
+
+
 def get_status(call: Call, outcome: str) -> str:
     """Return what `call` binds as `outcome` if it has that outcome of `get_provider`."""
     return outcome.removesuffix(_REJECTION_SUFFIX) if call.calls_operation else outcome

@@ -7,6 +7,7 @@ applies its result to the inputs of one scenario.
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from retrycheck.analysis.call_graphs import map_callers
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import resolve_delivery, resolve_fact
 from retrycheck.schema.facts import FactPath, FactValue, KeyFields
@@ -85,7 +86,8 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
         key = facts.get(path)
         if find_nullable_field(operation, key) or find_mutable_column(slice_, operation, key):
             del facts[path]
-    resolved = {}
+    # A callee can start while its callers wait.
+    callers, resolved = map_callers(operations) if slice_.composition else {}, {}
     for operation in operations:
         pool = str(facts.get(("operations", operation.name, "pool"), ""))
         limit = resolve_fact(facts, ("pools", pool, "concurrency"), semantics)
@@ -95,7 +97,9 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
             member_limit=limit if isinstance(limit, int) else None,
             has_overlapping_handoff=handoff == "overlapping",
             shares_member={
-                other.name: _resolve_sharing(facts, operation, other, is_may)
+                other.name: None
+                if other.name in callers.get(operation.name, ())
+                else _resolve_sharing(facts, operation, other, is_may)
                 for other in operations
             },
             ordering=_resolve_production_order(slice_, facts, operation, semantics),

@@ -19,6 +19,7 @@ from retrycheck.semantics.execution.notes import (
     Note,
     PrefixNote,
     PublishNote,
+    ReplyNote,
     ReturnNote,
     SnapshotNote,
     StatementNote,
@@ -43,6 +44,7 @@ _FAILURE_TEXTS: dict[FailureCause, str] = {
     "read_conflict": "aborts at the commit: {row} was written since the snapshot",
     "refused": "fails: {target} refuses a known key with other values",
     "timeout": "fails: the call to {target} times out",
+    "callee": "fails: {target} answers with an error",
     "lock_wait": "fails: lock {target} is still held",
     "fail": "fails: {target}",
     "error": "fails: {step} raises an error",
@@ -58,6 +60,7 @@ _CALL_SUFFIXES = {
     "refused": ", a known key with other values",
     "transient": ", which cannot serve it",
     "lookup": "",
+    "sent": "",
     "lost": ", but the request is lost",
 }
 
@@ -168,6 +171,13 @@ class EventWriter:
         if isinstance(point, Commit):
             conflict = ", although a row that it read has changed" * (kind == actions.COMMIT)
             return _Action("commit", f"commits{conflict}")
+        if notes and isinstance(notes[0], ReplyNote):
+            call, status, values = notes[0]
+            if status is None:
+                text = f"receives an error from {call.target}, and `on_timeout` runs"
+            else:
+                text = f"receives {status} from {call.target}"
+            return _Action("reply", join_phrases(text, "with", self._phrases.format_pairs(values)))
         if isinstance(point, Reply):
             return _describe_reply(kind, point)
         if notes and isinstance(notes[0], ReturnNote):
@@ -297,6 +307,10 @@ class EventWriter:
                 external = transition.context.slice.externals.get(note.step.target)
                 if external is None or external.idempotency != "read_only":
                     changes.append(f"{note.step.target}: call applied ({transition.action.choice})")
+            elif isinstance(note, CallNote) and note.status == "sent":
+                index = transition.attempt.awaited_input or 0
+                if index < len(transition.source.deliveries):
+                    changes.append(f"{note.step.target} gets input {index + 1} again")
         first_number = len(transition.source.deliveries) + 1
         arisen = transition.state.arisen[len(transition.source.arisen) :]
         changes += [f"{a.operation} gets input {n}" for n, a in enumerate(arisen, first_number)]

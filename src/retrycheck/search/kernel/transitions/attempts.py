@@ -5,7 +5,7 @@ from enum import IntEnum
 from retrycheck.search.kernel.accessors import get_operation
 from retrycheck.search.kernel.cells import NO_PROFILE, record_new_code
 from retrycheck.search.kernel.machine import Attempt, Machine
-from retrycheck.search.kernel.tables import get_list
+from retrycheck.search.kernel.tables import NONE, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
     Tag,
@@ -46,6 +46,8 @@ _IS_DISCONNECTED = 4
 _FOLLOWS_WORK = 8
 _HAS_STALE_SKIP = 16
 _IS_UNJUDGED = 32
+# The higher bits of the flags hold `awaited_input` plus 1.
+_FLAG_COUNT = 6
 
 
 @compiled
@@ -135,6 +137,7 @@ def _unpack_race_state(attempt: Attempt, members: Vector) -> None:
 def create_attempt(machine: Machine, attempt: Attempt, input_index: int) -> None:
     operation = get_operation(machine, input_index)
     attempt.input_index, attempt.point = input_index, operation.entry_point
+    attempt.awaited_input = NONE
     attempt.is_stale = attempt.ran_statement = attempt.is_unjudged = False
     attempt.is_disconnected = attempt.follows_work = attempt.has_stale_skip = False
     attempt.visits = attempt.assigned_cells = attempt.overwritten_cells = NULL
@@ -166,6 +169,7 @@ def load_attempt(machine: Machine, attempt: Attempt, code: int) -> None:
     attempt.has_stale_skip = flags & _HAS_STALE_SKIP != 0
     attempt.follows_work = flags & _FOLLOWS_WORK != 0
     attempt.is_unjudged = flags & _IS_UNJUDGED != 0
+    attempt.awaited_input = (flags >> _FLAG_COUNT) - 1
     attempt.locks = elements[_Element.LOCKS]
     attempt.writes = elements[_Element.WRITES]
     attempt.row_locks = elements[_Element.ROW_LOCKS]
@@ -227,6 +231,7 @@ def encode_attempt(machine: Machine, attempt: Attempt) -> int:
     flags = attempt.is_stale * _IS_STALE | attempt.ran_statement * _RAN_STATEMENT
     flags |= attempt.is_disconnected * _IS_DISCONNECTED | attempt.follows_work * _FOLLOWS_WORK
     flags |= attempt.has_stale_skip * _HAS_STALE_SKIP | attempt.is_unjudged * _IS_UNJUDGED
+    flags |= attempt.awaited_input + 1 << _FLAG_COUNT
     push_operand(store, make_value(Tag.INPUT, attempt.input_index))
     push_operand(store, make_number(attempt.point))
     push_operand(store, make_number(flags))

@@ -40,6 +40,7 @@ from retrycheck.search.kernel.terms import (
     push_operand,
     remove_member,
 )
+from retrycheck.search.kernel.transitions.callees import send_request
 from retrycheck.search.kernel.transitions.counts import (
     apply_increments,
     evaluate_counts,
@@ -372,6 +373,9 @@ def send_call(machine: Machine, point: Point) -> int:
     transient_points = get_list(model, call.transient_points)
     fault_count = 1 + len(transient_points) if allows_call_faults(machine, call, True) else 0
     fault = choose_alternative(machine, 1 + fault_count)
+    if fault == 0 and call.callee != NONE:
+        send_request(machine, call.callee, get_element(store, values, 1))
+        return call.awaited_point
     if fault == 0:
         if call.calls_operation:
             record_send(machine, step, get_element(store, values, 1), 0)

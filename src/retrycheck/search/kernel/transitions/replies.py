@@ -6,6 +6,7 @@ from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.points import Point, ReplyKind
 from retrycheck.search.kernel.tables import NONE, Call, Mismatch
 from retrycheck.search.kernel.terms import NULL, make_number
+from retrycheck.search.kernel.transitions.callees import receive_callee_reply, stop_waiting
 from retrycheck.search.kernel.transitions.calls import allows_call_faults
 from retrycheck.search.kernel.transitions.monitors import record_uncertain_timeout
 from retrycheck.search.kernel.transitions.serialization import record_effect
@@ -24,6 +25,7 @@ from retrycheck.search.native.primitives import compiled
 @compiled
 def _handle_timeout(machine: Machine, point: Point, call: Call) -> int:
     record_action(machine, ActionKind.TIMEOUT, NULL)
+    stop_waiting(machine)
     if point.other_point == NONE:
         set_status(machine, Status.FAILED)
         return NONE
@@ -36,6 +38,7 @@ def _handle_timeout(machine: Machine, point: Point, call: Call) -> int:
 @compiled
 def _resend_call(machine: Machine, point: Point, call: Call) -> int:
     record_action(machine, ActionKind.RESEND, NULL)
+    stop_waiting(machine)
     cell_index = get_acting_input(machine).retry_cell
     spent_count = read_number(machine, cell_index)
     if spent_count == get_retry_limit(machine):
@@ -61,6 +64,8 @@ def receive_reply(machine: Machine, point: Point) -> int:
     if fault == 2:
         return _resend_call(machine, point, call)
     record_action(machine, ActionKind.STEP, NULL)
+    if kind == ReplyKind.AWAITED:
+        return receive_callee_reply(machine, point)
     step = machine.model.steps[point.step]
     if not step.is_bookkeeping and not call.is_read_only:
         record_effect(machine, step)

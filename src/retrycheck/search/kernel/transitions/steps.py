@@ -4,8 +4,10 @@ from typing import assert_never
 
 from retrycheck.search.kernel.accessors import (
     get_acting_input,
+    get_operation,
     has_alternatives,
     has_relaxed_deliveries,
+    is_called,
     is_exact,
     is_fused,
     is_poller,
@@ -24,8 +26,9 @@ from retrycheck.search.kernel.machine import Machine, StepMark
 from retrycheck.search.kernel.points import Point, PointKind
 from retrycheck.search.kernel.races.monitor import has_open_skip, judge_skips, record_race_step
 from retrycheck.search.kernel.tables import NONE, Monitor, Reduction, get_list
-from retrycheck.search.kernel.terms import NULL, Tag, make_number, make_value
+from retrycheck.search.kernel.terms import FALSE, NULL, Tag, make_number, make_value
 from retrycheck.search.kernel.transitions.attempts import clear_transaction, load_attempt
+from retrycheck.search.kernel.transitions.callees import end_request, make_reply, stop_waiting
 from retrycheck.search.kernel.transitions.calls import send_call
 from retrycheck.search.kernel.transitions.commits import commit_transaction, take_snapshot
 from retrycheck.search.kernel.transitions.counts import judge_counters
@@ -140,6 +143,8 @@ def _return_result(machine: Machine, point: Point) -> None:
         _count_failure(machine)  # Only its row settles the input of a poller.
     elif machine.model.has_recovery or not is_open:
         _settle_input(machine)
+    if is_called(machine, input_index):
+        end_request(machine, make_reply(machine, point, values))
     is_read_later = machine.model.has_recovery and input_index >= machine.scenario.root_count
     if machine.model.has_consumers and (is_exact(machine) or (is_read_later and not is_open)):
         add_acting_input(machine, CellKind.RETURNED_INPUTS)
@@ -210,6 +215,8 @@ def _can_lose_connection(machine: Machine, point: Point) -> bool:
     """A loss is offered only if it releases a lock that the attempt would keep beyond `point`."""
     model, attempt, is_baseline = machine.model, machine.actor, machine.scenario.is_baseline
     if not (model.baseline_loses_connections if is_baseline else model.loses_connections):
+        return False
+    if get_operation(machine, attempt.input_index).is_connected and not is_baseline:
         return False
     if point.uses_connection:
         return (
@@ -335,7 +342,7 @@ def _is_eager(machine: Machine) -> bool:
     ):
         return False
     if point.kind == PointKind.REPLY:
-        return model.monitor != Monitor.SERIALIZATION
+        return model.monitor != Monitor.SERIALIZATION and attempt.awaited_input == NONE
     if point.kind == PointKind.COMMIT:
         is_judged = model.monitor == Monitor.RACE_FREEDOM and not attempt.is_unjudged
         is_empty = attempt.writes == NULL and attempt.effects == NULL and attempt.named_rows == NULL
@@ -417,8 +424,12 @@ def continue_attempt(machine: Machine) -> None:
     if is_crash:
         record_action(machine, ActionKind.CRASH, NULL)
         set_status(machine, Status.ENDED)
+        stop_waiting(machine)
     transition.has_attempt = is_running(machine)
-    if transition.status == Status.FAILED:
+    if is_called(machine, attempt.input_index):
+        if is_crash or transition.status == Status.FAILED:
+            end_request(machine, FALSE)
+    elif transition.status == Status.FAILED:
         _count_failure(machine)
     if machine.model.has_consumers and machine.scenario.is_baseline:
         _restrict_baseline(machine)

@@ -234,6 +234,9 @@ def choose_alternative_action(machine: Machine, kind: ActionKind) -> bool:
 @compiled
 def _is_charged(machine: Machine, kind: int) -> bool:
     """The end of a lost call is no further fault, nor is the drop of an input that has no retry."""
+    if kind == ActionKind.RESEND and machine.actor.awaited_input != NONE:
+        cell_index = find_input_cell(machine, CellKind.REPLY, machine.actor.awaited_input)
+        return read_cell(machine, cell_index) != FALSE  # It is a retry if the callee has failed.
     if kind in (ActionKind.TIMEOUT, ActionKind.RESEND, ActionKind.CRASH):
         point = machine.model.points[machine.actor.point]
         return point.kind != PointKind.REPLY or point.reply_kind != ReplyKind.LOST
