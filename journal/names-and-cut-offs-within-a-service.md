@@ -31,5 +31,14 @@ A cache is now marked by `reconciles` on its query, and a token by `bookkeeping`
 
 The wrong guess was that the last two give proofs. The other users of the valuations already err toward unknown.
 
-One cut-off remains: the probe for an input that always fails forgets its bindings at a step that is reached in over 8 ways. The serial run
-for an insert's own conflict does not depend on it, but a `fail` on such bindings can go unreported.
+## The cut-offs that remained
+
+| Cut-off | Why it could prove | Now |
+|---|---|---|
+| The probe for an input that always fails forgot its bindings at a step that is reached in over 8 ways | A forgotten binding went either way, so a `fail` on it could be avoided | Exact. A backward pass finds the registers and tables that can decide the result, and a position keeps only those. Beyond 4,096 variants it is unknown by `limit` |
+| A run on one cell forgot its bindings beyond 64 states | A step that the guard stops then seemed to run before the reset too, so no list of inputs was added | Dead bindings are dropped, which is exact. Beyond 1,024 states a proof by search becomes unknown by `limit` |
+| A route of a rollout ended after 6 operations or 2,000 visits | The rest counted as work on another target, which hid a second call of the same external | Such a route is never the same work as another |
+| A column that nothing inserts was taken to start with its first literal | The order of the literals decided what an old row holds | Each literal counts |
+
+Giving unknown at the old limit of 8 was rejected without a trial: that limit counted moves and not distinct positions, and every `if` of a wide handler adds one.
+The other constants in `checker`, `rules`, `solver`, `symbolic` and `rollout` size a cache, select an engine, a lemma or a readable trace, or end in unknown.

@@ -77,8 +77,8 @@ unknown by `unsupported_feature`, and two are unknown by the question about thei
 | `renewal_without_values`, `payment_under_status` | The call ensures an account, once for the subscription or the loan. | `once_per`, and then the key without a name |
 
 Where `once_per` asks, a pull request gets the question only if it adds a call or changes a key. One that moves the charge of
-`charge_before_tested_status` ahead of its claim, or adds the watchdog of `resend_with_other_literal`, passes while the external is undeclared. With names
-declared it fails.
+`charge_before_tested_status` ahead of its claim, or adds the watchdog of `resend_with_other_literal`, passed while the external was undeclared. A
+[comparison of the guards](edits-behind-an-undeclared-external.md) now asks for both.
 
 Pairs 52, 68 and 80, `session_after_password_change` and `cancellation_overtakes_own_job` are asked on another obligation than the one that
 their first label named: that of the operation with the step.

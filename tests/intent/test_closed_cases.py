@@ -9,6 +9,7 @@ from retrycheck.report.reading import LazyReport
 from tests.support.cases import list_mismatches
 from tests.support.models import REPOSITORY_ROOT
 from tests.support.reports import compare_reports, edit_document, render_document
+from tests.support.runs import run_command
 
 DIRECTORY = Path(__file__).parent
 CASES = {
@@ -80,16 +81,21 @@ def test_correct_design_with_the_same_steps_is_proven_after_its_answer(name):
     assert obligation.verdict == "proven" if obligation else question.endswith("/once_per")
 
 
-@pytest.mark.xfail(strict=True, reason="The question is about calls, and the edit adds none.")
-def test_pull_request_that_adds_a_resend_through_an_undeclared_call_fails():
+def assert_gate_asks(directory, base, edit, external):
+    for name, document in (("base.yaml", base), ("edit.yaml", edit)):
+        (directory / name).write_text(yaml.safe_dump(document))
+    result = run_command("check", "edit.yaml", "--base=base.yaml", "--jobs=1", cwd=directory)
+    assert result.returncode == 3
+    assert f"`externals.{external}.once_per`" in result.stdout
+
+
+def test_pull_request_that_adds_a_resend_through_an_undeclared_call_fails(tmp_path):
     document = read_document("bugs/dependencies/resend_with_other_literal/watchdog_bug")
     base = edit_document(document, {"services/billing/operations/watchdog": None})
-    changes = compare_reports(render_document(base), render_document(document))
-    assert any(change.is_regression for change in changes.values())
+    assert_gate_asks(tmp_path, base, document, "bank")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="The edit changes no key.")
-def test_pull_request_that_moves_an_undeclared_call_ahead_of_its_claim_fails():
+def test_pull_request_that_moves_an_undeclared_call_ahead_of_its_claim_fails(tmp_path):
     document = read_document("bugs/races/work_beside_ignored_miss/charge_before_tested_status_bug")
     shop = document["services"]["shop"]
     shop["tables"]["orders"]["columns"]["payer"] = {"optional": "string"}
@@ -101,8 +107,7 @@ def test_pull_request_that_moves_an_undeclared_call_ahead_of_its_claim_fails():
         shop["operations"]["pay"]["steps"][0],
     ]
     base = edit_document(document, {"services/shop/operations/pay/steps": base_steps})
-    changes = compare_reports(render_document(base), render_document(document))
-    assert any(change.is_regression for change in changes.values())
+    assert_gate_asks(tmp_path, base, document, "psp")
 
 
 @pytest.mark.parametrize("path", PAIR_PATHS, ids=lambda path: path.stem)

@@ -131,7 +131,6 @@ def test_execution_without_harm_disproves_nothing(name, operation):
     assert verdicts[f"{operation}/rollout"] == "unknown"
 
 
-@pytest.mark.xfail(strict=True, reason="Moved inputs are found by one value at a time.")
 def test_threshold_on_a_sum_that_moves_between_subscribers_is_not_proven():
     replacement = "input.amount", "input.amount + input.amount"
     deployment = Deployment("aimed_threshold_between_two_subscribers_moves", replacement)

@@ -6,6 +6,7 @@ import pytest
 import yaml
 
 from retrycheck.checker.coverage import is_exhaustive
+from retrycheck.checker.guards import check_omitted_resets
 from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.search.engine import lower_search
 from retrycheck.semantics.bounds.guard_resets import find_unsearched_reset, list_guard_resets
@@ -219,3 +220,26 @@ def test_kernel_searches_the_reset_of_a_wide_slice_that_the_solver_refuses(tmp_p
         operation["steps"] = [operation["steps"], {statement: "notes", "key": "all"}]
     path.write_text("# expect b.charge/idempotency: disproven\n" + yaml.safe_dump(document))
     assert list_mismatches(path) == []
+
+
+def build_slice_with_copies(copy_count, tests_each_copy):
+    """Each copy of the guard is made on one of two branches, so it doubles the states of a run."""
+    copies = (
+        f"{{if: input.n == {i}, then: {{let: {{c{i}: o.status == new}}}}, "
+        f"else: {{let: {{c{i}: input.n == 0}}}}}}"
+        for i in range(copy_count)
+    )
+    tested = range(copy_count if tests_each_copy else 1)
+    test = f"{{if: {' and '.join(f'c{i}' for i in tested)}, then: {{return: other}}}}"
+    steps = BY_READ.replace("{if: done", f"{', '.join(copies)}, {test}, {{if: done")
+    return build_slice(steps, list_chain("paid", "s1", "new"))
+
+
+@pytest.mark.parametrize(("copy_count", "tests_each_copy"), [(8, True), (20, False)])
+def test_a_reset_behind_many_bindings_is_found(copy_count, tests_each_copy):
+    assert format_resets(build_slice_with_copies(copy_count, tests_each_copy)) == ["abc"]
+
+
+def test_a_run_that_forgets_its_bindings_proves_nothing():
+    result = check_omitted_resets(build_slice_with_copies(12, tests_each_copy=True))
+    assert (result.verdict, result.cause) == ("unknown", "limit")

@@ -145,3 +145,31 @@ def test_delete_that_overtakes_its_insert_is_early(facts, semantics, expected_co
         inputs=2,
     )
     assert find_first_attempt_code(slice_, semantics) == expected_code
+
+
+def build_flag_slice(flag_count, condition):
+    """Each flag doubles the paths. The attempt fails if `condition` holds for their bindings."""
+    steps = [
+        f"{{if: input.f{i}, then: {{let: {{b{i}: 1}}}}, else: {{let: {{b{i}: 0}}}}}}"
+        for i in range(flag_count)
+    ]
+    steps += [f"{{if: {condition}, then: {{fail: invalid}}}}", CALL]
+    fields = ", ".join(("id: string", *(f"f{i}: bool" for i in range(flag_count))))
+    return build_slice(f"[{', '.join(steps)}]", RESUMABLE, fields=fields)
+
+
+@pytest.mark.parametrize(
+    ("flag_count", "condition", "expected_code"),
+    [
+        (6, "b0 + b1 + b2 + b3 + b4 + b5 == 0", "always-fails"),
+        (6, "b0 + b1 + b2 + b3 + b4 + b5 == 7", None),
+        (20, "b0 + b19 == 0", "always-fails"),
+    ],
+)
+def test_failure_behind_many_paths(flag_count, condition, expected_code):
+    assert find_first_attempt_code(build_flag_slice(flag_count, condition), "must") == expected_code
+
+
+def test_failure_that_depends_on_too_many_bindings_is_a_limit():
+    slice_ = build_flag_slice(14, " + ".join(f"b{i}" for i in range(14)) + " == 0")
+    assert "combinations of bindings" in find_first_attempt_violation(slice_, "must").limit

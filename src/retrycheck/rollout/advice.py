@@ -44,6 +44,10 @@ ADVICE = {
         "First deploy the work in its new place too, with the same key and values, and remove it "
         "from the old place in a later pull request."
     ),
+    "moved_inputs": (
+        "Give both steps one key or one guard. Then widen the one condition, and narrow the other "
+        "in a later pull request. If the two edits are unrelated, merge them separately."
+    ),
     "new_counter": (
         "First deploy the step that undoes the count, only for rows that have a new mark. Count "
         "and mark them in a later pull request."

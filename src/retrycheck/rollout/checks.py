@@ -22,8 +22,9 @@ from retrycheck.rollout.operations import find_operation
 from retrycheck.rollout.passed_values import iter_misread_values
 from retrycheck.rollout.releases import pair_releases
 from retrycheck.rollout.traces import TraceWriter
+from retrycheck.rollout.undeclared_calls import FurtherCall, iter_further_calls
 from retrycheck.schema.options import RunOptions, is_selected
-from retrycheck.schema.report import ROLLOUT_SUFFIX, Rollout
+from retrycheck.schema.report import ROLLOUT_SUFFIX, FurtherCalls, Rollout
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 
 
@@ -44,6 +45,7 @@ class RolloutCheck:
             *iter_misread_values(releases, interfaces),
         )
         self._hazards = [hazard for hazard in hazards if self._is_selected(hazard.operation)]
+        self._further_calls = tuple(self._iter_further_calls())
         self.mixed: LoadedModel | None = None
         if self._lowered:
             assembler = ModelAssembler(base, edit, releases, interfaces, self._lowered)
@@ -75,9 +77,22 @@ class RolloutCheck:
             obligations.append(obligation)
             if texts := list_advice(failures[name], obligation, self._edit):
                 advice[obligation.id] = tuple(texts)
-        if not obligations:
+        if not (obligations or self._further_calls):
             return None
-        return Rollout(self._base.model.content_hash, tuple(obligations), advice, tuple(notes))
+        base_hash = self._base.model.content_hash
+        return Rollout(base_hash, tuple(obligations), advice, tuple(notes), self._further_calls)
+
+    def _iter_further_calls(self) -> Iterator[FurtherCalls]:
+        calls = defaultdict[str, list[FurtherCall]](list)
+        for call in iter_further_calls(self._releases):
+            if is_selected(call.obligation_id, self._options.select) or self._is_selected(
+                call.operation
+            ):
+                calls[call.obligation_id].append(call)
+        for obligation_id, items in sorted(calls.items()):
+            location = self._edit.locations[items[0].operation].steps[items[0].step_index]
+            reasons = tuple(dict.fromkeys(call.reason for call in items))
+            yield FurtherCalls(obligation_id, reasons, location)
 
     def _add_issues(
         self, failures: dict[str, Failures], reports: tuple[LazyReport, ...]

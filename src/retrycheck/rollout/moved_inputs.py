@@ -13,8 +13,16 @@ from retrycheck.model.declarations import FieldType, Model, Operation
 from retrycheck.model.expressions import BindingMember, Constant, InputField, iter_nodes
 from retrycheck.model.steps import If, Let, get_expressions, iter_steps
 from retrycheck.rollout.advice import ADVICE
+from retrycheck.rollout.conditions import OPAQUE, ConditionMap, Conditions, Operand
 from retrycheck.rollout.hazards import Hazard, format_value
-from retrycheck.rollout.operations import WorkTarget, collect_read_columns, map_row_bindings
+from retrycheck.rollout.operations import (
+    WorkTarget,
+    collect_read_columns,
+    find_operation,
+    map_row_bindings,
+    map_work,
+    normalize_operation,
+)
 from retrycheck.rollout.reachability import Given, compute_reach
 from retrycheck.rollout.releases import Releases
 from retrycheck.rollout.routes import get_channel_of
@@ -48,7 +56,31 @@ class _Change(NamedTuple):
     is_specific: bool
 
 
+class _Shift(NamedTuple):
+    """A `change` for inputs that are not known. `field` is set if its values decide the change.
+
+    `is_kept` is set if both releases have a step with that target, and `is_edited` if both have
+    the operation.
+    """
+
+    change: _Change
+    field: Operand | None
+    is_kept: bool
+    is_edited: bool
+
+
+# The conditions of each step, by its target.
+_Work = dict[WorkTarget, list[Conditions]]
+
+
 def iter_moved_inputs(releases: Releases) -> Iterator[Hazard]:
+    reported = set[tuple[str, str]]()
+    yield from _iter_moved_values(releases, reported)
+    yield from _iter_undecided_moves(releases, reported)
+
+
+def _iter_moved_values(releases: Releases, reported: set[tuple[str, str]]) -> Iterator[Hazard]:
+    """Decide the conditions that compare one field with literals, and name a value that moves."""
     pairs = [
         (old, new)
         for old, new in releases.edited_parties
@@ -60,7 +92,6 @@ def iter_moved_inputs(releases: Releases) -> Iterator[Hazard]:
     cell_pairs = [
         (_map_cells(old, releases.old), _map_cells(new, releases.new)) for old, new in pairs
     ]
-    reported = set[tuple[str, str]]()
     for fields in _group_fields([new for _, new in pairs], tests):
         literals = set[Scalar]().union(*(item.literals for item in tests if fields & item.fields))
         losses, gains = (defaultdict[Scalar, list[_Change]](list) for _ in range(2))
@@ -80,6 +111,73 @@ def iter_moved_inputs(releases: Releases) -> Iterator[Hazard]:
                 if names not in reported and _is_move(releases, loss, gain):
                     reported.add(names)
                     yield _create_hazard(value, loss, gain)
+
+
+def _iter_undecided_moves(releases: Releases, reported: set[tuple[str, str]]) -> Iterator[Hazard]:
+    """Take any other edit of a condition to move inputs, unless it only adds or drops conjuncts."""
+    pairs = [
+        pair for name, pair in releases.changed_operations.items() if releases.is_checked(name)
+    ]
+    losses, gains = list[_Shift](), list[_Shift]()
+    for old, new in pairs if len(pairs) > 1 else ():
+        old_work, work = _map_conditions(old, releases.old), _map_conditions(new, releases.new)
+        operation = new or old
+        assert operation is not None
+        losses += _iter_shifts(operation, old_work, work, is_edited=bool(old and new))
+        gains += _iter_shifts(operation, work, old_work, is_edited=bool(old and new))
+    for loss, gain in itertools.product(losses, gains):
+        donor, recipient = loss.change.operation, gain.change.operation
+        is_decided = loss.field is not None and loss.field == gain.field
+        # A step that moves as a whole is moved work, and a new operation may replace a removed one.
+        is_replaced = (
+            loss.is_edited and gain.is_edited and loss.change.targets != gain.change.targets
+        )
+        has_edit = loss.is_kept or gain.is_kept or is_replaced
+        if (donor.name, recipient.name) in reported or is_decided or not has_edit:
+            continue
+        if _is_move(releases, loss.change, gain.change):
+            reported.add((donor.name, recipient.name))
+            reason = (
+                f"{donor.name} may stop its work on {min(loss.change.targets).name} for some "
+                f"inputs, and {recipient.name} may start its work on "
+                f"{min(gain.change.targets).name}. The check cannot decide from their conditions "
+                "that no input gets neither, or both, while the two releases run."
+            )
+            name = (recipient if find_operation(releases.new, recipient.name) else donor).name
+            yield Hazard(name, reason, ADVICE["moved_inputs"])
+
+
+def _map_conditions(operation: Operation | None, model: Model) -> _Work:
+    if operation is None:
+        return {}
+    normal = normalize_operation(operation)
+    branches = ConditionMap(normal).branches
+    return {
+        target: [branches[step.index] for step in steps if step.index in branches]
+        for target, steps in map_work(normal, model).items()
+    }
+
+
+def _iter_shifts(
+    operation: Operation, own: _Work, other: _Work, is_edited: bool
+) -> Iterator[_Shift]:
+    """Yield the work that some input may get in the release with `own`, and not in the other."""
+    for target, paths in own.items():
+        other_paths = other.get(target, [])
+        for path in paths:
+            if any(other_path <= path for other_path in other_paths):
+                continue
+            terms = min((path ^ item for item in other_paths), key=len, default=path)
+            operands = frozenset[Operand]().union(*(term.operands for term in terms))
+            is_simple = len(operands) == len(paths) == 1 and len(other_paths) <= 1
+            is_simple &= is_edited and all(term.is_simple for term in terms)
+            # The presence of a row, as in an inbox, does not divide inputs.
+            is_specific = bool(other_paths) or any(
+                term.is_simple or not any(o.owner != OPAQUE and not o.member for o in term.operands)
+                for term in terms
+            )
+            change = _Change(operation, "", frozenset([target]), is_specific)
+            yield _Shift(change, min(operands) if is_simple else None, bool(other_paths), is_edited)
 
 
 def _map_cells(operation: Operation, model: Model) -> dict[str, _Cell]:
@@ -171,4 +269,4 @@ def _create_hazard(value: Scalar, loss: _Change, gain: _Change) -> Hazard:
         f"{min(shared or gain.targets).name}: such an input that the new release of {donor} and "
         f"the old release of {recipient} handle gets neither."
     )
-    return Hazard(recipient, reason, ADVICE["moved_work"])
+    return Hazard(recipient, reason, ADVICE["moved_inputs"])

@@ -100,7 +100,11 @@ def _list_unwritten_values(
     values += table.initial_values.get(cell.member, ())
     if not values and not inserted:
         values += (
-            [None] if column.optional else [False] if column.kind == "bool" else column.literals[:1]
+            [None]
+            if column.optional
+            else [False, True]
+            if column.kind == "bool"
+            else column.literals
         )
     return sorted({value for value in values if value not in written}, key=repr)
 

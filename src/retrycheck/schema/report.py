@@ -108,19 +108,29 @@ class AssumptionSummary(Record, frozen=True):
     proof_count: int
 
 
+class FurtherCalls(Record, frozen=True):
+    """`id` is `<external>/once_per`, and `location` that of the step of the first of `reasons`."""
+
+    id: str
+    reasons: tuple[str, ...]
+    location: Location
+
+
 class Rollout(Record, frozen=True):
     """The checks of an edit while its base still runs.
 
     `obligations` has each operation that needed more than a comparison of its steps.
     `advice` has, by identifier, the safe orders of deployments for one that is not proven. `notes`
     describes the findings that the base has in another form. `base_model_hash` is empty if the
-    files of the base were damaged.
+    files of the base were damaged. `further_calls` has a weakening for each external without
+    `once_per` that the edit may call more often.
     """
 
     base_model_hash: str
     obligations: tuple[ObligationReport, ...]
     advice: dict[str, tuple[str, ...]] = {}
     notes: tuple[str, ...] = ()
+    further_calls: tuple[FurtherCalls, ...] = ()
 
 
 class Report(Record, frozen=True):

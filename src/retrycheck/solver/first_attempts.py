@@ -17,7 +17,7 @@ from retrycheck.semantics.properties.early_inputs import (
     find_order_condition,
     map_awaited_tables,
 )
-from retrycheck.semantics.properties.failing_inputs import create_return_probe
+from retrycheck.semantics.properties.failing_inputs import ProbeLimitError, create_return_probe
 from retrycheck.semantics.properties.findings import build_masks
 from retrycheck.semantics.properties.first_attempts import (
     run_first_attempt,
@@ -68,7 +68,7 @@ def find_first_attempt_violation(slice_: Slice, semantics: Semantics) -> Explora
             or next((t for t in _iter_early_inputs(search, budget) if _can_start(search, t)), None)
             or search_mixed_values(search, budget)
         )
-    except UndecidedError as error:
+    except (UndecidedError, ProbeLimitError) as error:
         return ExplorationSummary(limit=str(error))
     return ExplorationSummary(violation=trace)
 

@@ -1,6 +1,6 @@
 """Adds the obligations of the `rollout` of a report to its comparison."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 
@@ -36,6 +36,17 @@ def iter_rollout_changes(base: LazyReport, report: LazyReport) -> Iterator[Chang
         elif item.verdict != "proven":
             keys, is_disproof = tuple(f.key for f in item.findings), item.verdict == "disproven"
             yield msgspec.structs.replace(change, findings=keys, is_disproof=is_disproof)
+
+
+def iter_further_calls(
+    base: LazyReport, report: LazyReport, changes: Iterable[Change]
+) -> Iterator[Change]:
+    """An obligation that has a regression among `changes` already asks for its declaration."""
+    rollout = get_rollout(report, base.header.model_hash)
+    failed_ids = {change.id for change in changes if change.is_regression}
+    for item in rollout.further_calls if rollout else ():
+        if item.id not in failed_ids:
+            yield Change(item.id, "weakened", True, None, None, item.reasons, item.location)
 
 
 def iter_unchecked_rollouts(

@@ -161,6 +161,10 @@ class CellPlanner:
     def run_operation(self, name: str, cell: Cell, start: CellValue) -> dict[int, set[CellValue]]:
         return self._get_run(name, cell, start).results
 
+    def find_inexact_cell(self) -> Cell | None:
+        """Return a cell on which one of the runs so far has forgotten bindings."""
+        return next((cell for (_, cell, _), run in self._runs.items() if not run.is_exact), None)
+
     def can_change_prefix_read(self, cell: Cell, source: CellValue, target: CellValue) -> bool:
         """Tell whether a prefix read of the checked operation can tell `source` from `target`."""
         run = self._get_run(self._name, cell, source)

@@ -20,6 +20,7 @@ from retrycheck.model.expressions import (
     Expression,
     RowColumn,
     Unary,
+    iter_nodes,
 )
 from retrycheck.model.steps import (
     Call,
@@ -40,12 +41,14 @@ from retrycheck.model.steps import (
     Update,
     Write,
     get_blocks,
+    get_expressions,
     iter_steps,
 )
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.bounds.counters import get_updates
 
-# Beyond this many, the states at one step forget their bindings.
-_MAX_STATE_COUNT = 64
+# Beyond this many, the states at one step forget their bindings, and the run is not exact.
+MAX_STATE_COUNT = 1024
 _ORDERS: dict[str, Callable[[Any, Any], bool]] = {
     "<": operator.lt,
     "<=": operator.le,
@@ -85,7 +88,8 @@ class _State(NamedTuple):
 class CellRun:
     """`results` maps each step that can be performed to the values that the cell has after it.
 
-    A write is performed only if it matches.
+    A write is performed only if it matches. Unless the run `is_exact`, it has forgotten bindings,
+    and can perform steps that the cell stops.
     """
 
     def __init__(self, operation: Operation, table: Table, cell: Cell, start: CellValue) -> None:
@@ -97,6 +101,8 @@ class CellRun:
             if isinstance(step, TableStatement) and step.table == cell.table
         }
         self._names_other_rows = len(keys) > 1
+        self._last_uses = _map_last_uses(operation.steps)
+        self.is_exact = True
         self._run_block(operation.steps, {_State(start)})
 
     def evaluate_contribution(self, step: PrefixRead, value: CellValue) -> CellValue:
@@ -109,10 +115,17 @@ class CellRun:
 
     def _run_block(self, steps: Iterable[Step], states: set[_State]) -> set[_State]:
         for step in steps:
-            if len(states) > _MAX_STATE_COUNT:
-                states = {_State(state.value) for state in states}
+            if len(states) > 1:
+                states = {self._drop_dead_bindings(state, step) for state in states}
+            if len(states) > MAX_STATE_COUNT:
+                states, self.is_exact = {_State(state.value) for state in states}, False
             states = self._run_step(step, states) if states else states
         return states
+
+    def _drop_dead_bindings(self, state: _State, step: Step) -> _State:
+        """A path only leads to steps with higher indexes."""
+        live = (item for item in state.bindings if self._last_uses.get(item[0], -1) >= step.index)
+        return _State(state.value, frozenset(live))
 
     def _run_step(self, step: Step, states: set[_State]) -> set[_State]:
         match step:
@@ -225,6 +238,17 @@ class CellRun:
             case Binary(symbol, left, right):
                 return _apply_operator(symbol, *(self._evaluate(e, state) for e in (left, right)))
         return next((value for name, value in state.bindings if name == expression), Marker.UNKNOWN)
+
+
+@memoize_by_identity(256)
+def _map_last_uses(steps: tuple[Step, ...]) -> dict[Expression, int]:
+    """Return the index of the last step that reads each binding."""
+    return {
+        node: step.index
+        for step in iter_steps(steps)
+        for node in iter_nodes(get_expressions(step))
+        if isinstance(node, Binding | BindingMember | Exists)
+    }
 
 
 def _get_name(expression: Expression) -> str:

@@ -27,7 +27,7 @@ def list_aba_operations(slice_: Slice) -> list[tuple[str, ...]]:
             for first in planner.list_edges(name, cell, start)
             for other in names
             for second in planner.list_edges(other, cell, first.target)
-            if _can_restore(planner, cell, start, first, second)
+            if _can_restore(planner, cell, start, first, second) or planner.find_inexact_cell()
         }
     )
 

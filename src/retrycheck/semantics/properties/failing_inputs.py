@@ -5,7 +5,6 @@ either way. Only the rows that the operation inserts under its whole identity ar
 those that it inserts twice.
 """
 
-from collections import Counter
 from collections.abc import Iterator
 from typing import NamedTuple, assert_never
 
@@ -27,13 +26,18 @@ from retrycheck.semantics.execution import program as points
 from retrycheck.semantics.execution.dataflow import list_point_expressions
 from retrycheck.semantics.execution.flatten import build_programs
 from retrycheck.semantics.properties.provider_keys import resolve_aliases
+from retrycheck.semantics.properties.return_relevance import RelevanceMap
 from retrycheck.slices.slices import Slice
 
 _TRUE, _FALSE, _NULL = Constant(True), Constant(False), Constant(None)
-# A point that is reached in more ways forgets its registers, so the analysis stays linear.
-_MAX_VARIANT_COUNT = 8
+# The number of positions beyond one for each point.
+MAX_VARIANT_COUNT = 4096
 
 _Key = tuple[Expression, ...]
+
+
+class ProbeLimitError(Exception):
+    """The operation has more than `MAX_VARIANT_COUNT` variants, so the probe has no answer."""
 
 
 class _Position(NamedTuple):
@@ -64,7 +68,7 @@ _Future = _Position | _Choice | bool
 def create_return_probe(slice_: Slice) -> Slice | None:
     """Return a slice whose operation reads only its input, and fails if the real one must.
 
-    Return `None` if every input can return.
+    Return `None` if every input can return. Raise `ProbeLimitError` if that is not known.
     """
     steps = _ProbeBuilder(slice_).build_steps()
     if steps is None:
@@ -81,17 +85,26 @@ class _ProbeBuilder:
         self._nullable_fields = collect_nullable_fields(slice_.operation)
         self._own_keys = dict(self._iter_own_keys())
         self._reinserted_tables = set(self._iter_reinserted_tables())
-        self._variant_counts: Counter[int] = Counter()
+        self._relevance = RelevanceMap(
+            self._program, self._nullable_fields, self._reinserted_tables
+        ).by_point
         self._futures: dict[_Position, _Future] = {}
         self._conditions: dict[_Position, Expression] = {}
         self._bindings: dict[Expression, Binding] = {}
 
     def build_steps(self) -> tuple[syntax.Step, ...] | None:
         root = _Position(self._program.entry_point, (_NULL,) * len(self._program.registers))
+        if self._relevance[root.point].returns:
+            return None
         pending = [root]
         while pending:
             position = pending[-1]
             if position not in self._futures:
+                if len(self._futures) > len(self._program.points) + MAX_VARIANT_COUNT:
+                    raise ProbeLimitError(
+                        f"whether an input always fails depends on over {MAX_VARIANT_COUNT} "
+                        "combinations of bindings"
+                    )
                 self._futures[position] = self._expand_position(position)
                 pending += _iter_positions(self._futures[position])
             elif pending.pop() not in self._conditions:
@@ -145,16 +158,18 @@ class _ProbeBuilder:
             value = Binary("or", Binary("and", future.condition, first), otherwise)
         return self._bindings.setdefault(value, Binding(f"returns {len(self._bindings)}"))
 
-    def _move(self, position: _Position, point: int) -> _Position:
-        live = self._program.live_registers[point]
-        registers = tuple(v if r in live else _NULL for r, v in enumerate(position.registers))
-        position = position._replace(point=point, registers=registers)
-        self._variant_counts[point] += position not in self._futures
-        if self._variant_counts[point] > _MAX_VARIANT_COUNT and position not in self._futures:
-            unknown = (None,) * len(registers)
-            locks = (("", None),) * len(position.locks)
-            return _Position(point, unknown, frozenset(self._own_keys), locks)
-        return position
+    def _move(self, position: _Position, point: int) -> _Future:
+        """Keep only the state that can decide the result, so that equivalent positions are one."""
+        deciding_point, state, returns = self._relevance[point]
+        if deciding_point is None:
+            return returns
+        return _Position(
+            point,
+            tuple(v if r in state else _NULL for r, v in enumerate(position.registers)),
+            position.written_rows & state,
+            position.locks,
+            frozenset(row for row in position.existing_rows if row[0] in state),
+        )
 
     def _expand_position(self, position: _Position) -> _Future:
         point = self._program.points[position.point]

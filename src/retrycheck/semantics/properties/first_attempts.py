@@ -27,7 +27,7 @@ from retrycheck.semantics.properties.early_inputs import (
     is_handling_return,
     map_awaited_tables,
 )
-from retrycheck.semantics.properties.failing_inputs import create_return_probe
+from retrycheck.semantics.properties.failing_inputs import ProbeLimitError, create_return_probe
 from retrycheck.semantics.properties.findings import Executable
 from retrycheck.semantics.properties.monitors import Monitor
 from retrycheck.semantics.properties.totals import WorkCounter
@@ -69,7 +69,11 @@ class FirstAttemptJudge:
 
     @cached_property
     def _always_fails(self) -> bool:
-        probe = create_return_probe(self._context.slice)
+        try:
+            probe = create_return_probe(self._context.slice)
+        except ProbeLimitError:
+            # It confirms no counterexample. The check reports the limit.
+            return False
         scenario = Scenario(
             self._context.scenario.inputs, {}, string_order=self._context.scenario.string_order
         )

@@ -3,7 +3,7 @@ topics:
   accepted: {fields: {id: string}, identity: id}
 externals:
   psp: {idempotency: by_key}
-  carrier: {idempotency: by_key}
+  carrier: {idempotency: by_key, once_per: step}
   risk: {idempotency: by_key}
 services:
   dispatch:

@@ -2,7 +2,7 @@ topics:
   orders: {fields: {id: string}, identity: id}
   accepted: {fields: {id: string}, identity: id}
 externals:
-  carrier: {idempotency: by_key}
+  carrier: {idempotency: by_key, once_per: step}
   risk: {idempotency: by_key}
 services:
   dispatch:

@@ -4,7 +4,7 @@ topics:
 externals:
   psp: {idempotency: by_key}
   psp2: {idempotency: by_key}
-  mail: {idempotency: by_key}
+  mail: {idempotency: by_key, once_per: step}
 services:
   notices:
     operations:
