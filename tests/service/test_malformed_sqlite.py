@@ -84,28 +84,30 @@ def read_rows(store):
     return {row for table in TABLES for row in store.query(f"SELECT * FROM {table}")}
 
 
-def test_damaged_root_of_any_table_or_index_loses_no_row(path):
+@pytest.mark.parametrize("is_scrubbed", [True, False])
+def test_damaged_root_of_any_table_or_index_loses_no_row(path, is_scrubbed):
     with open_store(path) as store:
         expected_rows = read_rows(store)
     restore_files = save_files(path)
     for name, offset in find_root_offsets(path).items():
         restore_files()
         flip_bits(path, offset)
-        with open_store(path) as store:
+        with open_store(path, is_scrubbed) as store:
             assert count_backup_rows(store), name
             assert read_rows(store) == expected_rows, name
             assert store.read_report(store.finish_run([b"new"])) == b"new", name
 
 
 @pytest.mark.parametrize("name", ["runs", "blobs", "report_pages"])
-def test_row_that_a_cell_count_hides_is_read_and_backed_up(tmp_path, name):
+@pytest.mark.parametrize("is_scrubbed", [True, False])
+def test_row_that_a_cell_count_hides_is_read_and_backed_up(tmp_path, name, is_scrubbed):
     with open_store(path := tmp_path / "store") as store:
         store.write(migrate_schema)
         run_id = store.finish_run([b"report"])
         row_count = count_backup_rows(store)
     offsets = find_root_offsets(path)
     flip_bits(path, offsets[name] + 4, offsets[f"sqlite_autoindex_{name}_1"] + 4)
-    with open_store(path) as store:
+    with open_store(path, is_scrubbed) as store:
         assert (count_backup_rows(store), store.read_report(run_id)) == (row_count, b"report")
 
 
@@ -119,12 +121,17 @@ def test_damaged_pin_flag_hides_no_blob(tmp_path):
     # The serial type 9, the integer 1, becomes 13, an empty text. 7 is the type of `created_at`.
     content[content.rindex(b"\x09\x07", 0, digest_offset)] ^= 4
     path.write_bytes(content)
+    with open_store(path, is_scrubbed=False) as store:
+        # A client is asked to upload it again, and a reader gets it.
+        assert store.read(blobs.get_blob_states, [blob.digest]) == {}
+        assert store.read(blobs.get_intact_frames, [blob.digest]) == {blob.digest: blob.frame}
     with open_store(path) as store:
         assert store.read(blobs.get_blob_states, [blob.digest]) == {blob.digest: (blob.size, True)}
 
 
 @pytest.mark.parametrize("name", ["blobs", "report_pages"])
-def test_blob_that_a_flipped_bit_turns_into_text_is_restored(tmp_path, name):
+@pytest.mark.parametrize("is_scrubbed", [True, False])
+def test_blob_that_a_flipped_bit_turns_into_text_is_restored(tmp_path, name, is_scrubbed):
     with open_store(path := tmp_path / "store") as store:
         store.write(migrate_schema)
         run_id = store.finish_run([b"report"])
@@ -134,7 +141,7 @@ def test_blob_that_a_flipped_bit_turns_into_text_is_restored(tmp_path, name):
         # After the size and the row ID comes the header, which ends with the last column's type.
         header_offset = start + cell + (2 if content[start + cell] < 128 else 3)
         flip_bits(path, header_offset + content[header_offset] - 1)
-    with open_store(path) as store:
+    with open_store(path, is_scrubbed) as store:
         assert store.read_report(run_id) == b"report"
         assert count_backup_rows(store)
 
@@ -222,7 +229,8 @@ def test_zeros_in_any_sector_of_a_table_or_an_index_change_no_reply(tmp_path, is
 
 
 @pytest.mark.parametrize("value", [struct.pack(">d", 1234.5), b"publish:a/b", b'"project":"p"'])
-def test_flipped_bit_in_any_instance_of_a_value_changes_no_reply(tmp_path, value):
+@pytest.mark.parametrize("is_scrubbed", [True, False])
+def test_flipped_bit_in_any_instance_of_a_value_changes_no_reply(tmp_path, value, is_scrubbed):
     def read_values(store):
         return store.read(tokens.list_tokens), store.read(runs.list_runs, runs.RunFilter(), 10)
 
@@ -236,7 +244,7 @@ def test_flipped_bit_in_any_instance_of_a_value_changes_no_reply(tmp_path, value
     for match in re.finditer(re.escape(value), content):
         restore_files()
         flip_bits(path, match.start() + 2)
-        with open_store(path) as store:
+        with open_store(path, is_scrubbed) as store:
             assert read_values(store) == expected_values
             assert count_backup_rows(store)
             assert read_values(store) == expected_values
@@ -256,10 +264,15 @@ def list_index_row_id_offsets(path):
     return offsets
 
 
-def test_index_entry_that_points_to_another_row_changes_no_row(tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_scrubbed", [True, False])
+def test_index_entry_that_points_to_another_row_changes_no_row(tmp_path, monkeypatch, is_scrubbed):
     monkeypatch.setattr("time.time", lambda: 1000.0)
     new_runs = [create_run() for _ in range(5)]
     uploads = create_blobs([b"first", b"second", b"third", b"fourth"])
+
+    def end_runs(store):
+        for lease in sorted(store.claim_runs(), key=lambda lease: lease.fence.run_id):
+            store.end_run(lease, store.build_outcome([lease.fence.run_id.encode()]))
 
     def change_rows(store):
         store.write(blobs.insert_blobs, uploads[1:2], True)
@@ -267,9 +280,12 @@ def test_index_entry_that_points_to_another_row_changes_no_row(tmp_path, monkeyp
         for name in ("bob", "carol"):
             store.write(tokens.insert_token, name, name, [f"publish:{name}/*"])
         store.write(runs.cancel_run, new_runs[2].id, "alice")
-        for lease in sorted(store.claim_runs(), key=lambda lease: lease.fence.run_id):
-            store.end_run(lease, store.build_outcome([lease.fence.run_id.encode()]))
+        end_runs(store)
         assert count_backup_rows(store)
+        if not is_scrubbed:
+            # Before the backup found the damage, it can have delayed a run or an eviction.
+            end_runs(store)
+            store.write(blobs.delete_unpinned_blobs, 2000.0)
         return read_rows(store)
 
     with open_store(path := tmp_path / "store") as store:
@@ -289,7 +305,7 @@ def test_index_entry_that_points_to_another_row_changes_no_row(tmp_path, monkeyp
     for name, offset in offsets:
         restore_files()
         flip_bits(path, offset)
-        with open_store(path) as store:
+        with open_store(path, is_scrubbed) as store:
             assert change_rows(store) == expected_rows, (name, offset)
 
 
@@ -332,12 +348,13 @@ DAMAGES = [
 
 
 @pytest.mark.parametrize("damage", DAMAGES)
-def test_damaged_schema_page_loses_no_row(path, damage):
+@pytest.mark.parametrize("is_scrubbed", [True, False])
+def test_damaged_schema_page_loses_no_row(path, damage, is_scrubbed):
     with open_store(path) as store:
         expected_runs = store.read(runs.list_runs, runs.RunFilter(), 100)
         expected_tokens = store.read(tokens.list_tokens)
     path.write_bytes(content := damage(path.read_bytes()))
-    with open_store(path) as store:
+    with open_store(path, is_scrubbed) as store:
         assert store.read(runs.list_runs, runs.RunFilter(), 100) == expected_runs
         assert store.read(tokens.list_tokens) == expected_tokens
     assert Path(f"{path}-damaged").read_bytes() == content

@@ -1,16 +1,21 @@
 """The store lacks confirmed rows, as after a lost write, and no count or scrub has shown that."""
 
 import contextlib
+import os
+import shutil
 import sqlite3
+from pathlib import Path
 
 import pytest
 
-from tests.service.test_lost_commits import delete_files, get_file
+from tests.service.test_lost_commits import delete_files, get_file, wait_for_refused_start
 from tests.service.test_projects import TOPIC, Project, create_linked_component
 from tests.service.test_publication_order import STALE, publish_commit
 from tests.support.acknowledged_writes import call_until_available
 from tests.support.api import Api
 from tests.support.cluster import get_metric, kill_process_tree, wait_until
+from tests.support.nodes import Deployment
+from tests.support.postgres import PostgresServer
 from tests.support.stores import Store
 
 # In a large store, the next scrub can be an hour away.
@@ -18,6 +23,15 @@ DELAY_SCRUBS = """
 from retrycheck.service.storage.acknowledgements import keeper
 keeper._MIN_SCRUB_PAUSE_SECONDS = 3600.0
 """
+# As if each server had its own machine, and a wait for another that outlasts any test.
+HIDE_OTHER_LOGS = """
+from retrycheck.service.storage.acknowledgements import instances
+instances.open_other_directory = lambda keeper: None
+instances.RESTART_WAIT_SECONDS = 3600.0
+"""
+END_WAIT = "instances.RESTART_WAIT_SECONDS = 0.0"
+FILES = {"model.yaml": create_linked_component("orders").encode()}
+BODY = {"files": {"model.yaml": FILES["model.yaml"].decode()}, "labels": {"team": "a"}}
 HEADERS = {"Idempotency-Key": "key"}
 
 
@@ -69,40 +83,139 @@ def test_versions_that_an_accepted_loss_skips_cause_only_one_scrub(apis, store):
     assert store.query("SELECT damage_mark FROM store_identities") == marks
 
 
-class SecondRunError(Exception):
-    pass
-
-
-@pytest.mark.xfail(strict=True, raises=SecondRunError, reason="a server knows only its own runs")
-def test_retry_on_another_server_creates_no_second_run(apis, store):
-    """The repeated model is finished at its admission, so only the first server writes its run."""
-    files = {"model.yaml": create_linked_component("orders").encode()}
-    apis[0].get_report(apis[0].submit(files)[1]["id"])
-    run = apis[0].submit(files, headers=HEADERS)[1]
+def hide_run(api, store):
+    """The repeated model is finished at its admission, so only the server of `api` writes it."""
+    api.get_report(api.submit(FILES)[1]["id"])
+    run = api.call("POST", "/v1/runs", BODY, HEADERS)[1]
     assert run["state"] == "finished"
     store.query("DELETE FROM runs WHERE id = ?", run["id"])
-    if apis[1].submit(files, headers=HEADERS)[1]["id"] != run["id"]:
-        raise SecondRunError
+    return run
 
 
-class OldHeadError(Exception):
-    pass
+def test_retry_on_another_server_creates_no_second_run(apis, store):
+    run = hide_run(apis[0], store)
+    assert apis[1].call("POST", "/v1/runs", BODY, HEADERS)[1] == run
+    assert store.count_rows("runs") == 2
 
 
-@pytest.mark.xfail(strict=True, raises=OldHeadError, reason="no running server has seen the commit")
-def test_server_that_was_down_serves_no_head_of_an_old_store(sqlite_deployment, tmp_path):
-    deployment = sqlite_deployment
-    token = deployment.create_token("orders", "--scope=publish:*/*")
-    first, second = (deployment.start_server(f"--log-dir={tmp_path / name}") for name in "ab")
-    project = Project(Api(second.url, token), "shop")
-    assert publish_commit(project, "a", 1) is None
-    kill_process_tree(first.process.pid)
-    with contextlib.closing(sqlite3.connect(get_file(deployment))) as connection:
-        connection.execute("VACUUM INTO ?", [str(tmp_path / "old")])
-    assert publish_commit(project, "b", 2) is None
-    kill_process_tree(second.process.pid)
-    delete_files(deployment)
-    (tmp_path / "old").rename(get_file(deployment))
-    deployment.start_server(f"--log-dir={tmp_path / 'a'}", predecessor=first)
-    if Project(Api(first.url, token), "shop").get_status().get("version") == 1:
-        raise OldHeadError
+@pytest.mark.parametrize("query", ["", "?label=team%3Da", "?before={later_id}&limit=1"])
+def test_listing_on_another_server_omits_no_run(apis, store, query):
+    run = hide_run(apis[0], store)
+    query = query.format(later_id=apis[0].submit(FILES)[1]["id"])
+    assert run in apis[1].call("GET", "/v1/runs", query=query)[1]["runs"]
+
+
+def test_retry_of_a_run_without_a_copy_names_it(apis, store):
+    store.query(
+        "INSERT INTO run_index VALUES (?, 1, 'lost'), ('all', 1, 'lost')", "key orders\nkey"
+    )
+
+    def read_loss():
+        reply = Api.call(apis[1], "POST", "/v1/runs", BODY, HEADERS)[1]
+        return reply["code"] == "data_lost" and reply["message"]
+
+    assert "lost the run lost" in wait_until(read_loss)
+    assert apis[1].call("GET", "/v1/runs")[1]["runs"] == []
+
+
+class Rollback:
+    """`first` is down while `second` confirms version 2, and `second` is then killed too."""
+
+    def __init__(self, deployment, tmp_path, save_store, is_on_one_machine):
+        self._deployment, self._tmp_path = deployment, tmp_path
+        self._prelude = "" if is_on_one_machine else HIDE_OTHER_LOGS
+        self._token = deployment.create_token("orders", "--scope=publish:*/*")
+        self.first, self.second = (self.start_server(name) for name in "ab")
+        project = Project(Api(self.second.url, self._token), "shop")
+        assert publish_commit(project, "a", 1) is None
+        checkpoint_path = next((tmp_path / "a").glob("*.checkpoint"))
+        wait_until(lambda: f":{self.second.port}".encode() in checkpoint_path.read_bytes())
+        kill_process_tree(self.first.process.pid)
+        save_store()
+        assert (
+            publish_commit(Project(RetryingApi(self.second.url, self._token), "shop"), "b", 2)
+            is None
+        )
+        kill_process_tree(self.second.process.pid)
+
+    def start_server(self, name, prelude="", **keywords):
+        option = f"--log-dir={self._tmp_path / name}"
+        return self._deployment.start_server(option, prelude=self._prelude + prelude, **keywords)
+
+    def get_version(self):
+        wait_until(self.first.has_started)
+        return Project(RetryingApi(self.first.url, self._token), "shop").get_status()["version"]
+
+    def verify_wait_for_second_server(self):
+        self.start_server("a", predecessor=self.first, should_wait=False)
+        assert f":{self.second.port}" in wait_for_refused_start(self.first)
+        self.start_server("b", predecessor=self.second)
+        assert self.get_version() == 2
+
+
+def create_sqlite_rollback(deployment, tmp_path, is_on_one_machine):
+    def save_store():
+        with contextlib.closing(sqlite3.connect(get_file(deployment))) as connection:
+            connection.execute("VACUUM INTO ?", [str(tmp_path / "old")])
+
+    return Rollback(deployment, tmp_path, save_store, is_on_one_machine)
+
+
+@pytest.mark.parametrize(
+    ("replacement", "is_on_one_machine"), [("rename", False), ("overwrite", True), ("none", False)]
+)
+def test_server_that_was_down_serves_no_head_of_an_old_store(
+    sqlite_deployment, tmp_path, replacement, is_on_one_machine
+):
+    rollback = create_sqlite_rollback(sqlite_deployment, tmp_path, is_on_one_machine)
+    path = get_file(sqlite_deployment)
+    # The link also keeps a new file from getting the same inode.
+    (tmp_path / "link").hardlink_to(path)
+    delete_files(sqlite_deployment)
+    if replacement == "overwrite":
+        (tmp_path / "link").write_bytes((tmp_path / "old").read_bytes())
+    if replacement != "none":
+        (tmp_path / ("old" if replacement == "rename" else "link")).rename(path)
+    rollback.verify_wait_for_second_server()
+
+
+def test_accepted_loss_ends_the_wait_on_a_replaced_store(sqlite_deployment, tmp_path):
+    rollback = create_sqlite_rollback(sqlite_deployment, tmp_path, is_on_one_machine=False)
+    delete_files(sqlite_deployment)
+    (tmp_path / "old").rename(get_file(sqlite_deployment))
+    rollback.start_server("a", END_WAIT, predecessor=rollback.first, should_wait=False)
+    wait_for_refused_start(rollback.first)
+    assert f":{rollback.second.port}" in sqlite_deployment.run_admin("status").stdout
+    assert sqlite_deployment.run_admin("accept-loss").returncode == 0
+    assert rollback.get_version() > 1000
+
+
+def test_server_starts_without_a_dead_one_on_the_same_store(deployment, tmp_path):
+    rollback = Rollback(deployment, tmp_path, lambda: None, is_on_one_machine=False)
+    rollback.start_server("a", predecessor=rollback.first)
+    assert rollback.get_version() == 2
+
+
+@pytest.mark.parametrize("is_set_back", [True, False])
+def test_start_on_a_restarted_postgres_waits_for_the_other_server(tmp_path, is_set_back):
+    def save_store():
+        postgres.kill()
+        shutil.copytree(data_path, tmp_path / "old")
+        postgres.start()
+
+    with PostgresServer() as postgres, Deployment(postgres.get_url(), tmp_path) as deployment:
+        data_path = Path(postgres.query("SHOW data_directory")[0][0])
+        rollback = Rollback(deployment, tmp_path, save_store, is_on_one_machine=False)
+        postgres.kill()
+        if is_set_back:
+            owner = data_path.stat()
+            shutil.rmtree(data_path)
+            shutil.copytree(tmp_path / "old", data_path)
+            for path in (data_path, *data_path.rglob("*")):
+                os.chown(path, owner.st_uid, owner.st_gid)
+        postgres.start()
+        if is_set_back:
+            rollback.verify_wait_for_second_server()
+        else:
+            rollback.start_server("a", END_WAIT, predecessor=rollback.first)
+            assert rollback.get_version() == 2

@@ -203,7 +203,7 @@ async def _print_status(database: Database, arguments: argparse.Namespace) -> No
     for server in await run(Mode.READ, servers.list_identities):
         print(f"server {server.name}, checker version {server.checker_version}")
     if database.guard is not None:
-        for loss in (await run(Mode.READ, counts.read_state)).list_losses():
+        for loss in (await run(Mode.READ, counts.read_state)).list_possible_losses():
             print(f"lost: {loss}")
 
 

@@ -17,6 +17,7 @@ from retrycheck.service.storage.blobs import get_intact_frames
 from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
 from retrycheck.service.storage.reports import get_intact_pages
 from retrycheck.service.storage.reservations import reserve_versions
+from retrycheck.service.storage.run_index import index_all_runs
 from retrycheck.service.storage.transactions import Row, StoreError, Transaction
 
 # This many rows with the largest file must fit the length of a record.
@@ -44,6 +45,7 @@ _PROJECT_TABLE_KEYS = _INITIAL_TABLE_KEYS | {
 _TABLE_KEYS = {"store_identities": ("id",), "log_segments": ("id",)} | _PROJECT_TABLE_KEYS
 _EARLIER_TABLE_KEYS = {1: _INITIAL_TABLE_KEYS, 2: _PROJECT_TABLE_KEYS, 3: _PROJECT_TABLE_KEYS}
 _RESERVATION_SCHEMA_VERSION = 3
+_RUN_INDEX_SCHEMA_VERSION = 5
 
 
 class _Header(msgspec.Struct, tag="retrycheck backup"):
@@ -120,6 +122,8 @@ def restore_backup(transaction: Transaction, file: IO[bytes], is_reset: bool = F
             _insert_rows(transaction, batch)
         row_count += len(batch.rows)
     schema_version = get_schema_version(transaction)
+    if schema_version >= _RUN_INDEX_SCHEMA_VERSION:
+        index_all_runs(transaction)
     if schema_version >= _RESERVATION_SCHEMA_VERSION:
         rows = transaction.query("SELECT checker_version FROM runs WHERE finished_at IS NULL")
         reserve_versions(transaction, (version for (version,) in rows))

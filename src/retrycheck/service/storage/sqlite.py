@@ -98,6 +98,9 @@ class SqliteTransaction:
         if (problem := self.query(f"PRAGMA integrity_check({table or 1})")[0][0]) != "ok":
             raise MalformedFileError(self._path, self._inode, " ".join(problem.split()[:20]))
 
+    def get_instance(self) -> str:
+        return f"{self._inode}/"
+
     def get_time(self) -> float:
         return time.time()
 

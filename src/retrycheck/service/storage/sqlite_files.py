@@ -15,6 +15,7 @@ from pathlib import Path
 from retrycheck.service.durable_files import adopt_owner, sync_directory
 from retrycheck.service.storage.acknowledgements.rows import LOGGED_TABLES
 from retrycheck.service.storage.migrations import migrate_schema
+from retrycheck.service.storage.run_index import index_all_runs
 from retrycheck.service.storage.sqlite import (
     HEADER_BYTES,
     SqliteTransaction,
@@ -99,6 +100,7 @@ def _write_readable_rows(path: Path, new_path: Path, logged_ids: Collection[str]
                 )
             ]
             is_complete = "runs" in names and not set(incomplete_tables) & set(LOGGED_TABLES)
+        index_all_runs(transaction)
         sql = (
             "UPDATE log_segments SET expected_count = max(expected_count, record_count), "
             "record_count = 0"

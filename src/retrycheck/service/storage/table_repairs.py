@@ -48,6 +48,16 @@ def is_damaged_write(error: StoreError) -> bool:
     return is_damaged_read(error) or getattr(error.__cause__, "sqlstate", "") == _UNIQUE_VIOLATION
 
 
+def bypass_index(transaction: Transaction, table: str, condition: str) -> str:
+    """Return a form of `condition` under which a query takes every column from the row itself.
+
+    SQLite would take the key from the index, whose damaged entry can point to another row.
+    """
+    if transaction.dialect == "sqlite":
+        return f"rowid IN (SELECT rowid FROM {table} WHERE {condition})"
+    return condition
+
+
 def rebuild_table(transaction: Transaction, table: str) -> None:
     """The index entries of a lost row would refer to the next row that takes its position."""
     if transaction.dialect == "sqlite":

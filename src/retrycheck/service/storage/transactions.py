@@ -1,7 +1,7 @@
 """What the two SQL dialects offer: sessions, transactions, their modes and their errors."""
 
 import enum
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, NamedTuple, Protocol, TypeVar
 
@@ -92,6 +92,12 @@ class Transaction(Protocol):
     def verify_structure(self, table: str | None) -> None:
         """Raise `MalformedFileError` if `table`, or any, is damaged in a SQLite file."""
 
+    def get_instance(self) -> str:
+        """Return `ORIGIN/START`. A logical copy has another origin, and any copy another start.
+
+        SQLite has no start, and the origin is the file.
+        """
+
     def get_time(self) -> float:
         """Return the seconds since the Unix epoch, by the clock of the store."""
 
@@ -129,6 +135,8 @@ class TransactionGuard(Protocol):
     def run_transaction(
         self, session: Session, mode: Mode, function: Callable[[Transaction], _Result]
     ) -> _Result: ...
+
+    def start_repair(self, error: RepairNeededError) -> Awaitable[None]: ...
 
     async def repair_store(self, error: RepairNeededError) -> None: ...
 

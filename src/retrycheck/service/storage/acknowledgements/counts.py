@@ -52,7 +52,10 @@ class Identity(NamedTuple):
 
 
 class Keeper(NamedTuple):
-    """A server with a log. `timeline` is empty unless a failover can lose what it has confirmed."""
+    """A server with a log. `timeline` is empty unless a failover can lose what it has confirmed.
+
+    The `store_instance` is the last one that is known to have what this server has confirmed.
+    """
 
     server_id: str
     directory_id: str
@@ -60,6 +63,8 @@ class Keeper(NamedTuple):
     timeline: str
     check_count: int
     scrubbed_mark: str
+    directory_path: str
+    store_instance: str
 
 
 class Summary(NamedTuple):
@@ -78,6 +83,7 @@ class StoreState(NamedTuple):
     segments: dict[str, Segment]
     keepers: dict[str, Keeper]
     server_ids: set[str]
+    instance: str
 
     @property
     def damage_mark(self) -> str:
@@ -86,6 +92,13 @@ class StoreState(NamedTuple):
     @property
     def accepted_loss_count(self) -> int:
         return max((identity.accepted_loss_count for identity in self.identities), default=0)
+
+    def list_unchecked_keepers(self) -> list[Keeper]:
+        """Return the servers whose later commits an old copy of the store would lack."""
+        return [k for k in self.keepers.values() if k.store_instance not in ("", self.instance)]
+
+    def list_possible_losses(self) -> list[str]:
+        return self.list_losses() + list(map(describe_keeper, self.list_unchecked_keepers()))
 
     def list_losses(self) -> list[str]:
         losses = [
@@ -101,11 +114,24 @@ class StoreState(NamedTuple):
         ]
 
 
+def describe_keeper(keeper: Keeper) -> str:
+    return (
+        f"what the server {keeper.name} confirmed last, if the store was set back while no server "
+        "ran"
+    )
+
+
+def get_origin(instance: str) -> str:
+    return instance.partition("/")[0]
+
+
 def read_summary(transaction: Transaction) -> Summary:
     """Each confirmed transaction runs this one query."""
     timeline = _TIMELINES[transaction.dialect]
+    # A damaged index would disagree with `read_state` until the next scrub.
+    without_index = "NOT INDEXED" * (transaction.dialect == "sqlite")
     ((current_timeline, identity, record_count, loss_count),) = transaction.query(
-        f"SELECT {timeline}, (SELECT min(id) FROM store_identities), "
+        f"SELECT {timeline}, (SELECT min(id) FROM store_identities {without_index}), "
         "(SELECT coalesce(sum(record_count), 0) FROM log_segments), "
         "(SELECT count(*) FROM log_segments WHERE expected_count > record_count) + "
         f"(SELECT count(*) FROM log_keepers WHERE timeline NOT IN ('', {timeline}))"
@@ -129,6 +155,7 @@ def read_state(transaction: Transaction) -> StoreState:
         {row[0]: Segment(*row) for row in sorted(r for r in segments if None not in r[:-1])},
         {row[0]: Keeper(*row) for row in keepers if None not in row},
         {server_id for (server_id,) in servers},
+        transaction.get_instance(),
     )
 
 
@@ -211,10 +238,17 @@ def update_keeper(transaction: Transaction, keeper: Keeper, absent_ids: Collecti
     transaction.query_keys("DELETE FROM log_keepers WHERE server_id IN {keys}", sorted(absent_ids))
     assignments = ", ".join(f"{name} = excluded.{name}" for name in Keeper._fields[1:])
     transaction.query(
-        f"INSERT INTO log_keepers ({', '.join(Keeper._fields)}) VALUES (?, ?, ?, ?, ?, ?) "
+        f"INSERT INTO log_keepers ({', '.join(Keeper._fields)}) "
+        f"VALUES ({', '.join('?' * len(keeper))}) "
         f"ON CONFLICT (server_id) DO UPDATE SET {assignments}",
         *keeper,
     )
+
+
+def confirm_instance(transaction: Transaction, instance: str) -> None:
+    """Declare that `instance` has what every server has confirmed."""
+    sql = "UPDATE log_keepers SET store_instance = ? WHERE store_instance NOT IN ('', ?)"
+    transaction.query(sql, instance, instance)
 
 
 def delete_keeper(transaction: Transaction, server_id: str) -> None:
@@ -254,7 +288,7 @@ def accept_losses(transaction: Transaction) -> list[str]:
     """Let the store continue without what it lacks, and return the descriptions of that."""
     transaction.lock_tables(["projects", "log_segments", "log_keepers"])
     state = read_state(transaction)
-    if losses := state.list_losses():
+    if losses := state.list_possible_losses():
         missing_count = sum(
             max(segment.expected_count - segment.record_count, 0)
             for segment in state.segments.values()
@@ -269,4 +303,5 @@ def accept_losses(transaction: Transaction) -> list[str]:
             "UPDATE store_identities SET accepted_loss_count = accepted_loss_count + 1"
         )
         transaction.query("DELETE FROM log_keepers WHERE timeline NOT IN ('', ?)", state.timeline)
+        confirm_instance(transaction, state.instance)
     return losses

@@ -16,7 +16,7 @@ import platformdirs
 from retrycheck.service.durable_files import adopt_owner, replace_file, sync_directory
 from retrycheck.service.errors import ConfigurationError
 from retrycheck.service.storage.acknowledgements import segments
-from retrycheck.service.storage.acknowledgements.counts import Counts, Segment
+from retrycheck.service.storage.acknowledgements.counts import Counts, Keeper, Segment
 from retrycheck.service.storage.acknowledgements.recording import TableRows
 from retrycheck.service.storage.blobs import DIGEST_BYTES
 from retrycheck.service.storage.urls import SQLITE_PREFIX
@@ -42,6 +42,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     rows: TableRows = {}
     copy: StoreCopy = StoreCopy()
     accepted_loss_count: int = 0
+    keepers: list[Keeper] = []
 
 
 def get_default_path(store_url: str) -> Path:
@@ -63,6 +64,16 @@ def _read_or_create_id(path: Path) -> str:
             path.hardlink_to(own_path)
         own_path.unlink()
     return hashlib.sha256(path.read_bytes()).hexdigest()[:16]
+
+
+def open_other_directory(keeper: Keeper) -> "LogDirectory | None":
+    """Return the log of `keeper`, if it is on this machine and readable."""
+    path = Path(keeper.directory_path)
+    with contextlib.suppress(OSError, ConfigurationError):
+        if path.is_absolute() and os.access(path, os.R_OK) and (path / "id").exists():
+            directory = LogDirectory(path)
+            return directory if directory.id == keeper.directory_id else None
+    return None
 
 
 class LogDirectory:

@@ -14,8 +14,9 @@ from cachetools import TTLCache
 
 from retrycheck.batching import iter_batches
 from retrycheck.service.storage.acknowledgements import counts, merging, rows, segments
-from retrycheck.service.storage.acknowledgements.counts import Counts, Keeper, StoreState
+from retrycheck.service.storage.acknowledgements.counts import Counts, Keeper, Segment, StoreState
 from retrycheck.service.storage.acknowledgements.directory import StoreCopy
+from retrycheck.service.storage.acknowledgements.instances import InstanceCheck
 from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
 from retrycheck.service.storage.acknowledgements.recording import Columns, record_rows
 from retrycheck.service.storage.blobs import get_intact_frames, split_digests
@@ -68,6 +69,7 @@ class LogKeeper(AcknowledgementLog):
         self.is_complete = False
         self._scrub_database = scrub_database
         self._server = server
+        self._instance_check = InstanceCheck(self.directory.id)
         self._check_count = 0
         self._absence_times: dict[str, float] = {}
         self._scrubbed_mark: str | None = None
@@ -87,6 +89,16 @@ class LogKeeper(AcknowledgementLog):
         if self.state is not None and self.loss is None:
             await self.database.run(Mode.WRITE, counts.delete_keeper, self._server.id)
 
+    async def find_other_records(self) -> list[Segment]:
+        keepers = self.checkpoint.keepers
+        if self.state is None:
+            keepers = [*keepers, *(await self._read_state()).keepers.values()]
+        count_records = self._instance_check.count_other_records
+        return await asyncio.to_thread(count_records, keepers, self.identity)
+
+    def list_awaited_servers(self, state: StoreState) -> list[str]:
+        return list(map(counts.describe_keeper, state.list_unchecked_keepers()))
+
     async def announce_check(self, state: StoreState) -> StoreState:
         now, server = time.monotonic(), self._server
         if self.state is not None and self.state.timeline != state.timeline:
@@ -96,6 +108,10 @@ class LogKeeper(AcknowledgementLog):
         keeper = Keeper(
             *(server.id, self.directory.id, server.name, state.timeline * state.is_asynchronous),
             *(self._check_count, self._scrubbed_mark or ""),
+            *(str(self.directory.path), state.instance),
+        )
+        state = await self._instance_check.check_instance(
+            self.database, state, keeper, self.checkpoint.keepers
         )
         others = [other for other in state.keepers.values() if other.server_id != server.id]
         self._absence_times = {
@@ -108,11 +124,17 @@ class LogKeeper(AcknowledgementLog):
             for other in others
             if other.name == server.name
             or (
-                now - self._absence_times.get(other.server_id, now) > _ABSENCE_SECONDS
-                if other.timeline in ("", state.timeline)
-                else other.directory_id == self.directory.id
+                other.store_instance in ("", state.instance)
+                and (
+                    now - self._absence_times.get(other.server_id, now) > _ABSENCE_SECONDS
+                    if other.timeline in ("", state.timeline)
+                    else other.directory_id == self.directory.id
+                )
             )
         }
+        kept = {other.server_id: other for other in others if other.server_id not in replaced_ids}
+        remembered = [other._replace(check_count=0) for other in (*kept.values(), keeper)]
+        self.checkpoint = msgspec.structs.replace(self.checkpoint, keepers=remembered)
         if not replaced_ids and state.keepers.get(server.id) == keeper:
             return state
 
@@ -122,7 +144,6 @@ class LogKeeper(AcknowledgementLog):
             counts.update_keeper(transaction, keeper, replaced_ids)
 
         await self.database.run_unguarded(Mode.WRITE, update_keeper)
-        kept = {other.server_id: other for other in others if other.server_id not in replaced_ids}
         return state._replace(keepers=kept | {server.id: keeper})
 
     async def has_issued_run(self, run_id: str) -> bool:

@@ -27,6 +27,7 @@ from retrycheck.service.storage.acknowledgements.recording import (
 )
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.migrations import migrate_schema
+from retrycheck.service.storage.run_index import HiddenRunsError
 from retrycheck.service.storage.sqlite_files import rebuild_file
 from retrycheck.service.storage.transactions import (
     DataLossError,
@@ -98,13 +99,16 @@ class AcknowledgementLog:
     async def wait_for_scrub(self, subject: object) -> None:
         """Only a server scrubs."""
 
-    async def repair_store(self, error: RepairNeededError) -> None:
-        """The repair goes on if the caller's request ends."""
+    def start_repair(self, error: RepairNeededError) -> asyncio.Task[None]:
         task = asyncio.create_task(self._repair_store(error))
         self._repairs.add(task)
         task.add_done_callback(self._repairs.discard)
         task.add_done_callback(lambda _: task.cancelled() or task.exception())
-        await asyncio.shield(task)
+        return task
+
+    async def repair_store(self, error: RepairNeededError) -> None:
+        """The repair goes on if the caller's request ends."""
+        await asyncio.shield(self.start_repair(error))
 
     async def synchronize(self) -> None:
         """Merge what the store lacks, and remember what it has. Raise `DataLossError` for the rest.
@@ -140,7 +144,18 @@ class AcknowledgementLog:
         """A server declares here that the store has all of its log."""
         return state
 
+    async def find_other_records(self) -> list[Segment]:
+        """A server returns here the counts of the other logs that it can read."""
+        return []
+
+    def list_awaited_servers(self, state: StoreState) -> list[str]:
+        """A server describes here the logs without which it cannot trust the store."""
+        return []
+
     async def _repair_store(self, error: RepairNeededError) -> None:
+        if isinstance(error, HiddenRunsError):
+            await self.wait_for_scrub(error.run_ids)
+            self.recorder.memory.scrubbed_run_ids |= error.run_ids
         if isinstance(error, StaleRowsError):
             try:
                 async with self._synchronization_lock:
@@ -164,11 +179,16 @@ class AcknowledgementLog:
         database = self.database
         # These counts are read before the store's, so a higher one is no concurrent commit.
         logged_counts = await asyncio.to_thread(self._read_directory)
+        other_segments = await self.find_other_records()
         state = await self._read_state()
         if all(identity.id != self.identity for identity in state.identities):
             if await self._select_identity():
                 await self._synchronize_store()
             return
+        known_segments = _combine_segments(
+            self.checkpoint.segments, {s.id: s for s in other_segments}
+        )
+        self.checkpoint = msgspec.structs.replace(self.checkpoint, segments=known_segments)
         if missing := self._list_missing_segments(state, logged_counts):
             await database.run_unguarded(Mode.WRITE, counts.expect_records, missing)
             state = await self._read_state()
@@ -198,10 +218,10 @@ class AcknowledgementLog:
             raise StoreUnavailableError("the store has lost commits during its repair")
         self.state = state = await self.announce_check(state)
         record_count = sum(segment.record_count for segment in state.segments.values())
-        self.recorder.summary = Summary(
-            state.timeline, state.identities[0].id, record_count, is_complete=True
-        )
-        self._set_loss(_describe_losses(state))
+        summary = Summary(state.timeline, state.identities[0].id, record_count, is_complete=True)
+        awaited_servers = self.list_awaited_servers(state)
+        self.recorder.summary = None if awaited_servers else summary
+        self._set_loss(_describe_losses(state.list_losses(), awaited_servers))
 
     def _is_merge_due(self, state: StoreState) -> bool:
         """A merge that has left records missing is repeated only now and then."""
@@ -272,6 +292,7 @@ class AcknowledgementLog:
                 known.rows,
                 max(saved.copy, known.copy, key=lambda copy: copy.finished_at),
                 max(saved.accepted_loss_count, known.accepted_loss_count),
+                known.keepers or saved.keepers,
             )
         if self._written_checkpoint is None:
             self._remember_recent_records(logged_counts)
@@ -341,11 +362,12 @@ def _list_incomplete_segments(state: StoreState) -> list[Segment]:
     return [s for s in state.segments.values() if s.expected_count > s.record_count]
 
 
-def _describe_losses(state: StoreState) -> str | None:
-    if not (losses := state.list_losses()):
+def _describe_losses(known_losses: list[str], possible_losses: list[str]) -> str | None:
+    if not (losses := known_losses or possible_losses):
         return None
     return (
-        f"the store has lost confirmed writes: {'; '.join(losses[:3])}"
+        f"the store {'has' if known_losses else 'may have'} lost confirmed writes: "
+        + "; ".join(losses[:3])
         + f"; and {len(losses) - 3} more" * (len(losses) > 3)
         + ". It continues once a server with that log runs, after `retrycheck admin restore` of a "
         "backup that has them, or after `retrycheck admin accept-loss`"

@@ -12,6 +12,7 @@ from cachetools import FIFOCache
 
 from retrycheck.service.storage.acknowledgements import rows
 from retrycheck.service.storage.acknowledgements.recording import Columns, TableRows
+from retrycheck.service.storage.run_index import HiddenRunsError
 from retrycheck.service.storage.transactions import RepairNeededError, Transaction
 
 COMPLETE_TABLES = ("tokens", "projects")
@@ -32,6 +33,8 @@ class StaleRowsError(RepairNeededError):
 
 class RowMemory:
     def __init__(self) -> None:
+        # The hidden runs for which every server has scrubbed, until a query finds them.
+        self.scrubbed_run_ids: set[str] = set()
         self._lock = threading.Lock()
         self._tables: dict[str, MutableMapping[object, _Entry]] = {
             "runs": FIFOCache(_RUN_COUNT),
@@ -112,6 +115,11 @@ class MemoryVerifier:
         known = self._select_rows(self._memory.list_entries("runs", None))
         if lost := list(filter(is_omitted, known)):
             raise StaleRowsError({"runs": lost, "run_labels": []})
+
+    def verify_indexed_runs(self, indexed_ids: set[str], found_ids: set[str]) -> None:
+        self._memory.scrubbed_run_ids -= found_ids
+        if hidden_ids := indexed_ids - found_ids - self._memory.scrubbed_run_ids:
+            raise HiddenRunsError(hidden_ids)
 
     def _select_rows(self, entries: list[_Entry]) -> list[Columns]:
         return [row for row, confirmation_time in entries if confirmation_time < self._start_time]

@@ -25,6 +25,7 @@ from retrycheck.service.storage.transactions import (
 )
 
 _BATCH_ROW_COUNT = 500
+_DEPENDENT_TABLES = {"projects": ["components"], "runs": ["run_index"]}
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -164,7 +165,7 @@ async def rebuild_tables(
     database: Database, tables: Iterable[str], rebuilt_tables: set[str]
 ) -> None:
     for table in sorted(set(tables) - rebuilt_tables):
-        for name in [table, *["components"] * (table == "projects")]:
+        for name in [table, *_DEPENDENT_TABLES.get(table, ())]:
             await database.run_unguarded(Mode.WRITE, rebuild_table, name)
         rebuilt_tables.add(table)
 

@@ -21,6 +21,8 @@ class Verifier(Protocol):
 
     def verify_listing(self, is_omitted: Callable[[Columns], bool]) -> None: ...
 
+    def verify_indexed_runs(self, indexed_ids: set[str], found_ids: set[str]) -> None: ...
+
 
 @dataclass
 class Changes:
@@ -63,6 +65,12 @@ def verify_unused_keys(keys: Collection[tuple[str, str]]) -> None:
     """Verify that no run has one of these pairs of a submitter and an idempotency key."""
     if changes := _CHANGES.get():
         changes.verifier.verify_unused_keys(keys)
+
+
+def verify_indexed_runs(indexed_ids: set[str], found_ids: set[str]) -> None:
+    """Verify that `found_ids` has each of `indexed_ids`, except those that no scrub restores."""
+    if changes := _CHANGES.get():
+        changes.verifier.verify_indexed_runs(indexed_ids, found_ids)
 
 
 def verify_listing(is_omitted: Callable[[Columns], bool]) -> None:

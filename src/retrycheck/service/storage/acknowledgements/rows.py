@@ -6,6 +6,8 @@ from collections.abc import Collection, Iterable, Sequence
 from retrycheck.service.storage.acknowledgements.recording import Columns, TableRows
 from retrycheck.service.storage.blobs import is_intact_frame
 from retrycheck.service.storage.reservations import reserve_versions
+from retrycheck.service.storage.runs import index_runs
+from retrycheck.service.storage.table_repairs import bypass_index
 from retrycheck.service.storage.transactions import RolledBackError, Row, Transaction
 
 # The primary key of each table, in the order of a merge: a row precedes those that refer to it.
@@ -131,6 +133,7 @@ def merge_rows(transaction: Transaction, logged: TableRows) -> int:
         row_count += len(rows)
         _delete_rows(transaction, table, TABLE_KEYS[table], [get_key(table, row) for row in rows])
         if table == "runs":
+            index_runs(transaction, rows)
             rows = _prepare_runs(transaction, rows)
         elif table == "projects":
             _delete_rows(transaction, "components", ["project"], [row["name"] for row in rows])
@@ -199,30 +202,31 @@ def _add_components(transaction: Transaction, projects: list[Columns]) -> None:
 def _select_rows(
     transaction: Transaction, table: str, key: Sequence[str], keys: Collection[object] | None
 ) -> list[Columns]:
-    sql = f"SELECT * FROM {table}"
     if keys is None:
+        sql = f"SELECT * FROM {table}"
         return _name_columns(transaction.list_columns(table), transaction.query(sql))
-    rows = _query_by_keys(transaction, sql, key, keys)
+    rows = _query_by_keys(transaction, "SELECT *", table, key, keys)
     return _name_columns(transaction.list_columns(table), rows) if rows else []
 
 
 def _delete_rows(
     transaction: Transaction, table: str, key: Sequence[str], keys: Collection[object]
 ) -> None:
-    _query_by_keys(transaction, f"DELETE FROM {table}", key, keys)
+    _query_by_keys(transaction, "DELETE", table, key, keys)
 
 
 def _query_by_keys(
-    transaction: Transaction, sql: str, key: Sequence[str], keys: Collection[object]
+    transaction: Transaction, verb: str, table: str, key: Sequence[str], keys: Collection[object]
 ) -> list[Row]:
     condition = "".join(f"{name} = ? AND " for name in key[:-1]) + f"{key[-1]} IN {{keys}}"
+    sql = f"{verb} FROM {table} WHERE {bypass_index(transaction, table, condition)}"
     groups: dict[Row, list[object]] = {}
     for values in (value if isinstance(value, tuple) else (value,) for value in keys):
         groups.setdefault(values[:-1], []).append(values[-1])
     return [
         row
         for prefix, last_values in groups.items()
-        for row in transaction.query_keys(f"{sql} WHERE {condition}", last_values, *prefix)
+        for row in transaction.query_keys(sql, last_values, *prefix)
     ]
 
 
