@@ -32,6 +32,8 @@ _TIERS_BY_GLOB = {
     "cli/*": "integration",
     "client/*": "integration",
     "cluster/*": "integration",
+    "conformance/test_example.py*": "integration",
+    "conformance/test_real_*": "integration",
     "databases/*": "integration",
     "docs/test_tutorial.py*": "integration",
     "packaging/*": "integration",

@@ -84,21 +84,26 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     path: Path = arguments.path
-    contents = _build_contents(path)
+    write_new_files(_build_contents(path), "PATH")
+    print(f"Next: retrycheck check {shlex.quote(str(path))}")
+    return 0
+
+
+def write_new_files(contents: dict[Path, str], argument_name: str) -> None:
+    """Write no file if one exists. `argument_name` is that of the argument that chose the paths."""
     try:
         for file in contents:
             if file.exists():
-                raise CommandError(f"{file} already exists; choose another PATH", ExitCode.INVALID)
+                message = f"{file} already exists; choose another {argument_name}"
+                raise CommandError(message, ExitCode.INVALID)
         for file, text in contents.items():
             file.parent.mkdir(parents=True, exist_ok=True)
             with file.open("x", encoding="utf-8") as stream:
                 stream.write(text)
             print(f"Wrote {file}")
     except OSError as error:
-        message = f"cannot write {error.filename or path}: {error.strerror}"
+        message = f"cannot write {error.filename or file}: {error.strerror}"
         raise CommandError(message, ExitCode.INVALID) from error
-    print(f"Next: retrycheck check {shlex.quote(str(path))}")
-    return 0
 
 
 def _build_contents(path: Path) -> dict[Path, str]:

@@ -31,6 +31,8 @@ _COMMANDS = {
     "replay": "replay the counterexamples of a report",
     "audit": "recompute the coverage records of a report",
     "init": "write a starter model",
+    "import": "draft a model from SQL, API documents and traces",
+    "conform": "compare a model with its SQL, AsyncAPI documents and traces",
     "explain": "explain an error, violation or rule code",
     "schema": "print the JSON Schema of model files",
     "cluster": "run a cluster on this machine",
@@ -108,7 +110,7 @@ def _create_help_formatter(prog: str) -> argparse.HelpFormatter:
 
 
 def _import_command(name: str) -> ModuleType:
-    module_name = f"retrycheck.cli.{name}"
+    module_name = f"retrycheck.cli.{'import_' if name == 'import' else name}"
     if importlib.util.find_spec(module_name) is None:
         message = f"`{name}` needs the package retrycheck, but only retrycheck-client is installed"
         raise CommandError(message, ExitCode.INVALID)

@@ -155,7 +155,10 @@ class Composer:
         return inherited | entries
 
     def _apply_tag(self, event: Any, node: Node) -> None:
-        if event.tag not in _SUPPORTED_TAGS:
+        if event.tag == "!TODO":
+            message = f"the draft has a TODO: {getattr(event, 'value', '')}"
+            self._report(event.start_mark, "invalid-value", message, "replace it with the value")
+        elif event.tag not in _SUPPORTED_TAGS:
             message = f"the YAML tag `{event.tag}` is not supported"
             hint = "remove the tag; to negate a condition, write `not`"
             self._report(event.start_mark, "syntax-error", message, hint)

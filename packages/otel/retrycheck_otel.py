@@ -1,0 +1,244 @@
+"""Records what `retrycheck conform` needs and stock OpenTelemetry instrumentation omits.
+
+Keys, parameters and input fields are recorded as digests, since only their equality matters.
+"""
+
+import contextlib
+import hashlib
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+from opentelemetry import trace
+from opentelemetry.trace import Span, SpanKind
+
+_TRACER = trace.get_tracer("retrycheck_otel")
+_PSYCOPG2_LEVELS = {1: "READ COMMITTED", 2: "REPEATABLE READ", 3: "SERIALIZABLE"}
+
+
+def compute_digest(value: object) -> str:
+    text = str(value).lower() if isinstance(value, bool) else str(value)
+    return f"sha256:{hashlib.sha256(text.encode(errors='replace')).hexdigest()[:16]}"
+
+
+def record_attempt(operation: str) -> contextlib.AbstractContextManager[Span]:
+    """Open the span of a handler that no instrumentation wraps, such as a poller."""
+    return _start_span(operation, SpanKind.INTERNAL, {"retrycheck.operation": operation})
+
+
+def record_delivery(topic: str, message_id: str) -> contextlib.AbstractContextManager[Span]:
+    attributes = {
+        "messaging.operation.type": "process",
+        "messaging.destination.name": topic,
+        "messaging.message.id": message_id,
+    }
+    return _start_span(f"process {topic}", SpanKind.CONSUMER, attributes)
+
+
+def record_acknowledgement() -> contextlib.AbstractContextManager[Span]:
+    attributes = {"messaging.operation.type": "settle", "messaging.operation.name": "ack"}
+    return _start_span("ack", SpanKind.CLIENT, attributes)
+
+
+def record_publish(
+    topic: str, identity: object = None, message_type: str = ""
+) -> contextlib.AbstractContextManager[Span]:
+    attributes = {
+        "messaging.operation.type": "send",
+        "messaging.destination.name": topic,
+        "retrycheck.message": message_type,
+        "retrycheck.key": _format_key(identity),
+    }
+    return _start_span(f"send {topic}", SpanKind.PRODUCER, attributes)
+
+
+def record_step(
+    kind: str, target: str, key: object = None
+) -> contextlib.AbstractContextManager[Span]:
+    """`kind` is `call`, `lookup`, `lock` or `unlock`. `target` is a name of the model."""
+    attributes = {
+        "retrycheck.step": kind,
+        "retrycheck.target": target,
+        "retrycheck.key": _format_key(key),
+    }
+    return _start_span(f"{kind} {target}", SpanKind.CLIENT, attributes)
+
+
+def set_input(fields: Mapping[str, object]) -> None:
+    """Call while the span of the attempt is current."""
+    attributes = {f"retrycheck.input.{name}": compute_digest(fields[name]) for name in fields}
+    trace.get_current_span().set_attributes(attributes)
+
+
+def set_status(status: str) -> None:
+    """Say which `return` of the model the attempt takes."""
+    trace.get_current_span().set_attribute("retrycheck.status", status)
+
+
+def set_request_key(span: Span, request: Any) -> None:
+    """A `request_hook` for the instrumentation of requests or httpx."""
+    span.set_attribute("retrycheck.key", _format_key(request.headers.get("Idempotency-Key")))
+
+
+def trace_engine(engine: Any) -> None:
+    """Record the transactions and the queries of an SQLAlchemy engine."""
+    from sqlalchemy import event
+
+    def get_recorder(connection: Any) -> _Recorder:
+        return _Recorder(connection.connection.dbapi_connection, engine.dialect.name)
+
+    def record_begin(connection: Any) -> None:
+        level = connection.get_execution_options().get("isolation_level")
+        if (level := level or connection.default_isolation_level) != "AUTOCOMMIT":
+            get_recorder(connection).record_control(f"BEGIN ISOLATION LEVEL {level}")
+
+    def record_query(connection: Any, cursor: Any, text: str, parameters: Any, *_: Any) -> None:
+        with get_recorder(connection).record_query(text, parameters, cursor):
+            pass
+
+    def record_error(context: Any) -> None:
+        if context.connection is not None and not context.connection.invalidated:
+            recorder = get_recorder(context.connection)
+            with recorder.record_query(context.statement or "ROLLBACK") as span:
+                span.set_attribute("error.type", type(context.original_exception).__name__)
+
+    event.listen(engine, "begin", record_begin)
+    event.listen(engine, "commit", lambda item: get_recorder(item).record_control("COMMIT"))
+    event.listen(engine, "rollback", lambda item: get_recorder(item).record_control("ROLLBACK"))
+    event.listen(engine, "after_cursor_execute", record_query)
+    event.listen(engine, "handle_error", record_error)
+
+
+class _Recorder:
+    def __init__(self, connection: Any, system: str) -> None:
+        self._attributes = {
+            "db.system.name": system,
+            "retrycheck.db.connection": str(id(connection)),
+        }
+
+    def record_control(self, text: str) -> None:
+        with self.record_query(text):
+            pass
+
+    @contextlib.contextmanager
+    def record_query(self, text: str, parameters: Any = None, cursor: Any = None) -> Iterator[Span]:
+        items = (
+            parameters.items() if isinstance(parameters, Mapping) else enumerate(parameters or ())
+        )
+        attributes = {f"db.query.parameter.{name}": compute_digest(value) for name, value in items}
+        attributes |= self._attributes | {"db.query.text": text}
+        with _start_span(" ".join(text.split()[:1]), SpanKind.CLIENT, attributes) as span:
+            yield span
+            if cursor is not None and cursor.rowcount >= 0:
+                span.set_attribute("retrycheck.db.affected_rows", cursor.rowcount)
+
+
+class _Proxy:
+    def __init__(self, target: Any, **members: Any) -> None:
+        vars(self).update(members, _target=target)
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._target, name)
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name in vars(self):
+            vars(self)[name] = value
+        else:
+            setattr(self._target, name, value)
+
+    def __enter__(self) -> Any:
+        self._target.__enter__()
+        return self
+
+
+class TracedConnection(_Proxy):
+    """Wraps a connection of psycopg, psycopg2 or PyMySQL. `system` is `postgresql` or `mysql`."""
+
+    def __init__(self, connection: Any, system: str) -> None:
+        super().__init__(connection, _recorder=_Recorder(connection, system), _is_open=False)
+
+    def __exit__(self, error_type: Any, *details: Any) -> Any:
+        # Only the drivers for PostgreSQL commit here.
+        is_committed = error_type is None and hasattr(self._target, "info")
+        with self._record_end("COMMIT" if is_committed else "ROLLBACK"):
+            return self._target.__exit__(error_type, *details)
+
+    def cursor(self, *arguments: Any, **options: Any) -> "_TracedCursor":
+        return _TracedCursor(self._target.cursor(*arguments, **options), _connection=self)
+
+    def execute(self, query: Any, parameters: Any = None, **options: Any) -> Any:
+        cursor = self.cursor()
+        cursor.execute(query, parameters, **options)
+        return cursor
+
+    def commit(self) -> None:
+        with self._record_end("COMMIT"):
+            self._target.commit()
+
+    def rollback(self) -> None:
+        with self._record_end("ROLLBACK"):
+            self._target.rollback()
+
+    def begin(self) -> None:
+        self._record_begin()
+        self._target.begin()
+
+    @contextlib.contextmanager
+    def transaction(self, *arguments: Any, **options: Any) -> Iterator[Any]:
+        """The block of psycopg, which is a savepoint inside a transaction."""
+        is_nested, block = self._is_open, None
+        self._record_begin()
+        try:
+            with self._target.transaction(*arguments, **options) as block:
+                yield block
+        finally:
+            is_committed = block is not None and block.status.name == "COMMITTED"
+            if not is_nested:
+                with self._record_end("COMMIT" if is_committed else "ROLLBACK"):
+                    pass
+            elif not is_committed:
+                self._recorder.record_control("ROLLBACK TO SAVEPOINT")
+
+    def _record_query(self, query: Any, parameters: Any, cursor: Any) -> Any:
+        autocommit = getattr(self._target, "get_autocommit", lambda: self._target.autocommit)()
+        if not autocommit:
+            self._record_begin()
+        text = query.as_string(self._target) if hasattr(query, "as_string") else query
+        text = text.decode(errors="replace") if isinstance(text, bytes) else text
+        return self._recorder.record_query(text, parameters, cursor)
+
+    def _record_begin(self) -> None:
+        if not self._is_open:
+            level = getattr(self._target, "isolation_level", None)
+            name = getattr(level, "name", _PSYCOPG2_LEVELS.get(level, "")).replace("_", " ")
+            self._recorder.record_control(f"BEGIN ISOLATION LEVEL {name}" if name else "BEGIN")
+            self._is_open = True
+
+    def _record_end(self, text: str) -> Any:
+        was_open, self._is_open = self._is_open, False
+        return self._recorder.record_query(text) if was_open else contextlib.nullcontext()
+
+
+class _TracedCursor(_Proxy):
+    def __exit__(self, *details: Any) -> Any:
+        return self._target.__exit__(*details)
+
+    def __iter__(self) -> Iterator[Any]:
+        return iter(self._target)
+
+    def execute(self, query: Any, parameters: Any = None, **options: Any) -> Any:
+        with self._connection._record_query(query, parameters, self._target):
+            return self._target.execute(query, parameters, **options)
+
+    def executemany(self, query: Any, rows: Any, **options: Any) -> Any:
+        with self._connection._record_query(query, None, self._target):
+            return self._target.executemany(query, rows, **options)
+
+
+def _format_key(key: object) -> str:
+    return "" if key is None else compute_digest(key)
+
+
+def _start_span(
+    name: str, kind: SpanKind, attributes: Mapping[str, str]
+) -> contextlib.AbstractContextManager[Span]:
+    return _TRACER.start_as_current_span(name, kind=kind, attributes=attributes)

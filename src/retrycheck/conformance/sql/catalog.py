@@ -1,0 +1,141 @@
+"""The tables of a database, as far as they concern a model. All names are in lower case."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+
+from retrycheck.conformance.declarations import FieldType
+from retrycheck.conformance.findings import Finding
+from retrycheck.conformance.sql.cursor import StatementError
+from retrycheck.schema.locations import Location
+
+_INTEGER_TYPES = {
+    *("int", "integer", "tinyint", "smallint", "mediumint"),
+    *("bigint", "int2", "int4", "int8", "serial"),
+    *("smallserial", "bigserial", "serial2", "serial4", "serial8"),
+}
+_MAX_NAME_LENGTH = 63
+
+
+@dataclass
+class Column:
+    """`is_generated` is true if the database gives each new row a new value."""
+
+    type_name: str
+    location: Location
+    is_nullable: bool = True
+    is_generated: bool = False
+    literals: tuple[str, ...] = ()
+
+
+@dataclass
+class Constraint:
+    """A named object of a table: an index, a constraint or a trigger.
+
+    `kind` is `primary`, `unique`, `trigger` or `other`. `restriction` says why a unique index
+    is not simply one of `columns`. With `is_coarse`, it can reject a row that differs in them.
+    """
+
+    kind: str
+    name: str
+    columns: list[str]
+    location: Location
+    restriction: str = ""
+    is_coarse: bool = False
+    are_nulls_distinct: bool = True
+
+
+@dataclass
+class SqlTable:
+    """`durability_defect` says why the table lacks transactions, or loses rows in a crash."""
+
+    schema: str
+    name: str
+    location: Location
+    columns: dict[str, Column] = field(default_factory=dict)
+    constraints: list[Constraint] = field(default_factory=list)
+    durability_defect: str = ""
+
+    def list_unique_indexes(self) -> list[Constraint]:
+        return [item for item in self.constraints if item.kind in ("primary", "unique")]
+
+    def get_column(self, name: str) -> Column:
+        if name not in self.columns:
+            raise StatementError(f"the table {self.name} has no column {name}")
+        return self.columns[name]
+
+    def find_constraint(self, name: str) -> Constraint | None:
+        return next((item for item in self.constraints if item.name == name), None)
+
+    def add_constraint(self, constraint: Constraint, suffix: str, is_mysql: bool) -> None:
+        """`suffix` ends the name that PostgreSQL gives to a constraint without one."""
+        if constraint.kind == "primary":
+            constraint.name = "primary" if is_mysql else constraint.name
+            for name in constraint.columns:
+                self.get_column(name).is_nullable = False
+        if not constraint.name:
+            names = self._iter_default_names(constraint, suffix, is_mysql)
+            constraint.name = next(name for name in names if not self.find_constraint(name))
+        self.constraints.append(constraint)
+
+    def rename_column(self, old_name: str, new_name: str) -> None:
+        self.get_column(old_name)
+        self.columns = {
+            new_name if name == old_name else name: column for name, column in self.columns.items()
+        }
+        for item in self.constraints:
+            item.columns = [new_name if name == old_name else name for name in item.columns]
+
+    def drop_column(self, name: str, is_mysql: bool) -> None:
+        """PostgreSQL drops each index of the column, and MySQL removes the column from it."""
+        self.get_column(name)
+        del self.columns[name]
+        for item in [item for item in self.constraints if name in item.columns]:
+            item.columns.remove(name)
+            if not (is_mysql and item.columns):
+                self.constraints.remove(item)
+
+    def _iter_default_names(self, item: Constraint, suffix: str, is_mysql: bool) -> Iterator[str]:
+        for number in range(len(self.constraints) + 1):
+            if is_mysql:
+                first_name = item.columns[0] if item.columns else "functional_index"
+                yield f"{first_name}_{number + 1}" if number else first_name
+                continue
+            table, label = self.name, f"{suffix}{number or ''}"
+            columns = "" if item.kind == "primary" else "_".join(item.columns)
+            while len(table) + len(columns) + len(label) + 1 + bool(columns) > _MAX_NAME_LENGTH:
+                is_table_longer = len(table) > len(columns)
+                table, columns = (table[:-1], columns) if is_table_longer else (table, columns[:-1])
+            yield "_".join(filter(None, (table, columns, label)))
+
+
+@dataclass
+class Catalog:
+    """`findings` has the statements that were not understood."""
+
+    is_mysql: bool
+    tables: dict[tuple[str, str], SqlTable] = field(default_factory=dict)
+    enumerations: dict[str, tuple[str, ...]] = field(default_factory=dict)
+    domains: dict[str, Column] = field(default_factory=dict)
+    findings: list[Finding] = field(default_factory=list)
+    statement_count: int = 0
+
+    def find_tables(self, qualified_name: str) -> list[SqlTable]:
+        """A name without a schema matches in any schema."""
+        schema, _, name = qualified_name.rpartition(".")
+        tables = [table for table in self.tables.values() if table.name == name]
+        if not schema:
+            return tables
+        return [table for table in tables if table.schema == schema] or [
+            table for table in tables if not table.schema
+        ]
+
+    def get_type(self, column: Column) -> FieldType:
+        literals = column.literals or self.enumerations.get(column.type_name, ())
+        if column.type_name in ("bool", "boolean"):
+            kind = "bool"
+        elif column.type_name in _INTEGER_TYPES:
+            kind = "int"
+        else:
+            is_text = any(part in column.type_name for part in ("char", "text", "uuid"))
+            kind = "string" if is_text and not literals else ""
+        return FieldType(kind, column.is_nullable, literals, column.location)

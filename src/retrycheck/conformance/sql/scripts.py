@@ -1,0 +1,176 @@
+"""Split SQL scripts into statements of tokens, and order the files of a migration directory."""
+
+import json
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from retrycheck.conformance.documents import format_path, read_bytes
+from retrycheck.conformance.findings import InputError
+from retrycheck.schema.locations import Location
+
+_MYSQL_MARKER = re.compile(
+    r"^(?:-- (?:MySQL|MariaDB) dump|DELIMITER\s)"
+    r"|^(?:(?!--)[^'\n])*?(?:\b(?:TABLE|EXISTS)\s+`|\bAUTO_INCREMENT\b|\bENGINE\s*=)",
+    re.IGNORECASE | re.MULTILINE,
+)
+# goose, sql-migrate and dbmate keep the inverse of a migration in its file.
+_DOWN_SECTION = re.compile(
+    r"^--\s*(?:\+goose |\+migrate |migrate:)down\b"
+    r".*?(?=^--\s*(?:\+goose |\+migrate |migrate:)up\b|\Z)",
+    re.IGNORECASE | re.MULTILINE | re.DOTALL,
+)
+_DOWN_FILE = re.compile(r"U\d[\d._]*__.*|(?:.*[._])?(?:down|rollback|undo)\.sql")
+_FLYWAY_FILE = re.compile(r"([VB])(\d+(?:[._]\d+)*)__")
+_COMMON_TOKENS = r"""
+    | (?P<word> (?:\w|\$\{[\w:.]+\})(?:[\w$](?!\{)|\w|\$\{[\w:.]+\})* )
+    | (?P<unterminated> ['"`] | /\* )
+    | (?P<symbol> . )
+"""
+_POSTGRESQL_TOKEN = re.compile(
+    r"""
+      (?P<space> \s+ | --[^\n]* )
+    | (?P<comment> /\* )
+    | (?P<command> \\[^\n]* )
+    | (?P<string> [eE]'(?:[^'\\]++|\\.|'')*+' | '(?:[^']++|'')*+' )
+    | (?P<body> (?P<tag>\$(?:[^\W\d]\w*)?\$) .*? (?P=tag) )
+    | (?P<name> "(?:[^"]++|"")*+" | `[^`]*` )
+    """
+    + _COMMON_TOKENS,
+    re.VERBOSE | re.DOTALL,
+)
+# MySQL executes the content of `/*!50003 ... */`.
+_MYSQL_TOKEN = re.compile(
+    r"""
+      (?P<space> \s+ | --[^\n]* | \#[^\n]* | /\*!\d* | \*/ | /\*.*?\*/ )
+    | (?P<string> '(?:[^'\\]++|\\.|'')*+' )
+    | (?P<name> `(?:[^`]++|``)*+` | "(?:[^"\\]++|\\.|"")*+" )
+    """
+    + _COMMON_TOKENS,
+    re.VERBOSE | re.DOTALL,
+)
+_COMMENT_DELIMITER = re.compile(r"/\*|\*/")
+_DELIMITER_COMMAND = re.compile(r"DELIMITER[ \t]+(\S+)", re.IGNORECASE)
+_END_OF_DATA = re.compile(r"^\\\.\r?$", re.MULTILINE)
+
+
+class Token(NamedTuple):
+    """`keyword` is the upper case of an unquoted word, a symbol, or else empty."""
+
+    kind: str
+    text: str
+    keyword: str
+    file: str
+    line: int
+    column: int
+
+    def get_location(self) -> Location:
+        return Location(self.file, self.line, self.column)
+
+
+class Script(NamedTuple):
+    name: str
+    text: str
+
+
+def read_scripts(paths: Sequence[Path]) -> list[Script]:
+    """Return the files in the order of `paths`, and those of a directory in their own order."""
+    files = [file for path in paths for file in (_list_scripts(path) if path.is_dir() else [path])]
+    scripts = []
+    for file in files:
+        content = read_bytes(file)
+        text = content.decode(json.detect_encoding(content), "replace")
+        text = text.replace("\r\n", "\n").replace("\r", "\n")
+        text = _DOWN_SECTION.sub(lambda match: "\n" * match[0].count("\n"), text)
+        scripts.append(Script(format_path(file), text))
+    return scripts
+
+
+def is_mysql_script(script: Script) -> bool:
+    return _MYSQL_MARKER.search(script.text) is not None
+
+
+def iter_statements(script: Script, is_mysql: bool) -> Iterator[list[Token]]:
+    """A command of psql, such as `\\i file`, is a statement of one token."""
+    pattern = _MYSQL_TOKEN if is_mysql else _POSTGRESQL_TOKEN
+    text, delimiter, tokens = script.text, ";", list[Token]()
+    position = counted_position = line_start = 0
+    line = 1
+    while position < len(text):
+        if is_mysql and not tokens and (command := _DELIMITER_COMMAND.match(text, position)):
+            delimiter, position = command[1], command.end()
+            continue
+        if text.startswith(delimiter, position):
+            position += len(delimiter)
+            keywords = [token.keyword for token in tokens]
+            if keywords[:1] == ["COPY"] and "STDIN" in keywords:
+                data_end = _END_OF_DATA.search(text, position)
+                position = data_end.end() if data_end else len(text)
+            yield from filter(None, [tokens])
+            tokens = []
+            continue
+        match = pattern.match(text, position)
+        assert match is not None
+        kind, start, position = match.lastgroup or "", position, match.end()
+        if kind == "comment":
+            position = _skip_nested_comment(text, position)
+            kind = "space" if position else "unterminated"
+        if kind == "space":
+            continue
+        if kind == "word" and delimiter in match[0]:
+            position = start + match[0].index(delimiter)
+        if line_count := text.count("\n", counted_position, start):
+            line, line_start = line + line_count, text.rindex("\n", counted_position, start) + 1
+        counted_position, value = start, text[start:position]
+        keyword = value.upper() if kind in ("word", "symbol") else ""
+        if kind in ("string", "name"):
+            value = value[value.index(value[-1]) + 1 : -1].replace(value[-1] * 2, value[-1])
+        token = Token(kind, value, keyword, script.name, line, start - line_start + 1)
+        if kind == "unterminated":
+            hint = "if the dialect was misjudged, set `dialect` in the bindings"
+            raise InputError(f"{match[0]} is never closed; {hint}", token.get_location())
+        if kind == "command":
+            yield [token]
+        else:
+            tokens.append(token)
+    yield from filter(None, [tokens])
+
+
+def _skip_nested_comment(text: str, position: int) -> int:
+    """Return the position after the comment that is open at `position`, or 0 if it has no end."""
+    depth = 1
+    for match in _COMMENT_DELIMITER.finditer(text, position):
+        depth += 1 if match[0] == "/*" else -1
+        if not depth:
+            return match.end()
+    return 0
+
+
+def _list_scripts(directory: Path) -> list[Path]:
+    files = [
+        path
+        for path in directory.rglob("*")
+        if path.suffix.lower() == ".sql"
+        and not _DOWN_FILE.fullmatch(path.name)
+        and not any(part.startswith(".") for part in path.relative_to(directory).parts)
+    ]
+    if not files:
+        raise InputError(f"{format_path(directory)} contains no .sql file")
+    versions = {
+        path: tuple(map(int, re.split(r"[._]", match[2])))
+        for path in files
+        if (match := _FLYWAY_FILE.match(path.name))
+    }
+    # Flyway starts a new database from its last baseline.
+    if baselines := [path for path in versions if path.name.startswith("B")]:
+        baseline = max(baselines, key=versions.__getitem__)
+        replaced = {path for path in versions if versions[path] <= versions[baseline]} - {baseline}
+        files = [path for path in files if path not in replaced]
+
+    def get_sort_key(path: Path) -> tuple[object, ...]:
+        parts = re.split(r"([0-9]+)", path.relative_to(directory).as_posix())
+        natural_key = [int(part) if index % 2 else part for index, part in enumerate(parts)]
+        return (path not in versions, versions.get(path, ()), natural_key)
+
+    return sorted(files, key=get_sort_key)

@@ -1,0 +1,290 @@
+"""Replay the statements of schemas and migrations on a catalog.
+
+A statement is applied, or is known to change no table, or else is reported.
+"""
+
+import copy
+import re
+from collections.abc import Sequence
+from pathlib import Path
+
+from retrycheck.conformance.findings import Finding
+from retrycheck.conformance.sql.catalog import Catalog, Constraint, SqlTable
+from retrycheck.conformance.sql.cursor import Cursor, StatementError
+from retrycheck.conformance.sql.definitions import UNLOGGED_DEFECT, TableEditor, read_column_type
+from retrycheck.conformance.sql.scripts import (
+    Token,
+    is_mysql_script,
+    iter_statements,
+    read_scripts,
+)
+
+_NEUTRAL_STATEMENTS = (
+    *("INSERT", "UPDATE", "DELETE", "REPLACE", "MERGE", "WITH", "COPY", "TRUNCATE", "SET", "RESET"),
+    *("BEGIN", "START", "COMMIT", "END", "SAVEPOINT", "RELEASE", "LOCK", "UNLOCK", "GRANT", "SHOW"),
+    *("REVOKE", "COMMENT", "ANALYZE", "VACUUM", "REINDEX", "CLUSTER", "REFRESH", "FLUSH"),
+    *("OPTIMIZE", "SECURITY LABEL", "NOTIFY"),
+)
+_NEUTRAL_OBJECTS = (
+    *("SEQUENCE", "VIEW", "EXTENSION", "FUNCTION", "PROCEDURE", "SCHEMA", "DATABASE", "ROLE"),
+    *("USER", "POLICY", "PUBLICATION", "SUBSCRIPTION", "STATISTICS", "AGGREGATE", "OPERATOR"),
+    *("CAST", "COLLATION", "TEXT SEARCH", "DEFAULT PRIVILEGES", "SERVER", "LANGUAGE", "EVENT"),
+    *("FOREIGN DATA", "TABLESPACE"),
+)
+_OBJECTS = ("TABLE", "INDEX", "TYPE", "DOMAIN", "TRIGGER", "RULE", *_NEUTRAL_OBJECTS)
+_NEUTRAL_FUNCTIONS = {
+    *("SET_CONFIG", "SETVAL", "NEXTVAL", "PG_GET_SERIAL_SEQUENCE", "MAX"),
+    *("COALESCE", "COUNT", "SELECT", "FROM", "IN"),
+}
+_NEUTRAL_COMMAND = re.compile(r"\\(?:restrict|unrestrict|connect|c|set|echo|encoding|timing)\b")
+_SCHEMA_CHANGE = re.compile(
+    r"\b(?:(?:CREATE|ALTER|DROP)\s+(?:\w+\s+){0,2}(?:TABLE|INDEX|TRIGGER|RULE|TYPE)"
+    r"|EXECUTE|PERFORM|CALL)\b",
+    re.IGNORECASE,
+)
+_MAX_SUBJECT_TOKENS = 8
+
+
+def read_catalog(paths: Sequence[Path], dialect: str | None) -> Catalog:
+    """A `dialect` of `None` is MySQL if any script has syntax that only MySQL has."""
+    scripts = read_scripts(paths)
+    catalog = Catalog(dialect == "mysql" if dialect else any(map(is_mysql_script, scripts)))
+    for script in scripts:
+        replay = _Replay(catalog)
+        for tokens in iter_statements(script, catalog.is_mysql):
+            catalog.statement_count += 1
+            try:
+                replay.apply_statement(Cursor(tokens))
+            except StatementError as error:
+                catalog.findings.append(_create_finding(tokens, error))
+    return catalog
+
+
+def _create_finding(tokens: list[Token], error: StatementError) -> Finding:
+    words = (token.text.partition("\n")[0][:40] for token in tokens[:_MAX_SUBJECT_TOKENS])
+    return Finding(
+        "unverified",
+        "statement-not-understood",
+        f"{Path(tokens[0].file).name}: {' '.join(words).replace(' . ', '.')}",
+        f"The statement may change the schema, and was not applied: {error}.",
+        source_location=tokens[0].get_location(),
+        hint="Compare with a dump of the migrated database, or `accept` this in the bindings.",
+    )
+
+
+class _Replay:
+    """Applies the statements of one script."""
+
+    def __init__(self, catalog: Catalog) -> None:
+        self._catalog = catalog
+        self._schema = ""
+
+    def apply_statement(self, cursor: Cursor) -> None:
+        first = cursor.get_token()
+        if first.kind == "command":
+            if not _NEUTRAL_COMMAND.match(first.text):
+                raise StatementError("commands of psql are not executed")
+        elif cursor.take_phrase("USE", "SET SEARCH_PATH TO", "SET SEARCH_PATH ="):
+            self._schema = cursor.get_token().text.lower().partition(",")[0]
+        elif cursor.take_phrase("RENAME TABLE"):
+            for item in cursor.iter_items():
+                table = self._take_table(item)
+                item.expect_phrase("TO")
+                self._move_table(table, item.take_qualified_name())
+        elif verb := cursor.take_phrase("CREATE", "ALTER", "DROP"):
+            self._apply_definition(verb, cursor)
+        elif cursor.take_phrase("DO"):
+            if any(_SCHEMA_CHANGE.search(token.text) for token in cursor.tokens):
+                raise StatementError("procedural code is not executed")
+        elif cursor.take_phrase("SELECT"):
+            for token, successor in zip(cursor.tokens, cursor.tokens[1:], strict=False):
+                is_call = token.kind in ("word", "name") and successor.keyword == "("
+                if token.keyword == "INTO" or (is_call and token.keyword not in _NEUTRAL_FUNCTIONS):
+                    raise StatementError(f"the effect of `{token.text}` is unknown")
+        else:
+            cursor.expect_phrase(*_NEUTRAL_STATEMENTS)
+
+    def _apply_definition(self, verb: str, cursor: Cursor) -> None:
+        modifiers = set()
+        while not (noun := cursor.take_phrase(*_OBJECTS)):
+            modifiers.add(cursor.get_token().keyword)
+            cursor.skip_item()
+        if {"TEMP", "TEMPORARY"} & modifiers:
+            return
+        cursor.take_phrase("CONCURRENTLY")
+        is_optional = bool(cursor.take_phrase("IF EXISTS", "IF NOT EXISTS"))
+        match verb, noun:
+            case "CREATE", "TABLE":
+                self._create_table(cursor, is_optional, "UNLOGGED" in modifiers)
+            case "ALTER", "TABLE":
+                self._alter_table(cursor, is_optional)
+            case "DROP", "TABLE":
+                for item in cursor.iter_items():
+                    if table := self._find_table(item.take_qualified_name()):
+                        del self._catalog.tables[table.schema, table.name]
+            case "CREATE", "INDEX":
+                self._create_index(cursor, is_optional, "UNIQUE" in modifiers)
+            case "CREATE", "TRIGGER" | "RULE":
+                self._create_trigger(cursor, "TO" if noun == "RULE" else "ON")
+            case _, "INDEX" | "TRIGGER" | "RULE":
+                self._change_named_objects(verb, cursor, is_optional)
+            case _, "TYPE":
+                self._change_type(verb, cursor)
+            case "CREATE", "DOMAIN":
+                name = cursor.take_qualified_name()[-1]
+                cursor.take_phrase("AS")
+                domain = self._catalog.domains[name] = read_column_type(self._catalog, cursor)
+                domain.is_nullable = not cursor.seek_phrase("NOT NULL")
+            case "ALTER", "DOMAIN" | "SCHEMA":
+                cursor.take_qualified_name()
+                cursor.expect_phrase("OWNER TO", "ADD", "VALIDATE", "DEFAULT", "CHARACTER")
+            case "DROP", "SCHEMA" | "DATABASE":
+                names = {item.take_name() for item in cursor.iter_items()}
+                tables = self._catalog.tables
+                self._catalog.tables = {key: tables[key] for key in tables if key[0] not in names}
+            case "DROP", "FUNCTION" | "DOMAIN" if cursor.seek_phrase("CASCADE"):
+                raise StatementError("the objects that CASCADE drops are unknown")
+
+    def _find_table(self, parts: list[str]) -> SqlTable | None:
+        schema = parts[-2] if len(parts) > 1 else self._schema
+        tables = self._catalog.tables
+        if table := tables.get((schema, parts[-1])) or tables.get(("", parts[-1])):
+            return table
+        # The search path of the connection is unknown.
+        candidates = [] if len(parts) > 1 else self._catalog.find_tables(parts[-1])
+        in_public = [table for table in candidates if table.schema == "public"]
+        return next(iter(in_public or (candidates if len(candidates) == 1 else [])), None)
+
+    def _take_table(self, cursor: Cursor) -> SqlTable:
+        cursor.take_phrase("ONLY")
+        parts = cursor.take_qualified_name()
+        if (table := self._find_table(parts)) is None:
+            raise StatementError(f"no earlier statement creates the table {'.'.join(parts)}")
+        return table
+
+    def _move_table(self, table: SqlTable, parts: list[str]) -> None:
+        del self._catalog.tables[table.schema, table.name]
+        table.schema, table.name = [table.schema, *parts][-2:]
+        self._catalog.tables[table.schema, table.name] = table
+
+    def _create_table(self, cursor: Cursor, is_optional: bool, is_unlogged: bool) -> None:
+        location = cursor.get_location()
+        schema, name = [self._schema, *cursor.take_qualified_name()][-2:]
+        schemas = ("", "public") if schema in ("", "public") else (schema,)
+        if any((item, name) in self._catalog.tables for item in schemas):
+            if is_optional:
+                return
+            raise StatementError(f"an earlier statement creates the table {name}")
+        table = SqlTable(schema, name, location, durability_defect=UNLOGGED_DEFECT * is_unlogged)
+        editor = TableEditor(self._catalog, table)
+        if cursor.take_phrase("PARTITION OF", "LIKE"):
+            self._copy_table(self._take_table(cursor), table, has_indexes=True)
+        else:
+            elements = list(cursor.take_group().iter_items())
+            # A constraint may precede its columns.
+            constraint_starts = ("CONSTRAINT", "PRIMARY KEY", "UNIQUE")
+            for element in sorted(elements, key=lambda e: bool(e.find_phrase(*constraint_starts))):
+                if element.take_phrase("LIKE"):
+                    source = self._take_table(element)
+                    phrase = element.seek_phrase("INCLUDING ALL", "INCLUDING INDEXES")
+                    self._copy_table(source, table, self._catalog.is_mysql or bool(phrase))
+                else:
+                    editor.add_element(element)
+        self._catalog.tables[schema, name] = table
+        while phrase := cursor.seek_phrase("ENGINE", "INHERITS", "SELECT"):
+            if phrase != "ENGINE":
+                raise StatementError(f"the columns that {phrase} adds are unknown")
+            editor.set_engine(cursor)
+
+    def _copy_table(self, source: SqlTable, table: SqlTable, has_indexes: bool) -> None:
+        table.columns |= copy.deepcopy(source.columns)
+        for index in copy.deepcopy(source.list_unique_indexes()) if has_indexes else ():
+            index.name = index.name if self._catalog.is_mysql else ""
+            suffix = "pkey" if index.kind == "primary" else "key"
+            table.add_constraint(index, suffix, self._catalog.is_mysql)
+
+    def _alter_table(self, cursor: Cursor, is_optional: bool) -> None:
+        # pg_dump also changes the owner of a sequence or a view with ALTER TABLE.
+        if Cursor(cursor.tokens).seek_phrase("OWNER TO", ",") == "OWNER TO":
+            return
+        try:
+            table = self._take_table(cursor)
+        except StatementError:
+            if is_optional:
+                return
+            raise
+        cursor.take_phrase("*")
+        for action in cursor.iter_items():
+            if action.take_phrase("RENAME TO", "RENAME AS") or (
+                len(action.tokens) == 2 and action.take_phrase("RENAME")
+            ):
+                self._move_table(table, action.take_qualified_name())
+            elif action.take_phrase("SET SCHEMA"):
+                self._move_table(table, [action.take_name(), table.name])
+            else:
+                TableEditor(self._catalog, table).apply_action(action)
+
+    def _create_index(self, cursor: Cursor, is_optional: bool, is_unique: bool) -> None:
+        location = cursor.tokens[0].get_location()
+        name = "" if cursor.find_phrase("ON") else cursor.take_qualified_name()[-1]
+        cursor.seek_phrase("ON")
+        try:
+            table = self._take_table(cursor)
+        except StatementError:
+            if is_unique:
+                raise
+            return  # It can be an index of a materialized view.
+        if cursor.take_phrase("USING"):
+            cursor.skip_item()
+        if not (is_optional and table.find_constraint(name)):
+            index = Constraint("unique" if is_unique else "other", name, [], location)
+            TableEditor(self._catalog, table).add_index(index, cursor, "idx")
+
+    def _create_trigger(self, cursor: Cursor, preposition: str) -> None:
+        location, name = cursor.get_location(), cursor.take_qualified_name()[-1]
+        cursor.seek_phrase(preposition)
+        table = self._take_table(cursor)
+        TableEditor(self._catalog, table).drop_constraint(name, is_optional=True)
+        table.constraints.append(Constraint("trigger", name, [], location))
+
+    def _change_named_objects(self, verb: str, cursor: Cursor, is_optional: bool) -> None:
+        for item in cursor.iter_items() if verb == "DROP" else [cursor]:
+            *schemas, name = item.take_qualified_name()
+            tables = [self._take_table(item)] if item.take_phrase("ON") else None
+            owners = [
+                (table, constraint)
+                for table in tables or self._catalog.tables.values()
+                if (constraint := table.find_constraint(name))
+                and (not schemas or table.schema in ("", schemas[-1]))
+            ]
+            if verb == "ALTER" and not item.take_phrase("RENAME TO"):
+                return
+            if len(owners) > 1 or not (owners or is_optional):
+                raise StatementError(f"{len(owners)} tables have an object with the name {name}")
+            for table, constraint in owners:
+                if verb == "DROP":
+                    table.constraints.remove(constraint)
+                else:
+                    constraint.name = item.take_name()
+
+    def _change_type(self, verb: str, cursor: Cursor) -> None:
+        enumerations, name = self._catalog.enumerations, cursor.take_qualified_name()[-1]
+        if verb == "DROP":
+            if cursor.seek_phrase("CASCADE"):
+                raise StatementError("the objects that CASCADE drops are unknown")
+            enumerations.pop(name, None)
+        elif cursor.take_phrase("AS ENUM"):
+            enumerations[name] = cursor.list_strings()
+        elif name not in enumerations:
+            return
+        elif cursor.take_phrase("ADD VALUE"):
+            enumerations[name] = (*dict.fromkeys(enumerations[name] + cursor.list_strings()),)
+        elif cursor.take_phrase("RENAME VALUE"):
+            renames = dict(zip(cursor.list_strings(), cursor.list_strings()[1:], strict=False))
+            enumerations[name] = tuple(renames.get(value, value) for value in enumerations[name])
+        elif cursor.take_phrase("RENAME TO"):
+            new_name = cursor.take_name()
+            enumerations[new_name] = enumerations.pop(name)
+            for table in self._catalog.tables.values():
+                for column in table.columns.values():
+                    column.type_name = new_name if column.type_name == name else column.type_name

@@ -1,0 +1,337 @@
+"""Compare the attempts in traces with the operations of a model."""
+
+import functools
+from collections import Counter
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from retrycheck.conformance.bindings import Bindings, list_globs, list_outboxes, matches_any
+from retrycheck.conformance.declarations import DeclaredModel, Operation, Service
+from retrycheck.conformance.documents import get_flag, get_member
+from retrycheck.conformance.findings import Comparison, Finding, format_count
+from retrycheck.conformance.procedures import iter_step_nodes
+from retrycheck.conformance.traces.attempts import Attempt, Entry, SpanStore
+from retrycheck.conformance.traces.conditions import Facts
+from retrycheck.conformance.traces.events import (
+    TABLE_KINDS,
+    WORK_KINDS,
+    Event,
+    EventReader,
+    normalize_literal,
+)
+from retrycheck.conformance.traces.expectations import ServiceContext
+from retrycheck.conformance.traces.graph import Goal, Graph, UnsupportedStepError, Vertex
+from retrycheck.conformance.traces.keys import KeyChecker
+from retrycheck.conformance.traces.matching import Match, Matcher, Mismatch, StateLimitError
+from retrycheck.conformance.traces.relays import find_unconfirmed_row, is_relay
+
+_MAX_LISTED_EVENTS = 12
+
+
+def compare_traces(
+    model: DeclaredModel,
+    services: list[Service],
+    paths: Sequence[Path],
+    bindings: Bindings,
+    surrogate_keys: dict[str, set[str]],
+) -> Comparison:
+    entry_names = {name for service in services for name in _list_entry_names(service, bindings)}
+    reader = EventReader(bindings, _iter_literals(model, bindings))
+    store = SpanStore(bindings, reader, entry_names)
+    store.read_files(paths)
+    findings, counts, used_names = list[Finding](), Counter[str](), set[str]()
+    for service in services:
+        globs = bindings.get_service(service.name).name or service.name
+        names = store.select_service_names(globs, is_only_service=len(services) == 1)
+        used_names.update(names)
+        attempts = [attempt for name in names for attempt in store.iter_attempts(name)]
+        context = ServiceContext(service, bindings, surrogate_keys)
+        findings += _ServiceComparison(model, context, reader, attempts, counts).iter_findings()
+    if other_names := sorted(store.traces.keys() - used_names):
+        message = f"The spans of these services were not compared: {', '.join(other_names)}."
+        hint = "If one is a service of the model, set that service's `name` in the bindings."
+        findings.append(Finding("note", "other-services", "traces", message, hint=hint))
+    summary = (
+        f"Traces: {format_count(counts['attempt'], 'attempt')} in "
+        f"{format_count(store.span_count, 'span')}; "
+        f"{counts['observed']:,} of {counts['goal']:,} steps and branches observed"
+    )
+    return Comparison(findings, [summary])
+
+
+def _list_entry_names(service: Service, bindings: Bindings) -> list[str]:
+    names = [operation.name for operation in service.operations.values()]
+    for globs in bindings.get_service(service.name).operations.values():
+        names += list_globs(globs)
+    return names
+
+
+def _iter_literals(model: DeclaredModel, bindings: Bindings) -> Iterator[str]:
+    groups = [table.columns for s in model.services.values() for table in s.tables.values()]
+    for name, topic in model.topics.items():
+        binding = bindings.get_topic(name)
+        yield from (name, *topic.messages, *binding.messages.values())
+        yield from list_globs(binding.name)
+        groups += (topic.fields, *(message.fields for message in topic.messages.values()))
+    groups += (
+        item.request_fields for s in model.services.values() for item in s.operations.values()
+    )
+    for fields in groups:
+        yield from (
+            text for item in fields.values() for text in item.literals if not text.isdecimal()
+        )
+
+
+class _Result(NamedTuple):
+    match: Match | Mismatch
+    keyed_events: list[tuple[int, Vertex]]
+
+
+class _OperationComparison:
+    """Attempts with the same events are matched once."""
+
+    def __init__(self, graph: Graph, keys: KeyChecker, has_boundaries: bool) -> None:
+        self.graph = graph
+        self.keys = keys
+        self.attempt_count = 0
+        self.goals = set[Goal]()
+        self.has_mismatch = False
+        self.match_events = functools.cache(self._match_events)
+        self._matcher = Matcher(graph, has_boundaries)
+
+    def _match_events(self, events: tuple[Event, ...], facts: Facts) -> _Result:
+        match = self._matcher.match_events(events, facts)
+        if isinstance(match, Mismatch):
+            return _Result(match, [])
+        self.goals |= match.goals
+        return _Result(match, self.keys.list_keyed_events(match))
+
+    def iter_unobserved_goals(self) -> Iterator[Goal]:
+        goals = (item.goal for item in self.graph.vertices if item.goal is not None)
+        return iter(sorted((g for g in goals if g not in self.goals), key=lambda g: g.location))
+
+
+class _ServiceComparison:
+    def __init__(
+        self,
+        model: DeclaredModel,
+        context: ServiceContext,
+        reader: EventReader,
+        attempts: list[Attempt],
+        counts: Counter[str],
+    ) -> None:
+        self._model = model
+        self._context = context
+        self._service = context.service
+        self._literals = reader.literals
+        self._attempts = attempts
+        self._counts = counts
+        self._has_boundaries = any(e.kind == "begin" for item in attempts for e in item.events)
+        self._outbox_tables = {
+            context.get_outbox(name).table.lower().rpartition(".")[2]
+            for name in list_outboxes(self._service)
+        }
+        self._operations: dict[str, _OperationComparison] = {}
+        self._findings: dict[tuple[str, str, str], Finding] = {}
+        self._attempt_counts = Counter[tuple[str, str, str]]()
+        self._find_operations = functools.lru_cache(4096)(self._list_candidates)
+
+    def iter_findings(self) -> Iterator[Finding]:
+        for name, operation in self._service.operations.items():
+            try:
+                self._add_operation(name, operation)
+            except UnsupportedStepError as error:
+                location = operation.node.get_key_location()
+                message = f"The operation was not compared: {error}."
+                yield Finding("unverified", "unsupported-step", operation.name, message, location)
+        for attempt in self._attempts:
+            self._add_attempt(attempt)
+        for key, finding in self._findings.items():
+            count = format_count(self._attempt_counts[key], "attempt")
+            yield replace(finding, message=f"{finding.message} ({count})")
+        for comparison in self._operations.values():
+            yield from self._iter_coverage_findings(comparison)
+        yield from self._iter_boundary_findings()
+
+    def _add_operation(self, name: str, operation: Operation) -> None:
+        if get_flag(operation.node, "durable"):
+            raise UnsupportedStepError("durable")
+        graph = Graph(operation, self._context)
+        keys = KeyChecker(graph, self._service, self._model)
+        self._operations[name] = _OperationComparison(graph, keys, self._has_boundaries)
+
+    def _add_attempt(self, attempt: Attempt) -> None:
+        entry, events = attempt.entry, attempt.events
+        names = self._find_operations(*entry[:3], entry.fields.get("message", "")) if entry else []
+        subject = self._service.operations[names[0]].name if names else self._service.name
+        for index, event in enumerate(events):
+            if event.kind == "unknown":
+                message = "The statement was not understood, so its attempt was not compared."
+                hint = "If it is a function without effects, `ignore` it in the bindings."
+                code = "statement-not-understood"
+                finding = Finding(
+                    "unverified", code, f"{subject}: {event.mode}", message, hint=hint
+                )
+                self._add_finding(finding, attempt, index)
+                return
+        if entry is None or not names:
+            self._check_unbound_attempt(attempt)
+        elif all(name in self._operations for name in names):
+            try:
+                self._match_attempt([self._operations[name] for name in names], attempt, entry)
+            except StateLimitError as error:
+                finding = Finding("unverified", "limit", subject, f"It was not compared: {error}.")
+                self._add_finding(finding, attempt, len(events) - 1)
+
+    def _match_attempt(
+        self, candidates: list[_OperationComparison], attempt: Attempt, entry: Entry
+    ) -> None:
+        facts = frozenset(
+            (f"input.{name}", normalize_literal(self._literals[value]), True)
+            for name, value in entry.fields.items()
+            if value in self._literals
+        )
+        results = [(item, item.match_events(attempt.events, facts)) for item in candidates]
+        comparison, (match, keyed_events) = max(
+            results, key=lambda item: getattr(item[1].match, "event_index", len(attempt.events))
+        )
+        operation = comparison.graph.operation
+        is_filtered = operation.messages and "message" not in entry.fields
+        can_be_idle = entry.can_be_idle or is_filtered or get_member(operation.node, "poll")
+        if isinstance(match, Mismatch) and can_be_idle and not _has_work(attempt.events):
+            return
+        comparison.attempt_count += 1
+        self._counts["attempt"] += 1
+        if isinstance(match, Match):
+            comparison.keys.add_attempt(attempt, keyed_events)
+            return
+        event = attempt.events[match.event_index]
+        finding = Finding(
+            "mismatch",
+            "path",
+            f"{operation.name}: {event.format_step()}",
+            f"No path through the steps has this event. {match.reason}",
+            match.vertex.location,
+            hint=_get_path_hint(attempt.events[: match.event_index + 1], self._model),
+        )
+        comparison.has_mismatch |= not self._context.bindings.is_accepted(finding)
+        self._add_finding(finding, attempt, match.event_index)
+
+    def _check_unbound_attempt(self, attempt: Attempt) -> None:
+        events, entry, name = attempt.events, attempt.entry, self._service.name
+        work_index = next((i for i, event in enumerate(events) if event.kind in WORK_KINDS), None)
+        if work_index is None:
+            return
+        if is_relay(events, self._outbox_tables):
+            if (index := find_unconfirmed_row(events)) is not None:
+                message = "The relay marks a row of the outbox before the broker has confirmed it."
+                hint = "Mark a row after its publish succeeds. Proofs assume that no row is lost."
+                finding = Finding("mismatch", "relay", f"{name}: relay", message, hint=hint)
+                self._add_finding(finding, attempt, index)
+        elif entry is None:
+            message = "This work is below no server or consumer span, so it was not compared."
+            hint = "Give the handler a span with `retrycheck.operation`, or `ignore` the span."
+            subject = f"{name}: {events[work_index].format_step()}"
+            finding = Finding("unverified", "outside-attempt", subject, message, hint=hint)
+            self._add_finding(finding, attempt, work_index)
+        else:
+            message = "This entry point does work, and is no operation of the model."
+            hint = (
+                "Add the operation, or list the span in `operations` or `ignore` of the bindings."
+            )
+            subject = f"{name}: {entry.operation or entry.name}"
+            finding = Finding("mismatch", "undeclared-operation", subject, message, hint=hint)
+            self._add_finding(finding, attempt, work_index)
+
+    def _list_candidates(self, name: str, operation: str, topic: str, message: str) -> list[str]:
+        """Return the operations of which an entry span can be an attempt."""
+        operations, bound = self._service.operations, self._context.binding.operations
+        if named := [
+            key for key in operations if (operation or name) in (key, operations[key].name)
+        ]:
+            return named
+        if matched := [key for key in bound if matches_any(operation or name, bound[key])]:
+            return matched
+        return [
+            key
+            for key, item in operations.items()
+            if not operation and topic and item.topic == topic and key not in bound
+            if not (message and item.messages) or message in item.messages
+        ]
+
+    def _add_finding(self, finding: Finding, attempt: Attempt, index: int) -> None:
+        key = (finding.code, finding.subject, finding.message)
+        self._attempt_counts[key] += 1
+        if key in self._findings:
+            return
+        span, start = attempt.spans[index], max(0, index + 1 - _MAX_LISTED_EVENTS)
+        details = [f"trace {span.trace_id}, span {span.span_id}", *["  ..."] * bool(start)]
+        details += (f"  {event.format_details()}" for event in attempt.events[start:index])
+        details.append(f"> {attempt.events[index].format_details()}")
+        self._findings[key] = replace(
+            finding,
+            model_location=finding.model_location or self._service.location,
+            source_location=span.location,
+            details=tuple(details),
+        )
+
+    def _iter_coverage_findings(self, comparison: _OperationComparison) -> Iterator[Finding]:
+        operation, unobserved = comparison.graph.operation, list(comparison.iter_unobserved_goals())
+        self._counts["goal"] += len(comparison.goals) + len(unobserved)
+        self._counts["observed"] += len(comparison.goals)
+        executed = {item for item in comparison.graph.vertices if item.goal in comparison.goals}
+        key_findings = comparison.keys.iter_findings(executed)
+        # The attempts that a mismatch ended may be those that reach the remaining steps.
+        if comparison.has_mismatch:
+            yield from (finding for finding in key_findings if finding.label == "mismatch")
+            return
+        yield from key_findings
+        if not comparison.attempt_count:
+            message, location = "No trace has an attempt of it.", operation.node.get_key_location()
+            hint = "Record one. If there is one, list its span in `operations` of the bindings."
+            yield Finding("unverified", "unobserved", operation.name, message, location, hint=hint)
+            return
+        for goal in unobserved:
+            yield Finding(
+                "unverified",
+                "unobserved",
+                f"{operation.name}: {goal.description}",
+                f"None of {format_count(comparison.attempt_count, 'attempt')} shows this.",
+                goal.location,
+                hint="Record an attempt that does, such as a duplicate or a retry after a fault.",
+            )
+
+    def _iter_boundary_findings(self) -> Iterator[Finding]:
+        if self._has_boundaries or not any(
+            event.kind in TABLE_KINDS for attempt in self._attempts for event in attempt.events
+        ):
+            return
+        steps = (
+            s for item in self._service.operations.values() for s in iter_step_nodes(item.steps)
+        )
+        if step := next((step for step in steps if get_member(step, "transaction")), None):
+            yield Finding(
+                "unverified",
+                "transactions",
+                self._service.name,
+                "No span is a BEGIN, so transactions and their isolation were not compared.",
+                step.get_location(),
+                hint="Record BEGIN, COMMIT and ROLLBACK as queries, as retrycheck-otel does.",
+            )
+
+
+def _has_work(events: tuple[Event, ...]) -> bool:
+    return any(event.kind in WORK_KINDS for event in events)
+
+
+def _get_path_hint(events: tuple[Event, ...], model: DeclaredModel) -> str:
+    """`events` ends with the one that no path has."""
+    hint = "Change the code, or change the steps and check them again."
+    if events[-1].kind == "call" and events[-1].target not in model.externals:
+        return f"{hint} If the model has this callee, name it in `calls` of the bindings."
+    if any(event.outcome == "timeout" for event in events):
+        return f"{hint} An error response is a timeout, unless `outcomes` of the bindings names it."
+    return hint

@@ -1,0 +1,209 @@
+"""Read the events of a span from its attributes."""
+
+import functools
+import hashlib
+import re
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from retrycheck.conformance.bindings import Bindings, matches_any
+from retrycheck.conformance.findings import format_names
+from retrycheck.conformance.traces.queries import Statement, parse_query
+
+SERVER, CLIENT, PRODUCER, CONSUMER = 2, 3, 4, 5
+TABLE_KINDS = ("read", "insert", "update", "delete")
+WORK_KINDS = ("insert", "update", "delete", "publish", "call")
+NO_STATEMENT = Statement("")
+
+Attributes = dict[str, str]
+
+_SQL_SYSTEMS = {"postgresql": False, "cockroachdb": False, "mysql": True, "mariadb": True}
+_KEY_ATTRIBUTES = (
+    "retrycheck.key",
+    "http.request.header.idempotency-key",
+    "http.request.header.idempotency_key",
+    "rpc.grpc.request.metadata.idempotency-key",
+)
+_URL_PATTERN = re.compile(r"(?:\w+://)?(?:[^/@]*@)?([^/?#]*)([^?#]*)")
+_MAX_CACHED_ADDRESSES = 4096
+
+
+class Event(NamedTuple):
+    """What one span did, without the values that differ between inputs.
+
+    `kind` is a step's, or `begin`, `commit`, `rollback`, `unlock`, `acknowledge` or `unknown`.
+    `target` is a table of the database, or the model's name of a topic, a callee or a lock.
+    `mode` is that of `statement`, `lookup` or `call`, or the type of a message. `outcome` is that
+    of a call, a returned status, or `true` or `false` for whether a row or a lock was obtained.
+    `isolation` is empty outside a transaction. `literals` has the clause, the column and the value
+    of each parameter that is a literal of the model. `has_key` is `None` if it was not recorded.
+    """
+
+    kind: str
+    target: str = ""
+    mode: str = ""
+    outcome: str = ""
+    is_error: bool = False
+    isolation: str = ""
+    statement: Statement = NO_STATEMENT
+    literals: tuple[tuple[str, str, str], ...] = ()
+    has_key: bool | None = None
+
+    @property
+    def is_plain_read(self) -> bool:
+        return self.kind == "read" and not self.mode
+
+    def get_literal(self, clause: str, column: str) -> str:
+        """Return the literal that the statement has for `column` in `clause`, if it is known."""
+        statement = self.statement
+        operands = {"where": statement.equalities, "set": statement.assignments}
+        operand = operands.get(clause, statement.values).get(column)
+        if operand is not None and operand.kind == "literal":
+            return operand.text
+        return next((item[2] for item in self.literals if item[:2] == (clause, column)), "")
+
+    def format_step(self) -> str:
+        return f"{self.kind} {self.target}".strip()
+
+    def format_details(self) -> str:
+        words = [self.format_step()]
+        if columns := sorted(self.statement.condition_columns):
+            words.append(f"where {format_names(columns)}")
+        if self.kind == "insert":
+            words.append(f"on_conflict {self.mode}" * (self.mode != "fail"))
+        elif self.kind != "call":
+            words.append(self.isolation if self.kind == "begin" else self.mode)
+        if self.kind in TABLE_KINDS:
+            words.append({"true": "=> a row", "false": "=> no row"}.get(self.outcome, ""))
+        elif self.outcome:
+            words.append(f"=> {self.outcome}")
+        return " ".join(filter(None, (*words, "=> error" * self.is_error)))
+
+
+def normalize_literal(text: str) -> str:
+    """Return one spelling for `in-progress` and `IN_PROGRESS`."""
+    return re.sub(r"(?<=\w)[- ](?=\w)", "_", text).lower()
+
+
+def get_attribute(attributes: Attributes, *names: str) -> str:
+    for name in names:
+        if name in attributes:
+            return attributes[name]
+    return ""
+
+
+def get_key(attributes: Attributes) -> str | None:
+    return next((attributes[name] for name in _KEY_ATTRIBUTES if name in attributes), None)
+
+
+def get_status_code(attributes: Attributes) -> str:
+    return get_attribute(attributes, "http.response.status_code", "http.status_code")
+
+
+def get_destination(attributes: Attributes) -> str:
+    names = ("messaging.destination.template", "messaging.destination.name")
+    return get_attribute(attributes, *names, "messaging.destination")
+
+
+class EventReader:
+    """`literals` are those of the model, which a parameter can hold as text or as a digest."""
+
+    def __init__(self, bindings: Bindings, literals: Iterable[str]) -> None:
+        self._bindings = bindings
+        self.literals = {
+            form: literal
+            for literal in (*literals, "true", "false")
+            for text in (literal, literal.upper())
+            for form in (text, f"sha256:{hashlib.sha256(text.encode()).hexdigest()[:16]}")
+        }
+        self.find_topic = functools.lru_cache(_MAX_CACHED_ADDRESSES)(bindings.find_topic)
+        self._find_callee = functools.lru_cache(_MAX_CACHED_ADDRESSES)(self._match_callee)
+        self._is_ignored = functools.lru_cache(_MAX_CACHED_ADDRESSES)(self._match_ignored)
+
+    def read_events(
+        self, name: str, kind: int, attributes: Attributes, is_error: bool
+    ) -> tuple[Event, ...]:
+        step = attributes.get("retrycheck.step")
+        system = get_attribute(attributes, "db.system.name", "db.system")
+        operation = get_attribute(attributes, "messaging.operation.type", "messaging.operation")
+        target = attributes.get("retrycheck.target", "")
+        if step in ("lock", "unlock"):
+            outcome = attributes.get("retrycheck.lock.acquired", "")
+            return (Event(step, target, "", outcome, is_error),)
+        if step is None and system in _SQL_SYSTEMS:
+            return self._read_query(attributes, _SQL_SYSTEMS[system], is_error)
+        if operation in ("settle", "ack"):
+            verb = attributes.get("messaging.operation.name", operation)
+            return (Event("acknowledge"),) if verb in ("ack", "complete", "commit") else ()
+        if operation in ("receive", "process", "create"):
+            return ()
+        if kind == PRODUCER or operation in ("send", "publish"):
+            topic = self.find_topic(get_destination(attributes))
+            message = self._bindings.find_message(topic, attributes.get("retrycheck.message", ""))
+            event = Event("publish", topic, message, is_error=is_error)
+            return () if self._is_ignored("topics", topic) else (event,)
+        if kind == CLIENT or step in ("call", "lookup"):
+            return self._read_call(name, attributes, is_error)
+        return ()
+
+    def _read_query(
+        self, attributes: Attributes, is_mysql: bool, is_error: bool
+    ) -> tuple[Event, ...]:
+        text = get_attribute(attributes, "db.query.text", "db.statement", "db.operation.name")
+        statements = parse_query(text, is_mysql)
+        count = get_attribute(
+            attributes, "retrycheck.db.affected_rows", "db.response.returned_rows"
+        )
+        events = []
+        for statement in statements:
+            kind, target = statement.kind, statement.target
+            if target and self._is_ignored("functions" if kind == "unknown" else "tables", target):
+                continue
+            has_count = count.isdecimal() and len(statements) == 1 and not statement.is_aggregate
+            has_count &= kind == "read" or "retrycheck.db.affected_rows" in attributes
+            # The count of a MySQL upsert does not tell whether its condition held.
+            has_count &= kind in TABLE_KINDS and not (is_mysql and statement.mode == "update")
+            outcome = ("false" if count == "0" else "true") if has_count else ""
+            literals = tuple(
+                (clause, column, self.literals[value])
+                for clause, column, name in statement.parameters
+                if (value := attributes.get(name, "")) in self.literals
+            )
+            default_level = "mysql_repeatable_read" if is_mysql else "read_committed"
+            isolation = default_level if kind == "begin" else ""
+            events.append(
+                Event(
+                    kind, target, statement.mode, outcome, is_error, isolation, statement, literals
+                )
+            )
+        return tuple(events)
+
+    def _read_call(self, name: str, attributes: Attributes, is_error: bool) -> tuple[Event, ...]:
+        method = get_attribute(attributes, "http.request.method", "http.method")
+        peer = get_attribute(attributes, "retrycheck.target", "service.peer.name", "peer.service")
+        host, path = _URL_PATTERN.findall(get_attribute(attributes, "url.full", "http.url"))[0]
+        host = host or get_attribute(attributes, "server.address", "net.peer.name")
+        system = get_attribute(attributes, "rpc.service", "db.system.name", "db.system")
+        address = f"{method} {host}{path}" if method else f"{system} {name}".strip()
+        target = attributes.get("retrycheck.target") or self._find_callee(address) or peer
+        if self._is_ignored("calls", target or address):
+            return ()
+        code = get_status_code(attributes) or attributes.get("rpc.grpc.status_code", "")
+        outcome = attributes.get("retrycheck.outcome", "")
+        if not outcome and (binding := self._bindings.calls.get(target)):
+            patterns = sorted(binding.outcomes, key=lambda pattern: not pattern.isdecimal())
+            outcome = next((binding.outcomes[p] for p in patterns if matches_any(code, p)), "")
+        if not outcome and (is_error or (method and code >= "400")):
+            outcome = "timeout"
+        mode = attributes.get("retrycheck.step") or ("" if method in ("GET", "HEAD") else "call")
+        key = get_key(attributes)
+        has_key = None if key is None else bool(key)
+        target = target or (f"{method} {host}" if method else address)
+        return (Event("call", target, mode, outcome, has_key=has_key),)
+
+    def _match_callee(self, address: str) -> str:
+        calls = self._bindings.calls
+        return next((name for name in calls if matches_any(address, calls[name].match)), "")
+
+    def _match_ignored(self, member: str, name: str) -> bool:
+        return matches_any(name, getattr(self._bindings.ignore, member))

@@ -1,0 +1,173 @@
+"""Compare the keys that attempts used. Only equality matters, so a digest can stand for a value."""
+
+import ast
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from retrycheck.conformance.declarations import DeclaredModel, Service
+from retrycheck.conformance.documents import get_mapping, get_text, list_texts
+from retrycheck.conformance.findings import Finding, format_names
+from retrycheck.conformance.procedures import iter_step_nodes
+from retrycheck.conformance.traces.attempts import Attempt, SpanRecord
+from retrycheck.conformance.traces.conditions import format_term
+from retrycheck.conformance.traces.graph import Graph, Vertex
+from retrycheck.conformance.traces.matching import Match
+
+_Key = tuple[str, ...]
+
+
+class _KeySource(NamedTuple):
+    """A key that all attempts of one input share.
+
+    With `is_injective`, two keys are equal exactly if the input's `fields` are.
+    """
+
+    fields: tuple[str, ...]
+    is_injective: bool
+
+
+class KeyChecker:
+    """Collects the keys of one operation."""
+
+    def __init__(self, graph: Graph, service: Service, model: DeclaredModel) -> None:
+        self._operation = graph.operation
+        self._parser = graph.parser
+        self._service = service
+        self._model = model
+        self._definitions = defaultdict[str, list[ast.expr]](list)
+        self._read_tables = defaultdict[str, list[str]](list)
+        for vertex in graph.vertices:
+            if vertex.kind == "let" and vertex.expression is not None:
+                self._definitions[vertex.name].append(vertex.expression)
+            elif (step := vertex.expectation) is not None and step.kind == "read":
+                self._read_tables[step.binding_name].append(step.target)
+        self._sources = {v: s for v in graph.vertices if (s := self._find_source(v)) is not None}
+        self._first_values = dict[tuple[Vertex, str, _Key], tuple[_Key, SpanRecord]]()
+        self._recorded = set[Vertex]()
+        self._compared = set[Vertex]()
+        self._findings: dict[Vertex, Finding] = {}
+
+    def list_keyed_events(self, match: Match) -> list[tuple[int, Vertex]]:
+        """Return the events whose key has one meaning, whichever step they execute."""
+        return [
+            (index, vertex)
+            for index, vertices in enumerate(match.steps)
+            if len({self._sources.get(vertex) for vertex in vertices}) == 1
+            for vertex in vertices
+            if vertex in self._sources
+        ]
+
+    def add_attempt(self, attempt: Attempt, keyed_events: list[tuple[int, Vertex]]) -> None:
+        entry, identity = attempt.entry, self._operation.identity
+        assert entry is not None
+        input_id = _select_values(entry.fields, identity) or tuple(filter(None, [entry.input_id]))
+        for index, vertex in keyed_events:
+            span, source = attempt.spans[index], self._sources[vertex]
+            assert vertex.expectation is not None
+            key = _select_values(span.keys or {}, vertex.expectation.key_columns or ("",))
+            if not key:
+                continue
+            self._recorded.add(vertex)
+            if input_id:
+                self._compare_values(vertex, "input", input_id, key, span)
+            if source.is_injective and (values := _select_values(entry.fields, source.fields)):
+                self._compare_values(vertex, "fields", values, key, span)
+                self._compare_values(vertex, "key", key, values, span)
+
+    def iter_findings(self, executed: set[Vertex]) -> Iterator[Finding]:
+        yield from self._findings.values()
+        for vertex in reversed(self._sources):
+            step = vertex.expectation
+            if (
+                vertex not in executed
+                or vertex in self._compared
+                or not step
+                or step.kind != "call"
+            ):
+                continue
+            if vertex in self._recorded:
+                message = "No two attempts of one input made this call, so its key can be random."
+                hint = "Record a retry after a failure, with the identifier or fields of the input."
+            else:
+                message = "The span of the call does not say whether it has a key."
+                hint = "Record the Idempotency-Key header, or set `retrycheck.key`."
+            subject = f"{self._operation.name}: {step.format_step()}"
+            yield Finding("unverified", "key", subject, message, vertex.location, hint=hint)
+
+    def _compare_values(
+        self, vertex: Vertex, relation: str, argument: _Key, value: _Key, span: SpanRecord
+    ) -> None:
+        """Report if an earlier span had another `value` for the same `argument`."""
+        first_value, first = self._first_values.setdefault(
+            (vertex, relation, argument), (value, span)
+        )
+        if first is not span and relation != "key":
+            self._compared.add(vertex)
+        if first_value == value or vertex in self._findings or vertex.expectation is None:
+            return
+        fields = format_names(self._sources[vertex].fields)
+        message = {
+            "input": "Two attempts of one input used different keys.",
+            "fields": f"Two inputs with equal {fields} used different keys.",
+            "key": f"Two inputs with different {fields} used the same key.",
+        }[relation]
+        self._compared.add(vertex)
+        self._findings[vertex] = Finding(
+            "mismatch",
+            "key",
+            f"{self._operation.name}: {vertex.expectation.format_step()}",
+            message,
+            vertex.location,
+            span.location,
+            "Derive the key from the same fields in the code and in the model.",
+            tuple(f"trace {item.trace_id}, span {item.span_id}" for item in (first, span)),
+        )
+
+    def _find_source(self, vertex: Vertex) -> _KeySource | None:
+        step = vertex.expectation
+        if step is None:
+            return None
+        texts = list_texts(step.step, "key")
+        if step.kind == "publish":
+            identity = self._model.topics[step.target].identity
+            texts = tuple(get_text(step.step, "values", name) for name in identity)
+        fields, is_injective = set[str](), True
+        pending = list(map(self._parser.parse_expression, texts))
+        for node in pending:
+            match node:
+                case ast.Attribute(ast.Name("input"), name):
+                    fields.add(name)
+                case ast.Attribute(ast.Name(name), column) if self._is_stored(name, column):
+                    is_injective = False
+                case ast.Name(name) if len(self._definitions.get(name, ())) == 1:
+                    pending += self._definitions[name]
+                case ast.Call(function, arguments) if format_term(function) == "derive":
+                    pending += arguments
+                case ast.Constant():
+                    pass
+                case _:
+                    return None
+        return _KeySource(tuple(sorted(fields)), is_injective) if texts else None
+
+    def _is_stored(self, binding_name: str, column: str) -> bool:
+        """Tell whether the binding is a row in which no step of the service replaces `column`."""
+        tables = self._read_tables.get(binding_name, [])
+        if not tables or any(self._service.tables[name].has_retention for name in tables):
+            return False
+        for operation in self._service.operations.values():
+            for step in iter_step_nodes(operation.steps):
+                is_upsert = get_text(step, "on_conflict") == "update"
+                assigned = get_mapping(step, "set") or get_mapping(step, "values")
+                table = get_text(step, "insert" if is_upsert else "update")
+                if get_text(step, "delete") in tables or (table in tables and column in assigned):
+                    return False
+        return True
+
+
+def _select_values(values: dict[str, str], names: tuple[str, ...]) -> _Key:
+    """Return the values of all `names`, or none."""
+    try:
+        return tuple([values[name] for name in names])
+    except KeyError:
+        return ()
