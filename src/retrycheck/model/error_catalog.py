@@ -135,4 +135,9 @@ ERROR_CATALOG: dict[ErrorCode, ErrorEntry] = {
         "no operation calls has `early_inputs`.",
         "Remove the fact.",
     ),
+    "unsupported-construct": ErrorEntry(
+        "A construct is used in a way that the checker cannot decide, such as a `delete` from a "
+        "table with `unique_indexes`, or a procedure that uses itself.",
+        "The message says why, and the hint gives another way to model it.",
+    ),
 }

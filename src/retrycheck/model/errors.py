@@ -34,6 +34,7 @@ ErrorCode = Literal[
     "unused-pool",
     "contradictory-facts",
     "inapplicable-fact",
+    "unsupported-construct",
 ]
 
 
@@ -67,11 +68,17 @@ def format_location(location: Location) -> str:
     return f"{location.file}:{location.line}:{location.column}"
 
 
+def format_uses(location: Location | None) -> str:
+    """Return the suffix that names the `use` steps through which a procedure's step is reached."""
+    uses = location.uses if location else ()
+    return f" (used at {', at '.join(map(format_location, uses))})" if uses else ""
+
+
 def format_diagnostic(diagnostic: Diagnostic) -> str:
     """Return two lines: `file:line:column: error[code]: message`, and the hint."""
     prefix = f"{format_location(diagnostic.location)}: " if diagnostic.location else ""
     lines = (
-        f"{prefix}error[{diagnostic.code}]: {diagnostic.message}",
+        f"{prefix}error[{diagnostic.code}]: {diagnostic.message}{format_uses(diagnostic.location)}",
         f"  hint: {diagnostic.hint}",
     )
     return "\n".join(map(escape_controls, lines))

@@ -2,12 +2,15 @@
 
 from __future__ import annotations
 
+import functools
 from collections.abc import Iterable, Iterator
 from typing import Literal
 
 from retrycheck.schema.values import Scalar, Value
 
-BinaryOperator = Literal["==", "!=", "<", "<=", ">", ">=", "+", "-", "and", "or"]
+BinaryOperator = Literal["==", "!=", "<", "<=", ">", ">=", "+", "-", "and", "or", "derive"]
+# What a lowering stores in a string that the message or the value does not have.
+ABSENT_TEXT = "(none)"
 
 
 class Constant(Value, frozen=True, tag="constant"):
@@ -67,7 +70,10 @@ class Unary(Value, frozen=True, tag="unary"):
 
 
 class Binary(Value, frozen=True, tag="binary", omit_defaults=True):
-    """`orders_strings` marks a `<`, `<=`, `>` or `>=` whose operands are strings, not integers."""
+    """`orders_strings` marks a `<`, `<=`, `>` or `>=` whose operands are strings, not integers.
+
+    The loader replaces each `derive`, so no `Model` has that operator.
+    """
 
     operator: BinaryOperator
     left: Expression
@@ -104,6 +110,39 @@ def iter_nodes(expressions: Iterable[Expression]) -> Iterator[Expression]:
                 pending += (node.right, node.left)
             elif type(node) is Unary:
                 pending.append(node.operand)
+
+
+def join_conditions(conditions: Iterable[Expression]) -> Expression:
+    """Return the conjunction of one or more `conditions`."""
+    return functools.reduce(functools.partial(Binary, "and"), conditions)
+
+
+def is_stable(expression: Expression) -> bool:
+    """Tell whether `expression` cannot fail, and has one value wherever an attempt evaluates it."""
+    return isinstance(expression, Constant | InputField | Binding | BindingMember | Exists)
+
+
+def get_binding_name(expression: Expression) -> str | None:
+    """Return the binding that `expression` is, tests or takes a member of."""
+    if isinstance(expression, BindingMember | Exists):
+        return expression.binding
+    return expression.name if isinstance(expression, Binding) else None
+
+
+def format_operand(expression: Expression) -> str:
+    """Return an expression that has no operator and is no literal, as a model writes it."""
+    match expression:
+        case InputField(name):
+            return f"input.{name}"
+        case RowColumn(name):
+            return f"row.{name}"
+        case Binding(name):
+            return name
+        case BindingMember(binding, member):
+            return f"{binding}.{member}"
+        case Exists(binding):
+            return f"exists({binding})"
+    return f"{type(expression).__name__.lower()}()"
 
 
 def iter_conjuncts(condition: Expression | None) -> Iterator[Expression]:

@@ -139,7 +139,17 @@ _MESSAGE_KEYS = {
     "identity": Key(_NAMES, "The fields that identify one logical message or request.", True),
     "open": Key(Leaf.BOOLEAN, "Senders outside the model also send it."),
 }
-TOPIC = Record("a topic", {**_MESSAGE_KEYS})
+DUPLICATE_RECORDS = Choice(("possible", "excluded"))
+TOPIC = Record(
+    "a topic",
+    {
+        **_MESSAGE_KEYS,
+        "messages": Key(MappingOf(MappingOf(_FIELD_TYPE)), "The further fields of each type."),
+        "duplicate_records": Key(
+            DUPLICATE_RECORDS, "Trusted: whether one message can have two offsets."
+        ),
+    },
+)
 REQUEST = Record("a request", {**_MESSAGE_KEYS})
 
 BOUND_RANGES = {
@@ -241,6 +251,7 @@ TABLE = Record(
             "Whether rows exist at the start, or their possible column values. Default: any.",
         ),
         "unique": Key(Leaf.BOOLEAN, "Whether the key has a unique constraint. Default: true."),
+        "unique_indexes": Key(MappingOf(_NAMES), "The columns of each further unique index."),
         "bookkeeping": Key(Leaf.BOOLEAN, "Writes to the table are not work, as for an inbox."),
         "retention": Key(Leaf.DURATION, "How long a row is kept, such as 30d."),
         "renamed_from": Key(Leaf.NAME, "Trusted: its name in the base, whose rows it keeps."),
@@ -273,6 +284,15 @@ _TIMEOUT_KEYS = {
     "on_timeout": Key(_STEPS, "Runs after a timeout. Without it, the attempt fails."),
     "reconciles": Key(Leaf.BOOLEAN, "The steps after a call fault are a valid way to finish."),
 }
+_INDEX = Key(Leaf.NAME, "The unique index whose columns `key` gives.")
+ROW_SELECTION = Record(
+    "the rows of a `for_each`",
+    {
+        "table": Key(Leaf.NAME, "The table whose rows are read.", True),
+        "prefix": Key(_EXPRESSIONS, "The values with which the keys of the rows begin."),
+        "where": Key(Leaf.EXPRESSION, "The condition that selects a `row`. Default: every row."),
+    },
+)
 _WRITE_KEYS = {
     "key": _ROW_KEY,
     "where": _WHERE,
@@ -284,6 +304,7 @@ _STEP_KEYS: dict[str, dict[str, Key]] = {
     "read": {
         "read": Key(Leaf.NAME, "Reads a row of this table.", True),
         "key": Key(_EXPRESSIONS, _ROW_KEY.description),
+        "index": _INDEX,
         "prefix": Key(_EXPRESSIONS, "Instead of `key`: reads all rows whose key begins so."),
         "where": Key(Leaf.EXPRESSION, "With `prefix`: the condition that a counted `row` meets."),
         "sum": Key(Leaf.EXPRESSION, "With `prefix`: the integer that is added for each `row`."),
@@ -302,10 +323,15 @@ _STEP_KEYS: dict[str, dict[str, Key]] = {
     },
     "update": {
         "update": Key(Leaf.NAME, "Updates a row of this table.", True),
+        "index": _INDEX,
         "set": _SET,
         **_WRITE_KEYS,
     },
-    "delete": {"delete": Key(Leaf.NAME, "Deletes a row of this table.", True), **_WRITE_KEYS},
+    "delete": {
+        "delete": Key(Leaf.NAME, "Deletes a row of this table.", True),
+        "index": _INDEX,
+        **_WRITE_KEYS,
+    },
     "transaction": {
         "transaction": Key(_STEPS, "Runs these steps in one transaction.", True),
         "isolation": Key(ISOLATION, "The isolation level. Default: read_committed."),
@@ -313,6 +339,7 @@ _STEP_KEYS: dict[str, dict[str, Key]] = {
     },
     "publish": {
         "publish": Key(Leaf.NAME, "Publishes a message to this topic.", True),
+        "message": Key(Leaf.NAME, "The type, if the topic has `messages`."),
         "values": Key(_ASSIGNMENTS, "Every field of the topic.", True),
         "outbox": Key(Leaf.NAME, "Publishes at the commit, through this outbox."),
         "on_error": _ON_ERROR,
@@ -351,9 +378,27 @@ _STEP_KEYS: dict[str, dict[str, Key]] = {
         "else": Key(_STEPS, "Runs if no case equals the value."),
     },
     "for_each": {
-        "for_each": Key(Leaf.EXPRESSION, "A `list_of` field, such as input.parcels.", True),
-        "as": Key(Leaf.NAME, "Binds the element."),
-        "steps": Key(_STEPS, "Runs for each element, in order.", True),
+        "for_each": Key(
+            AnyOf((Leaf.EXPRESSION, ROW_SELECTION)),
+            "A `list_of` field, such as input.parcels, or the rows of a table.",
+            True,
+        ),
+        "as": Key(Leaf.NAME, "Binds the element or the row."),
+        "steps": Key(_STEPS, "Runs for each element or row, in order.", True),
+    },
+    "use": {
+        "use": Key(Leaf.NAME, "Runs this procedure, or this `steps` parameter.", True),
+        "arguments": Key(MappingOf(AnyOf((_EXPRESSIONS, _STEPS))), "One for each parameter."),
+    },
+    "wait": {
+        "wait": Key(Leaf.NAME, "In a `durable` operation: waits for this signal.", True),
+        "timeout": Key(Leaf.DURATION, "How long it waits. Default: for ever."),
+        "as": Key(Leaf.NAME, "Binds whether the signal came before the timeout."),
+    },
+    "signal": {
+        "signal": Key(Leaf.NAME, "Signals this `durable` operation of the service.", True),
+        "name": Key(Leaf.NAME, "The signal, as in `wait`.", True),
+        "key": Key(_EXPRESSIONS, "The identity of the input that gets the signal.", True),
     },
     "return": {
         "return": Key(Leaf.NAME, "Acknowledges or answers the input with this status.", True),
@@ -420,13 +465,26 @@ POLL = Record(
         "abandoned": Key(Leaf.EXPRESSION, "A `row` that meets this has ended without its work."),
     },
 )
+SUBSCRIPTION = Record(
+    "`subscribe`",
+    {
+        "topic": Key(Leaf.NAME, "The topic whose messages the operation handles.", True),
+        "messages": Key(_NAMES, "The types that it handles. Default: all."),
+        "dead_letters": Key(Leaf.NAME, "The topic that gets a message after its last delivery."),
+        "transactional": Key(Leaf.BOOLEAN, "Direct publishes commit with the acknowledgement."),
+        "batch": Key(Leaf.BOOLEAN, "One acknowledgement follows several messages."),
+    },
+)
 OPERATION = Record(
     "an operation",
     {
-        "subscribe": Key(Leaf.NAME, "The topic whose messages the operation handles."),
+        "subscribe": Key(
+            AnyOf((Leaf.NAME, SUBSCRIPTION)), "The topic whose messages the operation handles."
+        ),
         "request": Key(REQUEST, "The request that the operation handles."),
         "poll": Key(POLL, "The rows that the operation handles."),
         "steps": Key(_STEPS, "What one attempt does.", True),
+        "durable": Key(Leaf.BOOLEAN, "A workflow engine records the result of each activity."),
         "requires": Key(REQUIRES, "The requirements to check."),
         "accept": Key(ListOf(ACCEPTANCE), _ACCEPT_DESCRIPTION),
         "counts": Key(_COUNTS.shape, "The key for each <flow>.<counter> that an input adds to."),
@@ -438,6 +496,16 @@ SERVICE = Record(
     {
         "tables": Key(MappingOf(TABLE), "The tables, which are private to the service."),
         "operations": Key(MappingOf(OPERATION), "The handlers of messages, requests and rows."),
+        "owner": Key(Leaf.NAME, "The team that owns the service. It affects no verdict."),
+        "tier": Key(Leaf.NAME, "How critical the service is. It affects no verdict."),
+    },
+)
+PARAMETER_KIND = Choice(("value", "table", "steps"))
+PROCEDURE = Record(
+    "a procedure",
+    {
+        "parameters": Key(MappingOf(PARAMETER_KIND), "What each argument of a `use` is."),
+        "steps": Key(_STEPS, "What a `use` of the procedure runs.", True),
     },
 )
 
@@ -504,6 +572,7 @@ DOCUMENT = Record(
         "topics": Key(MappingOf(TOPIC), "The topics."),
         "externals": Key(MappingOf(EXTERNAL), "The systems outside the model."),
         "flows": Key(MappingOf(FLOW), "The business rules over several services."),
+        "procedures": Key(MappingOf(PROCEDURE), "The steps that operations share."),
         "services": Key(MappingOf(SERVICE), "The services."),
         "runtime": Key(RUNTIME, "Facts about the deployment. An absent fact is unknown."),
         "bounds": Key(MODEL_BOUNDS, "The bounds of a search."),

@@ -36,6 +36,8 @@ _UNSPLIT_RECORDS = (
     grammar.EFFECT_ACCEPTANCE,
     grammar.FLOW_ACCEPTANCE,
     grammar.COUNTER,
+    grammar.ROW_SELECTION,
+    grammar.SUBSCRIPTION,
     grammar.RANGE_TYPE,
     grammar.OPTIONAL_TYPE,
     grammar.NAMESPACE_TYPE,

@@ -16,6 +16,11 @@ MAX_LET_BINDINGS = 256
 # Of fields, columns, names in a list, and literals in a list.
 MAX_ITEM_COUNT = 1000
 MAX_INTEGER = 10**15
+# Of `N * expression`. The factors that cannot be built by doubling share the second limit.
+MAX_FACTOR = 10**6
+MAX_WRITTEN_TERMS = 2000
+# The values that one result of `derive` holds.
+MAX_DERIVED_PARTS = 16
 # `bounds.items`.
 DEFAULT_ITEM_COUNT = 2
 MAX_LIST_ELEMENTS = 16

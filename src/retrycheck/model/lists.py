@@ -22,6 +22,11 @@ def remove_position(field: str) -> str:
     return field.rpartition("].")[2].partition("[")[0]
 
 
+def get_list_name(field: str) -> str:
+    """Return `lines` for `lines[0].sku` and `lines.length`, and any other field as it is."""
+    return field.partition("[")[0].partition(".")[0]
+
+
 def format_element_field(list_name: str, position: int, member: str = WHOLE_ELEMENT) -> str:
     return f"{list_name}[{position}]" + (member and f".{member}")
 
@@ -61,7 +66,7 @@ def get_scalar_fields(message: Message) -> dict[str, FieldType]:
     """Return the fields of `message` that belong to no list."""
     if not message.lists:
         return message.fields
-    return {name: item for name, item in message.fields.items() if name.isidentifier()}
+    return {name: item for name, item in message.fields.items() if name == get_list_name(name)}
 
 
 def get_list_type(message: Message, name: str) -> ListType:

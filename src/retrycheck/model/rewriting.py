@@ -40,25 +40,28 @@ def map_expressions(step: Step, convert: Callable[[Expression], Expression]) -> 
     return replace(step, **{name: convert_member(getattr(step, name)) for name in names})
 
 
+def replace_operands(
+    value: Expression, replacements: Mapping[Expression, Expression]
+) -> Expression:
+    match value:
+        case Unary():
+            return replace(value, operand=replace_operands(value.operand, replacements))
+        case Binary(left=left, right=right):
+            left, right = (replace_operands(side, replacements) for side in (left, right))
+            return replace(value, left=left, right=right)
+    return replacements.get(value, value)
+
+
 def substitute_operands(step: Step, replacements: Mapping[Expression, Expression]) -> Step:
     """Replace operands in the expressions of `step` itself, and not of its nested steps."""
-
-    def convert(value: Expression) -> Expression:
-        match value:
-            case Unary():
-                return replace(value, operand=convert(value.operand))
-            case Binary():
-                return replace(value, left=convert(value.left), right=convert(value.right))
-        return replacements.get(value, value)
-
-    return map_expressions(step, convert)
+    return map_expressions(step, lambda value: replace_operands(value, replacements))
 
 
 def expand_steps(
     steps: tuple[Step, ...], expand: Callable[[Step], tuple[Step, ...]]
 ) -> tuple[Step, ...]:
     """Replace each step by the result of `expand`, after the steps nested in it."""
-    nested = (_map_blocks(step, lambda block: expand_steps(block, expand)) for step in steps)
+    nested = (map_blocks(step, lambda block: expand_steps(block, expand)) for step in steps)
     return tuple(each for step in nested for each in expand(step))
 
 
@@ -68,7 +71,7 @@ def renumber_steps(steps: tuple[Step, ...]) -> tuple[tuple[Step, ...], dict[int,
 
     def number_step(step: Step) -> Step:
         indexes[step.index] = index = next(positions)
-        return _map_blocks(replace(step, index=index), lambda b: tuple(map(number_step, b)))
+        return map_blocks(replace(step, index=index), lambda b: tuple(map(number_step, b)))
 
     def update_references(step: Step) -> Step:
         compensated = tuple(indexes[each] for each in getattr(step, "compensates", ()))
@@ -77,6 +80,6 @@ def renumber_steps(steps: tuple[Step, ...]) -> tuple[tuple[Step, ...], dict[int,
     return map_steps(tuple(map(number_step, steps)), update_references), indexes
 
 
-def _map_blocks(step: Step, convert: Callable[[tuple[Step, ...]], tuple[Step, ...]]) -> Step:
+def map_blocks(step: Step, convert: Callable[[tuple[Step, ...]], tuple[Step, ...]]) -> Step:
     blocks = {name: block for name in BLOCK_MEMBERS if (block := getattr(step, name, None))}
     return replace(step, **{name: convert(block) for name, block in blocks.items()})

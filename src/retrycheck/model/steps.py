@@ -3,9 +3,10 @@
 `index` is the position of a step in the preorder traversal that `iter_steps` performs. Mappings
 are sorted by name, except `Let.bindings`, which is in evaluation order.
 
-`match` and `for_each` have no step: they are desugared to `If`. `on_error` is `None` if the step
-has no handler, which differs from an empty handler. `compensates` holds the indexes of the writes
-and calls whose work the step undoes. `counts` is set only in a composed slice.
+`match`, `for_each` and the `constructs` have no step: they are lowered to these. `on_error` is
+`None` if the step has no handler, which differs from an empty handler. `compensates` holds the
+indexes of the writes and calls whose work the step undoes. `counts` is set only in a composed
+slice.
 """
 
 from __future__ import annotations
@@ -189,6 +190,8 @@ class If(Value, frozen=True, tag="if"):
 
     `condition` then tests that the list has that element, and there are no `else_steps`. An input
     owes a `required` step of the iteration only if it has the element.
+
+    A lowering sets `note`. A trace then has it in place of `condition`, and only if that is true.
     """
 
     index: int
@@ -196,6 +199,7 @@ class If(Value, frozen=True, tag="if"):
     then_steps: tuple[Step, ...] = ()
     else_steps: tuple[Step, ...] = ()
     iteration: Iteration | None = None
+    note: str | None = None
 
 
 class Return(Value, frozen=True, tag="return"):

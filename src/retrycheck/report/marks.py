@@ -29,7 +29,7 @@ _CODE_MEMBERS = frozenset(
     {"index", "table", "topic", "target", "outbox", "name", "binding", "bindings", "iteration"}
     | {"key", "prefix", "values", "where", "assignments", "summand", "condition", "status"}
     | {"steps", "then_steps", "else_steps", "on_error", "on_timeout", "on_busy", "on_conflict"}
-    | {"for_update", "isolation", "lifetime", "retry", "rollback", "reason"}
+    | {"for_update", "isolation", "lifetime", "retry", "rollback", "reason", "note"}
     | {"required", "lagging", "rejected"}
 )
 
@@ -56,7 +56,8 @@ def iter_marks(
     locations = loaded.locations[operation.name]
     service, footprint = profile.service, profile.footprints[operation.name]
     marked_tables = [n for n in sorted(footprint.accessed_tables) if service.tables[n].bookkeeping]
-    for name in marked_tables:
+    generated_tables = loaded.compiled_services[service.name].generated_tables
+    for name in (name for name in marked_tables if name not in generated_tables):
         location = loaded.table_locations[f"{service.name}.{name}"]
         is_inbox = _is_inbox(profile, name)
         yield Mark("bookkeeping", f"table {name}", location, name, is_inbox=is_inbox)
@@ -83,7 +84,8 @@ def _iter_step_marks(
     marked = defaultdict[tuple[str, str], dict[Location, Step]](dict)
     for kind, step in marks:
         is_inherited = isinstance(step, TableStatement | PrefixRead) and step.table in marked_tables
-        if not (kind == "bookkeeping" and is_inherited):
+        is_generated = step.index in locations.generated_steps
+        if not (kind == "bookkeeping" and (is_inherited or is_generated)):
             marked[kind, describe_subject(step)].setdefault(locations.steps[step.index], step)
     for (kind, subject), marked_steps in marked.items():
         unmarked = (s for s in steps if describe_subject(s) == subject and not getattr(s, kind))

@@ -28,7 +28,7 @@ Features = frozenset[str]
 # These members select checks or size them, and do not change what an execution means.
 _IGNORED_MEMBERS = frozenset(
     ("Operation.requirements", "Operation.opt_outs", "Operation.bounds", "Slice.bounds")
-).union(("Table.renamed_from", "External.renamed_from", "FieldType.namespace"))
+).union(("Table.renamed_from", "External.renamed_from", "FieldType.namespace", "If.note"))
 _ENCODER = msgspec.msgpack.Encoder()
 
 

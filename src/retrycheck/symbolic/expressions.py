@@ -97,6 +97,7 @@ class ExpressionEvaluator:
 
     def _evaluate_binary(self, expression: Binary, guard: Term) -> SymbolicValue:
         terms, operator = self._terms, expression.operator
+        assert operator != "derive"
         if operator in ("and", "or", "==", "!="):
             return wrap_condition(self._evaluate_connective(expression, guard))
         left, right = self.evaluate(expression.left, guard), self.evaluate(expression.right, guard)

@@ -16,10 +16,9 @@ from retrycheck.model.compiler.value_types import (
 from retrycheck.model.declarations import Message
 from retrycheck.model.errors import format_location
 from retrycheck.model.expressions import Binding, Constant, Expression, InputField
-from retrycheck.model.linking.interfaces import get_text
 from retrycheck.model.lists import format_element_field, get_list_type, get_scalar_fields
 from retrycheck.model.syntax.nodes import Node, get_items, is_null
-from retrycheck.model.syntax.reader import INTEGER_PATTERN, describe_node, quote_text
+from retrycheck.model.syntax.reader import INTEGER_PATTERN, describe_node, get_text, quote_text
 from retrycheck.schema.locations import Location
 
 Entries = dict[str, Node]
@@ -57,6 +56,12 @@ class ArgumentCompiler:
             columns[column] = ValueType(term.value_type.kinds) if declared is UNKNOWN else declared
         for column in names[len(key) :]:
             columns[column] = get_value_type(self._context.infer_key_type(name, table, column))
+        if kind == "insert" and table.key_columns:
+            for column, declared, term in zip(names, table.key_types, key, strict=True):
+                values = term.value_type.members or term.value_type.literals
+                is_literal = term.value_type.members or isinstance(term.expression, Constant)
+                if declared.members and not (is_literal and all(map(declared.has_member, values))):
+                    self._context.unlisted_keys.setdefault((name, column), entries[option])
         row = Definition("row", columns=columns)
         return name, table, tuple([term.expression for term in key]), row
 
@@ -74,34 +79,48 @@ class ArgumentCompiler:
                 "`key` has no value",
                 "write an expression",
             )
-        terms = []
-        for index, item in enumerate(items):
-            term = self._parser.compile_value(
-                item, targets[index] if index < len(targets) else UNKNOWN
-            )
+        parts: list[tuple[Node, Definition | None]] = []
+        for item in items:
+            key = self._scope.find_key(item)
+            parts += [(item, part) for part in key.parts] if key else [(item, None)]
+        terms, words, items = [], [], [item for item, _ in parts]
+        for index, (item, part) in enumerate(parts):
+            target = targets[index] if index < len(targets) else UNKNOWN
+            if part is None or part.alias is None:
+                term = self._parser.compile_value(item, target)
+                words.append(self.find_word(term.expression, item))
+            else:
+                term = self._parser.check_value(item, Term(part.alias, part.value_type, 0), target)
+                words.append(part.word)
             terms.append(term)
             if name and term.value_type.kinds:
                 self._check_key_use(
                     (kind, name, len(targets) or len(items), index), term.value_type, item
                 )
-        self._check_words(kind, [term.expression for term in terms], items)
+        self._check_words(kind, [term.expression for term in terms], items, words)
         return terms
 
     def find_word(self, expression: Expression, node: Node) -> str | None:
         """Return the unquoted word that `expression` is, itself or through `let`."""
-        if isinstance(expression, Binding):
-            definitions = self._scope.bindings.get(expression.name, ())
+        if type(expression) not in _WORD_CLASSES:
+            return None
+        definitions = self._scope.bindings.get(get_text(node).strip("() "), ())
+        if isinstance(expression, Binding) or any(item.alias for item in definitions):
             return next((item.word for item in definitions if item.word), None)
         if isinstance(expression, Constant) and isinstance(expression.value, str):
+            if get_text(node).partition(".")[0] in self._scope.bindings and "." in get_text(node):
+                return None  # A key column of the row of a `for_each`.
             is_quoted = "'" in get_text(node) or '"' in get_text(node)
             return None if is_quoted else expression.value or None
         return None
 
-    def _check_words(self, kind: KeyKind, key: list[Expression], nodes: list[Node]) -> None:
-        if not _WORD_CLASSES.isdisjoint(map(type, key)) and any(map(self.find_word, key, nodes)):
+    def _check_words(
+        self, kind: KeyKind, key: list[Expression], nodes: list[Node], words: list[str | None]
+    ) -> None:
+        if any(words):
             parts = [
-                KeyPart(node, self.find_word(part, node), isinstance(part, Binding))
-                for part, node in zip(key, nodes, strict=True)
+                KeyPart(node, word, isinstance(part, Binding))
+                for part, node, word in zip(key, nodes, words, strict=True)
             ]
             check_key_words(self._reader, kind, parts)
 
@@ -173,7 +192,8 @@ class ArgumentCompiler:
                 )
             elif values.keys() >= set(message.identity):
                 nodes = [entries[field] for field in message.identity]
-                self._check_words("identity", [values[field] for field in message.identity], nodes)
+                key = [values[field] for field in message.identity]
+                self._check_words("identity", key, nodes, list(map(self.find_word, key, nodes)))
             if optional:
                 values = dict(sorted((values | dict.fromkeys(optional, Constant(None))).items()))
         for elements in lists.values():

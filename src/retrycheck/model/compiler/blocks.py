@@ -3,28 +3,40 @@
 from __future__ import annotations
 
 import functools
-from collections.abc import Callable, Mapping
+from collections import Counter
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import contextmanager
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from retrycheck.model import grammar
 from retrycheck.model.compiler.arguments import ArgumentCompiler, Entries
 from retrycheck.model.compiler.contexts import ServiceContext, TableTypes
 from retrycheck.model.compiler.counts import CountCompiler
 from retrycheck.model.compiler.expression_parser import ExpressionParser
+from retrycheck.model.compiler.frames import Frame
 from retrycheck.model.compiler.names import RESERVED_WORDS
-from retrycheck.model.compiler.scopes import Bindings, Definition, Scope, join_bindings
+from retrycheck.model.compiler.scopes import (
+    HIDDEN_PREFIX,
+    Bindings,
+    Definition,
+    Scope,
+    join_bindings,
+)
+from retrycheck.model.declarations import Table
 from retrycheck.model.errors import ErrorCode
+from retrycheck.model.expressions import Binary, Constant, Expression, InputField
 from retrycheck.model.facts import OperationKind
 from retrycheck.model.limits import MAX_NESTING_DEPTH, MAX_STEPS_PER_OPERATION
-from retrycheck.model.linking.interfaces import (
-    get_text,
-)
 from retrycheck.model.steps import (
+    If,
     Iteration,
+    Let,
     Step,
 )
-from retrycheck.model.syntax.nodes import MappingNode, Node, get_entries, get_items, is_null
-from retrycheck.model.syntax.reader import describe_node, quote_text
+from retrycheck.model.syntax.nodes import Node, get_entries, get_items, is_null
+from retrycheck.model.syntax.reader import get_text
 from retrycheck.schema.locations import Location
 from retrycheck.schema.values import Value
 
@@ -44,6 +56,13 @@ class NamedStep(NamedTuple):
     step_index: int
     positions: dict[str, int]
     is_work: bool
+
+
+class OperationHeader(NamedTuple):
+    name: str
+    kind: OperationKind
+    identity: tuple[str, ...]
+    location: Location
 
 
 class Marks(NamedTuple):
@@ -68,20 +87,27 @@ class BlockCompiler:
 
     `named_steps` collects what `compensates` can name. It may name a later step, so an operation
     that has it is compiled twice, and `known_steps` is the result of the first pass.
+
+    A lowering can add steps in any order, so an operation with `generated_steps` is numbered again.
+    `indexed_steps` has the `index` of statements, and `wait_steps` the steps of each `wait`.
+    `consumers` has the operations that are inlined for dead letters, and whether each settles one.
+    `abandoned_at` is the `dead_letters` that has no consumer to inline.
     """
 
     def __init__(
         self,
         context: ServiceContext,
         scope: Scope,
-        kind: OperationKind,
+        frame: Frame,
+        header: OperationHeader,
         compilers: Mapping[str, StepCompiler],
         known_steps: list[NamedStep] | None = None,
     ) -> None:
         self.context = context
         self.reader = context.reader
         self.scope = scope
-        self.kind = kind
+        self.frame = frame
+        self.operation_name, self.kind, self.identity, self.location = header
         self.parser = ExpressionParser(context.reader, scope)
         self.arguments = ArgumentCompiler(context, scope, self.parser)
         self.counts = CountCompiler(context, scope, self.parser, self.arguments)
@@ -90,10 +116,21 @@ class BlockCompiler:
         self.iterations: tuple[Iteration, ...] = ()
         self.in_transaction = False
         self.depth = 0
+        self.generated_steps: set[int] = set()
+        self.generated_tables: dict[str, tuple[Table, Location]] = {}
+        self.indexed_steps: dict[int, str] = {}
+        self.wait_steps: set[int] = set()
+        self.consumers: dict[str, bool] = {}
+        self.abandoned_at: Node | None = None
+        self._prelude: dict[str, tuple[Step, str]] = {}
+        self._name_counts = Counter[object]()
+        self._use_path: tuple[int, ...] = ()
+        self._frame_numbers: dict[Frame, int] = {}
+        self._diagnostic_count = 0
         self._compilers = compilers
         self._known_steps = known_steps
         self._definitions: list[tuple[str, Definition]] = []
-        self._loop_numbers: dict[int, int] = {}
+        self._loop_numbers: dict[tuple[int, ...], int] = {}
         self._loops_by_binding: dict[str, list[int]] = {}
 
     def add_step(self, location: Location) -> int:
@@ -102,6 +139,89 @@ class BlockCompiler:
             raise StepLimitError
         self.locations.append(location)
         return len(self.locations) - 1
+
+    def add_generated_step(self, location: Location) -> int:
+        self.generated_steps.add(index := self.add_step(location))
+        return index
+
+    def discard_step(self, index: int) -> Location:
+        """Free `index`, the latest one, for a `use`. That still counts toward the limit."""
+        self._name_counts["use"] += 1
+        if self._name_counts["use"] > MAX_STEPS_PER_OPERATION:
+            raise StepLimitError
+        return self.locations.pop(index)
+
+    def add_generated_table(
+        self, name: str, table: Table, location: Location
+    ) -> tuple[Expression, ...]:
+        """Add `table` with a row for each input, and return the key of the input's own row."""
+        self.generated_tables[name] = replace(table, key=self.identity), location
+        return tuple(map(InputField, self.identity))
+
+    def generate_name(self, text: str) -> str:
+        """Return a name that no other binding of the operation has."""
+        self._name_counts[text,] += 1
+        return f"<{text}>" + f"#{self._name_counts[text,]}" * (self._name_counts[text,] > 1)
+
+    def number_use(self, name: str) -> str:
+        """Return the prefix of the bindings of a further use of the procedure `name`."""
+        self._name_counts[name, self.iterations] += 1
+        number = self._name_counts[name, self.iterations]
+        return f"{name}#{number}:" if number > 1 else f"{name}:"
+
+    def has_frames(self) -> bool:
+        return bool(self._frame_numbers)
+
+    @contextmanager
+    def enter_frame(self, frame: Frame, use: Entries) -> Iterator[None]:
+        """Let the steps that are compiled meanwhile see only the names of `frame`."""
+        previous, use_path = self.frame, self._use_path
+        self._use_path += (id(use),)
+        self._switch_frame(frame)
+        yield
+        self._switch_frame(previous)
+        self._use_path = use_path
+
+    def _switch_frame(self, frame: Frame) -> None:
+        numbers, scope, diagnostics = self._frame_numbers, self.scope, self.reader.diagnostics
+        old, new = (
+            f"{HIDDEN_PREFIX}{numbers.setdefault(item, len(numbers))} "
+            for item in (self.frame, frame)
+        )
+
+        def convert(name: str) -> str:
+            return name.removeprefix(new) if name.startswith(HIDDEN_PREFIX) else old + name
+
+        scope.bindings = {convert(name): item for name, item in scope.bindings.items()}
+        scope.core_names = {convert(name): item for name, item in scope.core_names.items()}
+        self._definitions = [(convert(name), item) for name, item in self._definitions]
+        scope.binding_names, scope.let_names = frame.binding_names, frame.let_names
+        for position in range(self._diagnostic_count, len(diagnostics)) if self.frame.uses else ():
+            if (location := diagnostics[position].location) is not None:
+                located = replace(location, uses=self.frame.uses)
+                diagnostics[position] = replace(diagnostics[position], location=located)
+        self.frame, self._diagnostic_count = frame, len(diagnostics)
+
+    def bind_multiples(
+        self, operand: Expression, list_bindings: Callable[[str], list[tuple[str, Expression]]]
+    ) -> str:
+        """Add a `let` to the prelude of the current step, and return its last binding."""
+        if (text := list_bindings("")[-1][0]) not in self._prelude:
+            self._name_counts[operand] += 1
+            number = self._name_counts[operand]
+            bindings = list_bindings(f" #{number}" * (number > 1))
+            location = self.locations[-1] if self.locations else self.location
+            step: Step = Let(self.add_generated_step(location), tuple(bindings))
+            if self.scope.can_be_null(operand):
+                condition = Binary("!=", operand, Constant(None))
+                step = If(self.add_generated_step(location), condition, (step,), note="")
+            self._prelude[text] = step, bindings[-1][0]
+        return self._prelude[text][1]
+
+    def take_prelude(self) -> list[Step]:
+        """Return the steps that must precede the expressions compiled since the last call."""
+        prelude, self._prelude = self._prelude, {}
+        return [step for step, _ in prelude.values()]
 
     def report_option(self, node: Node, code: ErrorCode, message: str, hint: str) -> None:
         self.reader.report(node.get_key_location(), code, message, hint)
@@ -115,19 +235,24 @@ class BlockCompiler:
             self.report_option(node, "invalid-value", "the list of steps is missing", hint)
         steps: list[Step] = []
         self.depth += 1
+        outer_prelude, self._prelude = self._prelude, {}
         for item in get_items(node):
-            index = self.add_step(item.get_location())
-            kinds = list(filter(self._compilers.__contains__, get_entries(item)))
-            if len(kinds) != 1:
-                self._report_step_kind(item, kinds)
+            index = self.add_step(self.frame.locate_step(item))
+            if not (kind := self.reader.read_step_kind(item)):
+                # Later uses of this step's binding are not further errors.
+                if binding := get_text(get_entries(item).get("as")):
+                    self.scope.bindings[binding] = ()
                 continue
-            entries = self.reader.read_record(item, grammar.STEPS[kinds[0]])
-            compiled = self._compilers[kinds[0]](self, index, entries)
+            entries = self.reader.read_record(item, grammar.STEPS[kind])
+            compiled = self._compilers[kind](self, index, entries)
+            if self._prelude:
+                steps += self.take_prelude()
             if isinstance(compiled, list):
                 steps += compiled
             else:
                 steps.append(compiled)
         self.depth -= 1
+        self._prelude = outer_prelude
         return tuple(steps)
 
     def compile_branches(self, *nodes: Node | None) -> list[Block]:
@@ -187,7 +312,9 @@ class BlockCompiler:
 
     def number_loop(self, entries: Entries) -> int:
         """Return the number of the `for_each` at `entries`, which an outer loop does not change."""
-        return self._loop_numbers.setdefault(id(entries), len(self._loop_numbers))
+        return self._loop_numbers.setdefault(
+            (*self._use_path, id(entries)), len(self._loop_numbers)
+        )
 
     def end_iteration(self, start: Path, core_names: dict[str, str]) -> None:
         """Forget the bindings of an iteration. A list may be empty, so `start` continues."""
@@ -216,7 +343,7 @@ class BlockCompiler:
             message = f"{noun} cannot have `{option}`"
             self.report_option(entries[option], "conflicting-keys", message, hint)
         if "as" in entries:
-            name = get_text(entries["as"])
+            name = self.frame.prefix + get_text(entries["as"])
             self.named_steps.append(NamedStep(name, index, self._get_positions(), is_work))
         return Marks(
             bookkeeping, required, self._find_compensated(index, entries.get("compensates"))
@@ -238,12 +365,14 @@ class BlockCompiler:
             self.reader.report(location, "duplicate-binding", message, hint)
         self.scope.bindings[name] = (definition,)
         self._definitions.append((name, definition))
-        if self.iterations:
-            self.scope.core_names[name] = self._build_core_name(name)
+        if self.iterations or self.frame.prefix:
+            self.scope.core_names[name] = self.qualify_name(self.frame.prefix + name)
         return self.scope.get_core_name(name)
 
-    def _build_core_name(self, name: str) -> str:
+    def qualify_name(self, name: str) -> str:
         """Return `label[0]` in the first loop that binds `label`, `label#2[0]` in the second."""
+        if not self.iterations:
+            return name
         loops = self._loops_by_binding.setdefault(name, [])
         if self.iterations[-1].loop not in loops:
             loops.append(self.iterations[-1].loop)
@@ -259,40 +388,21 @@ class BlockCompiler:
         if node is None or not name or self._known_steps is None:
             return ()
         others = [step for step in self._known_steps if step.step_index != index]
-        positions = self._get_positions()
+        positions, prefix = self._get_positions(), self.frame.prefix
+        # The consumer of a dead letter can undo a step of its source.
+        if not self.frame.procedure and all(step.name != prefix + name for step in others):
+            prefix = ""
         matches = [
             step
             for step in others
-            if step.name == name
+            if step.name == prefix + name
             and all(positions.get(field, item) == item for field, item in step.positions.items())
         ]
         if not matches:
-            names = sorted({step.name for step in others} - {name})
+            names = sorted({step.name.removeprefix(prefix) for step in others} - {name})
             self.reader.report_unknown_name(node, "the `as` of another write or call", name, names)
         elif not all(step.is_work for step in matches):
             message = f"the step that binds `{name}` does no work, so nothing can undo it"
             hint = "name a write or call that is neither bookkeeping nor `read_only`"
             self.reader.report(node, "conflicting-keys", message, hint)
         return tuple(step.step_index for step in matches)
-
-    def _report_step_kind(self, node: Node, kinds: list[str]) -> None:
-        if kinds:
-            message = f"one step has both `{kinds[0]}` and `{kinds[1]}`"
-            location = get_entries(node)[kinds[1]].get_key_location()
-            self.reader.report(location, "conflicting-keys", message, "start each step with `- `")
-        elif isinstance(node, MappingNode) and node.entries:
-            key = next(iter(node.entries))
-            hint = self.reader.suggest_name(key, self._compilers)
-            if key in ("then", "else"):
-                hint = f"remove the `- ` before `{key}`, and align it with `if`"
-            elif ":" in key:
-                hint = "put a space after the colon"
-            self.reader.report(
-                node, "unknown-key", f"{quote_text(key)} is not a kind of step", hint
-            )
-        else:
-            message = f"expected a step, not {describe_node(node)}"
-            self.reader.report(node, "invalid-value", message, "write a step such as `return: ok`")
-        # Later uses of this step's binding are not further errors.
-        if binding := get_text(get_entries(node).get("as")):
-            self.scope.bindings[binding] = ()

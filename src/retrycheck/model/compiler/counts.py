@@ -1,15 +1,22 @@
 """Compile the `counts` of an operation and of its steps."""
 
+from collections.abc import Iterator, Mapping
+
+from msgspec.structs import replace
+
 from retrycheck.model import grammar
 from retrycheck.model.compiler.arguments import ArgumentCompiler, Entries
 from retrycheck.model.compiler.contexts import ServiceContext
 from retrycheck.model.compiler.expression_parser import ExpressionParser
 from retrycheck.model.compiler.scopes import Scope
 from retrycheck.model.compiler.value_types import INTEGER
-from retrycheck.model.expressions import Constant, Expression
+from retrycheck.model.expressions import Constant, Expression, join_conditions
 from retrycheck.model.intent import Count, EffectKey, OperationCounts
-from retrycheck.model.linking.interfaces import get_call_namespace, get_export_key, get_text
+from retrycheck.model.rewriting import replace_operands
+from retrycheck.model.steps import iter_count_expressions
 from retrycheck.model.syntax.nodes import MappingNode, Node, is_null
+from retrycheck.model.syntax.reader import get_text
+from retrycheck.model.syntax.references import get_call_namespace, get_export_key
 
 
 class CountCompiler:
@@ -32,6 +39,51 @@ class CountCompiler:
 
     def build_counts(self) -> OperationCounts:
         return OperationCounts(tuple(self._counts), tuple(self._effect_keys))
+
+    def iter_values(self, index: int) -> Iterator[Expression]:
+        """Yield the expressions in the `counts` of the step at `index`."""
+        yield from iter_count_expressions(tuple(c for c in self._counts if c.index == index))
+        yield from (
+            value for key in self._effect_keys if key.index == index for value in key.values
+        )
+
+    def replace_operands(self, index: int, replacements: Mapping[Expression, Expression]) -> None:
+        def convert(value: Expression) -> Expression:
+            return replace_operands(value, replacements)
+
+        self._counts = [
+            replace(
+                c,
+                key=tuple(map(convert, c.key)),
+                amount=convert(c.amount),
+                when=c.when and convert(c.when),
+            )
+            if c.index == index
+            else c
+            for c in self._counts
+        ]
+        self._effect_keys = [
+            EffectKey(index, tuple(map(convert, key.values))) if key.index == index else key
+            for key in self._effect_keys
+        ]
+
+    def restrict_operation(self, condition: Expression) -> None:
+        """Let the operation itself count only the inputs that meet `condition`."""
+        self._counts = [
+            replace(count, when=join_conditions(filter(None, (condition, count.when))))
+            for count in self._counts
+        ]
+
+    def renumber_steps(self, indexes: Mapping[int, int]) -> None:
+        """`indexes` has the new index of each step that is left."""
+        counts = [
+            count if count.index is None else replace(count, index=indexes[count.index])
+            for count in self._counts
+            if count.index is None or count.index in indexes
+        ]
+        keys = (key for key in self._effect_keys if key.index in indexes)
+        self._counts = sorted(counts, key=lambda count: -1 if count.index is None else count.index)
+        self._effect_keys = [EffectKey(indexes[key.index], key.values) for key in keys]
 
     def add_operation(self, entries: Entries) -> None:
         self._add_counts(entries.get("counts"), "", None)

@@ -12,14 +12,12 @@ from retrycheck.model.compiler.value_types import (
     format_literal,
     get_value_type,
 )
+from retrycheck.model.constructs.row_loops import unroll_row_loop
 from retrycheck.model.expressions import (
     Binary,
     Constant,
     Expression,
     InputField,
-)
-from retrycheck.model.linking.interfaces import (
-    get_text,
 )
 from retrycheck.model.lists import (
     format_element_field,
@@ -30,7 +28,7 @@ from retrycheck.model.steps import (
     Step,
 )
 from retrycheck.model.syntax.nodes import MappingNode, Node, is_null
-from retrycheck.model.syntax.reader import describe_node
+from retrycheck.model.syntax.reader import describe_node, get_text
 from retrycheck.schema.values import Scalar
 
 
@@ -69,6 +67,8 @@ def desugar_match(blocks: BlockCompiler, index: int, entries: Entries) -> list[S
 def desugar_for_each(blocks: BlockCompiler, index: int, entries: Entries) -> list[Step]:
     """Return one `If` for each element that the list can have, with the steps compiled anew."""
     scope, node = blocks.scope, entries["for_each"]
+    if isinstance(node, MappingNode):
+        return unroll_row_loop(blocks, index, entries)
     field = scope.find_list(get_text(node))
     members = None
     if field is not None:

@@ -29,13 +29,14 @@ from retrycheck.model.syntax.tokens import (
 _COMPARISONS = ("==", "!=", "<", "<=", ">", ">=")
 _NOT_PRECEDENCE = 3
 _COMPARISON_PRECEDENCE = 4
-_NEGATION_PRECEDENCE = 6
+_NEGATION_PRECEDENCE = 7
 _BINARY_PRECEDENCE = {
     "or": 1,
     "and": 2,
     **dict.fromkeys((*_COMPARISONS, "in", "not in"), _COMPARISON_PRECEDENCE),
     "+": 5,
     "-": 5,
+    "*": 6,
 }
 _CLOSING_BRACKETS = {"(": ")", "[": "]"}
 _WORD_HINTS = {
@@ -72,6 +73,12 @@ class ExpressionParser:
             if target.has_member(text):
                 return build_literal(text, 0)
         return self._checker.check_store(self._parse_node(node, row, False), target)
+
+    def check_value(self, node: Node, term: Term, target: ValueType) -> Term:
+        """Like `compile_value`, for a `term` that the name at `node` stands for."""
+        assert isinstance(node, ScalarNode)
+        self._checker.start_expression(node, None, False)
+        return self._checker.check_store(term, target)
 
     def compile_condition(self, node: Node, row: Definition | None = None) -> Expression:
         term = self._parse_node(node, row, True)
@@ -138,7 +145,8 @@ class ExpressionParser:
         """Return whether `tokens` are plain words, such as `payment received`."""
         text = normalize_word("".join(token.text for token in tokens))
         has_call = (
-            any(f"{name}(" in text for name in ("fresh", "expired", "exists")) or "()" in text
+            any(f"{name}(" in text for name in ("fresh", "expired", "exists", "derive"))
+            or "()" in text
         )
         return (
             len(tokens) > 1
@@ -224,6 +232,8 @@ class ExpressionParser:
             message = f"the expression is nested more than {MAX_EXPRESSION_DEPTH} deep"
             raise ExpressionError(token.offset, "limit-exceeded", message, "split it with `let`")
         match token.kind:
+            case "word" if token.text == "derive" and self._tokens[self._index].kind == "(":
+                return self._parse_derive(token, depth)
             case "word" if self._tokens[self._index].kind == "(":
                 self._index += 1
                 has_argument = self._tokens[self._index].kind == "word"
@@ -246,6 +256,19 @@ class ExpressionParser:
                 operand = self._parse_operand(_NEGATION_PRECEDENCE, depth + 1)
                 return self._checker.apply_unary(token, operand)
         raise _build_unexpected_error(token, "a value")
+
+    def _parse_derive(self, function: Token, depth: int) -> Term:
+        self._index += 1
+        name, arguments = self._take_token(), list[Term]()
+        is_name = name.kind == "string" or (name.kind == "word" and "." not in name.text)
+        while is_name and self._tokens[self._index].kind == ",":
+            self._index += 1
+            arguments.append(self._parse_binary(0, depth + 1))
+        if not arguments or self._take_token().kind != ")":
+            message = "`derive` takes a name and one or more values"
+            hint = "write `derive(charge, input.order_id)`; inside YAML's `{...}`, quote all of it"
+            raise ExpressionError(function.offset, "invalid-expression", message, hint)
+        return self._checker.apply_derive(function, name, arguments)
 
     def _take_token(self) -> Token:
         self._index += 1

@@ -115,6 +115,8 @@ class NameResolver:
             result = self._find_ambiguity(word) or build_literal(word, token.offset, word)
         if isinstance(result, Problem):
             return Term(Constant(None), UNKNOWN, token.offset, word, result)
+        if self._scope.operand_types is not None:
+            self._scope.record_operand(result.expression, result.value_type)
         return result
 
     def _resolve_integer(self, token: Token) -> Term | Problem:
@@ -133,12 +135,17 @@ class NameResolver:
         if "totals" in kinds:
             hint = f"write `exists({name})`, `{name}.count` or `{name}.sum`"
             return Problem("type-mismatch", f"`{name}` is a set of rows, not a value", hint)
+        if "key" in kinds:
+            hint = "use it in a `key`, or pass one value"
+            return Problem("type-mismatch", f"the argument for `{name}` is a list", hint)
         if "element" in kinds:
             return self._resolve_element(name, WHOLE_ELEMENT, token)
         if kinds & {"call", "lookup"}:
             hint = f"write `{name}.outcome` or `{name}.<name>`, or {QUOTING_HINT}"
             return Problem("type-mismatch", f"`{name}` is the result of a call, not a value", hint)
         types = [definition.value_type for definition in self._scope.bindings[name]]
+        if types and (alias := self._scope.bindings[name][0].alias) is not None:
+            return Term(alias, types[0], token.offset)
         return _join_paths(Binding(self._scope.get_core_name(name)), types, token)
 
     def _resolve_element(self, name: str, member: str, token: Token) -> Term | Problem:
@@ -197,7 +204,7 @@ class NameResolver:
         if self._scope.lists:
             hint += "; a binding of a `for_each` ends with its iteration"
         if name not in self._scope.binding_names:
-            hint = self._reader.suggest_name(name, ["input", "row", *self._scope.bindings])
+            hint = self._reader.suggest_name(name, ["input", "row", *self._scope.list_bindings()])
             hint += f" (or {QUOTING_HINT})"
         return Problem(
             "undefined-binding", f"no path to this step defines {quote_text(name)}", hint
@@ -225,10 +232,10 @@ class NameResolver:
             return Problem("invalid-expression", message, f"use an integer, or {QUOTING_HINT}")
         if base not in self._scope.bindings:
             return self._describe_undefined_binding(base)
-        expression = BindingMember(self._scope.get_core_name(base), member)
+        expression: Expression = BindingMember(self._scope.get_core_name(base), member)
         types = []
         for definition in self._scope.bindings[base]:
-            if definition.kind == "value":
+            if definition.kind in ("value", "key"):
                 hint = _describe_write_binding(base) if definition.is_write else f"write `{base}`"
                 return _describe_single_value(base, member, hint)
             if definition.kind == "element":
@@ -244,6 +251,7 @@ class NameResolver:
             if isinstance(column, Problem):
                 return column
             types.append(column.value_type)
+            expression = (definition.aliases or {}).get(member, expression)
         return _join_paths(expression, types, token)
 
     def _resolve_column(
@@ -286,7 +294,7 @@ class NameResolver:
                     return self.report(name_offset, "type-mismatch", message, hint)
                 return Term(Exists(self._scope.get_core_name(name)), BOOLEAN, offset)
         message = f"invalid call of {quote_text(function.text)}"
-        hint = "the functions are `exists(<binding>)`, `fresh()` and `expired()`"
+        hint = "the functions are `exists(<binding>)`, `fresh()`, `expired()` and `derive(...)`"
         return self.report(offset, "invalid-expression", message, hint)
 
 

@@ -10,14 +10,13 @@ from retrycheck.model.compiler.declarations import read_field_names
 from retrycheck.model.compiler.value_types import get_value_type
 from retrycheck.model.declarations import Acceptance, Message, Operation, OptOut, Table
 from retrycheck.model.facts import OperationKind
-from retrycheck.model.linking.interfaces import get_export_key, get_text
 from retrycheck.model.properties import DEFAULT_RECOVERABILITY, PROPERTIES, PropertyDefinition
-from retrycheck.model.steps import Call, Publish, Step, Write, iter_steps
+from retrycheck.model.steps import Publish, Write, iter_steps
 from retrycheck.model.syntax.nodes import MappingNode, Node
-from retrycheck.model.syntax.reader import BOOLEAN_OPTIONS, NodeReader
+from retrycheck.model.syntax.reader import BOOLEAN_OPTIONS, NodeReader, get_text
+from retrycheck.model.syntax.references import get_export_key
 from retrycheck.schema.requirements import Requirement, RequirementName
 
-_Effect = Write | Publish | Call
 _DECLARABLE = sorted(name for name, definition in PROPERTIES.items() if definition.is_declarable)
 
 
@@ -137,7 +136,7 @@ def _find_workers(context: ServiceContext, operations: dict[str, Operation]) -> 
     workers = {
         name
         for name, operation in operations.items()
-        if any(_is_work(context, step) for step in iter_steps(operation.steps))
+        if any(map(context.is_work, iter_steps(operation.steps)))
     }
     new_workers = set(workers)
     while new_workers and len(workers) < len(operations):
@@ -152,12 +151,6 @@ def _find_workers(context: ServiceContext, operations: dict[str, Operation]) -> 
         }
         workers |= new_workers
     return workers
-
-
-def _is_work(context: ServiceContext, step: Step) -> bool:
-    if not isinstance(step, _Effect) or step.bookkeeping:
-        return False
-    return not (isinstance(step, Call) and context.imports.is_read_only(step.target))
 
 
 def _iter_condition_writers(

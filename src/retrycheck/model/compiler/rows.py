@@ -27,7 +27,7 @@ def add_assertions(context: ServiceContext, name: str, types: TableTypes, node: 
     if entries.keys().isdisjoint(_ASSERTIONS):
         return types.table
     reader = context.reader
-    columns = _get_row_types(context, name, types)
+    columns = context.infer_row_types(name, types)
     error_count = len(reader.diagnostics)
     conditions = {
         option: compile_row_conditions(reader, entries.get(option), columns, f"`{option}`")
@@ -71,7 +71,7 @@ def compile_poll(context: ServiceContext, node: Node) -> tuple[Poll, Message | N
         message = f"`poll` needs a unique key, and `{name}` has `unique: false`"
         hint = "add a key column that tells the rows apart, and remove `unique: false`"
         reader.report(entries["table"], "conflicting-keys", message, hint)
-    columns = _get_row_types(context, name, types)
+    columns = context.infer_row_types(name, types)
     where, abandoned = (
         compile_row_condition(
             reader,
@@ -91,11 +91,6 @@ def compile_poll(context: ServiceContext, node: Node) -> tuple[Poll, Message | N
         else:
             reader.report_unknown_name(item, f"a column of `{name}`", column, columns)
     return Poll(name, where, abandoned), Message(columns, tuple(identity))
-
-
-def _get_row_types(context: ServiceContext, name: str, types: TableTypes) -> dict[str, FieldType]:
-    keys = {column: context.infer_key_type(name, types, column) for column in types.table.key}
-    return dict(sorted((keys | types.table.columns).items()))
 
 
 def _compile_transitions(

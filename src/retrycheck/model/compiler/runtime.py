@@ -3,10 +3,11 @@
 from retrycheck.model import grammar
 from retrycheck.model.facts import FACTS, FactDefinition
 from retrycheck.model.linking.fact_groups import PRESET_KEY, DeclaredFacts, FactGroup, split_groups
-from retrycheck.model.linking.interfaces import get_export_key, get_service_key, get_text
+from retrycheck.model.linking.interfaces import get_service_key
 from retrycheck.model.presets import BROKERS, Preset, list_configurations
 from retrycheck.model.syntax.nodes import MappingNode, Node, get_entries
-from retrycheck.model.syntax.reader import NodeReader, describe_node
+from retrycheck.model.syntax.reader import NodeReader, describe_node, get_text
+from retrycheck.model.syntax.references import get_export_key
 from retrycheck.schema.facts import FactValue, KeyFields
 from retrycheck.schema.locations import Location
 from retrycheck.schema.values import Value

@@ -8,12 +8,10 @@ from retrycheck.model.compiler.scopes import Definition
 from retrycheck.model.compiler.value_types import (
     build_list_type,
 )
+from retrycheck.model.constructs.messages import compile_typed_values
 from retrycheck.model.declarations import Message
 from retrycheck.model.expressions import (
     Expression,
-)
-from retrycheck.model.linking.interfaces import (
-    get_call_namespace,
 )
 from retrycheck.model.lists import (
     resize_lists,
@@ -25,21 +23,24 @@ from retrycheck.model.steps import (
     Step,
 )
 from retrycheck.model.syntax.nodes import is_null
+from retrycheck.model.syntax.references import get_call_namespace
 
 
 def compile_publish(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     reader, context = blocks.reader, blocks.context
     start = blocks.start_statement(entries)
     name = reader.read_name(entries["publish"])
-    topic = context.imports.find_export(reader, "topic", name, entries["publish"]).topic
-    message = topic if "values" in entries else None
+    export = context.imports.find_export(reader, "topic", name, entries["publish"])
+    message, options = export.topic if "values" in entries else None, export.get_options()
     outbox = None
     if outbox_name := reader.read_name(entries.get("outbox")):
         reader.check_name(outbox_name, entries["outbox"], "an outbox")
         outbox = f"{context.name}.{outbox_name}"
-    values = blocks.arguments.compile_message(
-        blocks.locations[index], entries.get("values"), name, message
-    )
+    if message is not None and (options.messages or "message" in entries):
+        values = compile_typed_values(blocks, index, entries, message, options)
+    else:
+        location = blocks.locations[index]
+        values = blocks.arguments.compile_message(location, entries.get("values"), name, message)
     marks = blocks.read_marks(index, entries, None)
     blocks.counts.add_step(index, entries)
     return Publish(index, name, values, outbox, *marks, blocks.compile_handler(entries, start))

@@ -18,21 +18,31 @@ from retrycheck.model.compiler.requirements import (
     compile_requirements,
 )
 from retrycheck.model.compiler.rows import add_assertions, compile_poll
-from retrycheck.model.compiler.steps import compile_steps
+from retrycheck.model.compiler.steps import CompiledSteps, compile_steps
 from retrycheck.model.compiler.value_types import UNKNOWN, get_value_type
+from retrycheck.model.constructs.dead_letters import check_merged_consumer, collect_merged_consumers
+from retrycheck.model.constructs.row_loops import check_enumerated_columns
+from retrycheck.model.constructs.runtime_facts import (
+    NO_FACT_LOWERING,
+    FactLowering,
+    describe_fact_lowering,
+)
+from retrycheck.model.constructs.topics import get_topic_name, get_topic_node
+from retrycheck.model.constructs.unique_indexes import compile_indexes, iter_entry_tables
+from retrycheck.model.constructs.workflows import check_signals
 from retrycheck.model.declarations import (
     Acceptance,
     Message,
     Operation,
     Poll,
     Service,
+    Table,
 )
 from retrycheck.model.hashing import compute_frozen_digest, freeze_operation
-from retrycheck.model.intent import NO_COUNTS, OperationCounts
-from retrycheck.model.linking.interfaces import get_operation_kind, get_text
+from retrycheck.model.intent import NO_COUNTS
+from retrycheck.model.linking.interfaces import get_operation_kind
 from retrycheck.model.lists import resize_lists
 from retrycheck.model.locations import OperationLocations
-from retrycheck.model.steps import Step
 from retrycheck.model.syntax.nodes import Node, get_entries, get_items
 from retrycheck.model.syntax.reader import NodeReader
 from retrycheck.schema.locations import Location
@@ -44,7 +54,9 @@ _INVALID_INPUT = Message({}, ())
 class CompiledService(Value, frozen=True):
     """The mappings are keyed by qualified name. `cache_key` covers all of the compiler's input.
 
-    `frozen_digest` enters the model's hash.
+    `frozen_digest` enters the model's hash. `generated_tables` has the unqualified names of the
+    tables that lowerings have added. `lowering` completes `fact_lowering` and `has_derived_values`.
+    `owner` and `tier` are empty if absent, and no digest covers them.
     """
 
     cache_key: bytes
@@ -53,6 +65,11 @@ class CompiledService(Value, frozen=True):
     operation_digests: dict[str, bytes]
     locations: dict[str, OperationLocations]
     table_locations: dict[str, Location]
+    generated_tables: tuple[str, ...] = ()
+    fact_lowering: FactLowering = NO_FACT_LOWERING
+    has_derived_values: bool = False
+    owner: str = ""
+    tier: str = ""
 
 
 class _Body(NamedTuple):
@@ -61,9 +78,7 @@ class _Body(NamedTuple):
     input: Message | None
     poll: Poll | None
     bounds: dict[str, int]
-    steps: tuple[Step, ...]
-    step_locations: tuple[Location, ...]
-    counts: OperationCounts
+    compiled: CompiledSteps
 
 
 class _DeclaredOperation(NamedTuple):
@@ -71,8 +86,9 @@ class _DeclaredOperation(NamedTuple):
 
     operation: Operation
     acceptances: tuple[Acceptance, ...]
+    acceptance_locations: tuple[Location, ...]
     node: Node
-    step_locations: tuple[Location, ...]
+    compiled: CompiledSteps
 
 
 def compile_service(
@@ -85,10 +101,18 @@ def compile_service(
     table_types = {
         key: _compile_table_types(reader, key, item) for key, item in table_nodes.items()
     }
-    context = ServiceContext(name, reader, imports, table_types, item_count)
     nodes = dict(sorted(reader.read_mapping(entries.get("operations"), "`operations`").items()))
+    context = ServiceContext(name, reader, imports, table_types, item_count, nodes)
+    merged = collect_merged_consumers(context)
+    for key in sorted(merged):
+        reader.check_name(key, nodes[key], "an operation", forbidden="/")
+        _compile_input(context, nodes[key])
+        check_merged_consumer(context, key)
+    nodes = {key: item for key, item in nodes.items() if key not in merged}
     bodies = _compile_bodies(context, nodes)
     inputs = {key: body.input for key, body in bodies.items()}
+    check_signals(context, inputs)
+    check_enumerated_columns(context)
     declared = {
         f"{name}.{key}": _compile_operation(context, key, item, bodies[key], inputs)
         for key, item in nodes.items()
@@ -98,6 +122,11 @@ def compile_service(
         for key, types in table_types.items()
         if types
     }
+    generated = _collect_generated_tables(context, bodies, table_nodes)
+    if generated:
+        tables = dict(
+            sorted((tables | {key: item for key, (item, _) in generated.items()}).items())
+        )
     frozen_digests = {
         key: compute_digest(freeze_operation(item.operation)) for key, item in declared.items()
     }
@@ -105,7 +134,7 @@ def compile_service(
     # `Model.earlier_hash` ignores the namespaces, and the loader adds them to `content_hash`.
     bare = {key: [replace(a, namespace="") for a in items] for key, items in acceptances.items()}
     frozen_digest = compute_frozen_digest((name, tables, frozen_digests, *([bare] if bare else [])))
-    counts = {f"{name}.{key}": bodies[key].counts for key in nodes}
+    counts = {f"{name}.{key}": bodies[key].compiled.counts for key in nodes}
     counts = {key: item for key, item in counts.items() if item != NO_COUNTS}
     open_requests = tuple(
         f"{name}.{key}"
@@ -114,6 +143,10 @@ def compile_service(
     )
     if counts or open_requests:
         frozen_digest = compute_digest((frozen_digest, counts, open_requests))
+    consumers = {key: body.compiled.consumers for key, body in bodies.items()}
+    fact_lowering = describe_fact_lowering(name, context.operations, consumers)
+    if fact_lowering != NO_FACT_LOWERING:
+        frozen_digest = compute_digest((frozen_digest, fact_lowering))
     operations = add_default_requirements(
         context, {key: item.operation for key, item in declared.items()}, tables
     )
@@ -135,8 +168,30 @@ def compile_service(
         frozen_digest,
         digests,
         {key: _locate_operation(declared[key], operation) for key, operation in operations.items()},
-        {f"{name}.{key}": item.get_key_location() for key, item in table_nodes.items()},
+        {f"{name}.{key}": item.get_key_location() for key, item in table_nodes.items()}
+        | {f"{name}.{key}": location for key, (_, location) in generated.items()},
+        tuple(generated),
+        fact_lowering,
+        any(body.compiled.has_derived_values for body in bodies.values()),
+        reader.read_name(entries.get("owner")),
+        reader.read_name(entries.get("tier")),
     )
+
+
+def _collect_generated_tables(
+    context: ServiceContext, bodies: dict[str, _Body], table_nodes: dict[str, Node]
+) -> dict[str, tuple[Table, Location]]:
+    tables = {
+        name: (table, table_nodes[indexed].get_key_location())
+        for indexed, name, table in iter_entry_tables(context)
+    }
+    for body in bodies.values():
+        tables.update(body.compiled.generated_tables)
+    for name in sorted(tables.keys() & table_nodes.keys()):
+        message = f"`{name}` is the name of a table that the checker adds to the service"
+        location = table_nodes[name].get_key_location()
+        context.reader.report(location, "invalid-name", message, "rename the table")
+    return dict(sorted(tables.items()))
 
 
 def reuse_unchanged(new: CompiledService, old: CompiledService | None) -> CompiledService:
@@ -166,6 +221,7 @@ def _compile_table_types(reader: NodeReader, name: str, node: Node) -> TableType
         {column: get_value_type(column_type) for column, column_type in table.columns.items()},
         key_types,
         [get_value_type(key_types[name]) if name in key_types else UNKNOWN for name in table.key],
+        compile_indexes(reader, node, table),
     )
 
 
@@ -178,10 +234,10 @@ def _compile_bodies(context: ServiceContext, nodes: dict[str, Node]) -> dict[str
         poll, message = _compile_input(context, node)
         bounds, item_count = compile_bounds(context.reader, get_entries(node).get("bounds"))
         if message is not None:
-            topic = get_text(get_entries(node).get("subscribe"))
+            topic = get_topic_name(get_entries(node))
             item_count = topic_item_counts.get(topic, item_count)
             message = resize_lists(message, item_count or context.item_count)
-        bodies[name] = _Body(message, poll, bounds, *compile_steps(context, node, message))
+        bodies[name] = _Body(message, poll, bounds, compile_steps(context, name, node, message))
     return bodies
 
 
@@ -189,7 +245,7 @@ def _map_topic_item_counts(context: ServiceContext, nodes: dict[str, Node]) -> d
     """One message reaches each subscriber of a slice, so they share the largest `bounds.items`."""
     counts: dict[str, int] = {}
     for entries in map(get_entries, nodes.values()):
-        if topic := get_text(entries.get("subscribe")):
+        if topic := get_topic_name(entries):
             count = compile_bounds(NodeReader(), entries.get("bounds"))[1] or context.item_count
             counts[topic] = max(counts.get(topic, 0), count)
     return counts
@@ -201,10 +257,9 @@ def _compile_input(context: ServiceContext, node: Node) -> tuple[Poll | None, Me
     entries = reader.read_record(node, grammar.OPERATION)
     match [key for key in ("subscribe", "request", "poll") if key in entries]:
         case ["subscribe"]:
-            topic = reader.read_name(entries["subscribe"])
-            return None, context.imports.find_export(
-                reader, "topic", topic, entries["subscribe"]
-            ).topic
+            if (source := get_topic_node(entries)) is not None:
+                topic = reader.read_name(source)
+                return None, context.imports.find_export(reader, "topic", topic, source).topic
         case ["request"]:
             return None, compile_message(reader, entries["request"], grammar.REQUEST)
         case ["poll"]:
@@ -230,17 +285,25 @@ def _compile_operation(
     )
     operation = Operation(
         f"{context.name}.{name}",
-        get_text(entries.get("subscribe")) or None,
+        get_topic_name(entries) or None,
         body.input or _INVALID_INPUT,
-        body.steps,
+        body.compiled.steps,
         requirements,
         body.bounds,
         body.poll,
         opt_outs,
     )
-    items = get_items(entries["accept"]) if "accept" in entries else []
-    acceptances = tuple(compile_acceptance(context, name, item) for item in items)
-    return _DeclaredOperation(operation, acceptances, node, body.step_locations)
+    # The findings of the consumer of its dead letters are those of the operation.
+    owners = [node, *(context.operations[key] for key in body.compiled.consumers)]
+    accept_nodes = [
+        (owner, accept, item)
+        for owner in owners
+        if (accept := get_entries(owner).get("accept")) is not None
+        for item in get_items(accept)
+    ]
+    acceptances = tuple(compile_acceptance(context, name, item) for _, _, item in accept_nodes)
+    locations = tuple(_locate_use(*path) for path in accept_nodes)
+    return _DeclaredOperation(operation, acceptances, locations, node, body.compiled)
 
 
 def _locate_operation(declared: _DeclaredOperation, operation: Operation) -> OperationLocations:
@@ -252,10 +315,12 @@ def _locate_operation(declared: _DeclaredOperation, operation: Operation) -> Ope
         else node.get_key_location()
         for name, requirement in operation.requirements.items()
     }
-    items = get_items(entries["accept"]) if "accept" in entries else []
-    acceptances = tuple(_locate_use(node, entries["accept"], item) for item in items)
     return OperationLocations(
-        node.get_key_location(), declared.step_locations, requirements, acceptances
+        node.get_key_location(),
+        declared.compiled.locations,
+        requirements,
+        declared.acceptance_locations,
+        declared.compiled.generated_steps,
     )
 
 

@@ -3,14 +3,14 @@
 from retrycheck.model import grammar
 from retrycheck.model.compiler.arguments import Entries
 from retrycheck.model.compiler.blocks import BlockCompiler
+from retrycheck.model.compiler.contexts import TableTypes
 from retrycheck.model.compiler.scopes import Definition
 from retrycheck.model.compiler.value_types import (
     BOOLEAN,
     INTEGER,
 )
-from retrycheck.model.linking.interfaces import (
-    get_text,
-)
+from retrycheck.model.constructs.unique_indexes import compile_indexed_row
+from retrycheck.model.expressions import Expression
 from retrycheck.model.steps import (
     Delete,
     Insert,
@@ -20,6 +20,7 @@ from retrycheck.model.steps import (
     Transaction,
     Update,
 )
+from retrycheck.model.syntax.reader import get_text
 
 _WRITE_RESULT = Definition("value", BOOLEAN, is_write=True)
 
@@ -35,7 +36,7 @@ def compile_read(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
         return _compile_prefix_read(blocks, index, entries, lagging)
     _check_row_read(blocks, index, entries)
     start = blocks.start_statement(entries)
-    name, table, key, row = blocks.arguments.compile_row(entries, "read")
+    name, table, key, row = _compile_row(blocks, index, entries, "read")
     binding = blocks.bind_result(entries, row)
     bookkeeping = blocks.read_marks(index, entries, table).bookkeeping
     handler = blocks.compile_handler(entries, start)
@@ -45,7 +46,7 @@ def compile_read(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
 def compile_insert(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     arguments = blocks.arguments
     start = blocks.start_statement(entries)
-    name, table, key, row = arguments.compile_row(entries, "insert")
+    name, table, key, row = _compile_row(blocks, index, entries, "insert")
     blocks.counts.add_step(index, entries)
     on_conflict = blocks.reader.read_choice(entries.get("on_conflict"), grammar.ON_CONFLICT)
     for option in ("where", "set"):
@@ -69,7 +70,7 @@ def compile_insert(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
 
 def compile_update(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     start = blocks.start_statement(entries)
-    name, table, key, row = blocks.arguments.compile_row(entries, "update")
+    name, table, key, row = _compile_row(blocks, index, entries, "update")
     blocks.counts.add_step(index, entries)
     where = blocks.arguments.compile_where(entries, row)
     assignments = blocks.arguments.compile_columns(entries.get("set"), table, row)
@@ -81,7 +82,7 @@ def compile_update(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
 
 def compile_delete(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     start = blocks.start_statement(entries)
-    name, table, key, row = blocks.arguments.compile_row(entries, "delete")
+    name, table, key, row = _compile_row(blocks, index, entries, "delete")
     blocks.counts.add_step(index, entries)
     where = blocks.arguments.compile_where(entries, row)
     binding = blocks.bind_result(entries, _WRITE_RESULT)
@@ -110,6 +111,19 @@ def compile_transaction(blocks: BlockCompiler, index: int, entries: Entries) -> 
     return Transaction(index, steps, reader.read_choice(isolation, grammar.ISOLATION), handler)
 
 
+def _compile_row(
+    blocks: BlockCompiler, index: int, entries: Entries, kind: str, option: str = "key"
+) -> tuple[str, TableTypes | None, tuple[Expression, ...], Definition]:
+    if blocks.frame.parameters:
+        entries = entries | {kind: blocks.frame.resolve_table(entries[kind])}
+    if "index" in entries and option == "prefix":
+        message, hint = "a `read` has both `index` and `prefix`", "use `key` with `index`"
+        blocks.report_option(entries["index"], "conflicting-keys", message, hint)
+    elif "index" in entries and kind != "insert":
+        return compile_indexed_row(blocks, index, entries, kind)
+    return blocks.arguments.compile_row(entries, kind, option)
+
+
 def _check_row_read(blocks: BlockCompiler, index: int, entries: Entries) -> None:
     # An unknown key is reported already, and is likely to be the missing one.
     if "key" not in entries and entries.keys() <= grammar.STEPS["read"].keys.keys():
@@ -128,7 +142,7 @@ def _compile_prefix_read(
     blocks: BlockCompiler, index: int, entries: Entries, lagging: bool
 ) -> Step:
     start = blocks.start_statement(entries)
-    name, table, prefix, row = blocks.arguments.compile_row(entries, "read", "prefix")
+    name, table, prefix, row = _compile_row(blocks, index, entries, "read", "prefix")
     if "key" in entries:
         message = "a `read` has both `key` and `prefix`"
         hint = "use `key` for one row, or `prefix` to count rows"

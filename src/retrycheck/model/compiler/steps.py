@@ -1,26 +1,40 @@
 """Compile the steps of one operation."""
 
+from collections.abc import Mapping
+from typing import NamedTuple
+
 from retrycheck.model import grammar
 from retrycheck.model.compiler import desugaring, sends, statements
 from retrycheck.model.compiler.arguments import Entries
-from retrycheck.model.compiler.blocks import BlockCompiler, StepCompiler, StepLimitError
+from retrycheck.model.compiler.blocks import (
+    BlockCompiler,
+    OperationHeader,
+    StepCompiler,
+    StepLimitError,
+)
 from retrycheck.model.compiler.contexts import ServiceContext
+from retrycheck.model.compiler.frames import Frame, build_frame
 from retrycheck.model.compiler.scopes import Definition, Scope
 from retrycheck.model.compiler.value_types import (
     get_value_type,
 )
-from retrycheck.model.declarations import Message
+from retrycheck.model.constructs import procedures, workflows
+from retrycheck.model.constructs.bodies import compile_body
+from retrycheck.model.constructs.dead_letters import check_owed_work
+from retrycheck.model.constructs.messages import check_field_reads
+from retrycheck.model.constructs.topics import get_topic_name
+from retrycheck.model.constructs.unique_indexes import add_index_accesses
+from retrycheck.model.declarations import Message, Table
+from retrycheck.model.expressions import Expression
+from retrycheck.model.facts import OperationKind
 from retrycheck.model.intent import NO_COUNTS, OperationCounts
 from retrycheck.model.limits import MAX_LET_BINDINGS, MAX_NESTING_DEPTH, MAX_STEPS_PER_OPERATION
-from retrycheck.model.linking.interfaces import (
-    get_operation_kind,
-    get_text,
-    iter_step_entries,
-)
+from retrycheck.model.linking.interfaces import get_operation_kind
 from retrycheck.model.lists import (
     get_list_type,
     get_scalar_fields,
 )
+from retrycheck.model.rewriting import renumber_steps
 from retrycheck.model.steps import (
     Fail,
     If,
@@ -34,63 +48,101 @@ from retrycheck.model.syntax.nodes import Node, get_entries
 from retrycheck.schema.locations import Location
 
 
+class CompiledSteps(NamedTuple):
+    """`locations` is by index. The members after `counts` are those of `BlockCompiler`."""
+
+    steps: tuple[Step, ...] = ()
+    locations: tuple[Location, ...] = ()
+    counts: OperationCounts = NO_COUNTS
+    generated_steps: tuple[int, ...] = ()
+    generated_tables: Mapping[str, tuple[Table, Location]] = {}
+    consumers: Mapping[str, bool] = {}
+    has_derived_values: bool = False
+
+
 def compile_steps(
-    context: ServiceContext, operation: Node, message: Message | None
-) -> tuple[tuple[Step, ...], tuple[Location, ...], OperationCounts]:
-    """Return the steps of `operation`, their locations by index, and its counts."""
-    entries = get_entries(operation)
-    step_entries = list(iter_step_entries(operation))
-    has_compensations = any("compensates" in step for step in step_entries)
-    known_steps = None
+    context: ServiceContext, name: str, operation: Node, message: Message | None
+) -> CompiledSteps:
     try:
-        for _ in range(1 + has_compensations):
-            scope = _build_scope(step_entries, message)
-            scope.has_compensations = has_compensations
-            blocks = BlockCompiler(
-                context, scope, get_operation_kind(entries), _COMPILERS, known_steps
-            )
-            blocks.counts.add_operation(entries)
-            steps = blocks.compile_block(entries.get("steps"))
-            known_steps = blocks.named_steps
-        if (
-            scope.lists
-            and len(
-                {
-                    name
-                    for step in iter_steps(steps)
-                    if isinstance(step, Let)
-                    for name, _ in step.bindings
-                }
-            )
-            > MAX_LET_BINDINGS
-        ):
-            raise StepLimitError
+        blocks, steps = _compile_operation(context, name, operation, message)
+        if any(table and table.indexes for table in context.tables.values()):
+            steps = add_index_accesses(blocks, steps)
+        if blocks.frame.let_names or blocks.generated_steps or blocks.has_frames():
+            _check_limits(steps)
     except StepLimitError:
         text = (
             f"the operation has more than {MAX_STEPS_PER_OPERATION:,} steps or {MAX_LET_BINDINGS} "
             f"`let` bindings, or nests steps more than {MAX_NESTING_DEPTH} deep"
         )
-        hint = "split it; a `for_each` counts once for each of `bounds.items`, and a case nests"
+        hint = "split it; a `for_each` counts for each of `bounds.items`, and a `use` or case nests"
         context.reader.report(operation.get_key_location(), "limit-exceeded", text, hint)
-        return (), (), NO_COUNTS
-    return steps, tuple(blocks.locations), blocks.counts.build_counts()
+        return CompiledSteps()
+    options = context.imports.get_topic(get_topic_name(get_entries(operation))).get_options()
+    if options.messages:
+        check_field_reads(blocks, steps, blocks.counts.build_counts(), options)
+    check_owed_work(blocks, blocks.counts.build_counts())
+    locations, generated_steps = blocks.locations, []
+    # After an error, a step can be missing that another refers to.
+    if blocks.generated_steps and not context.reader.diagnostics:
+        steps, indexes = renumber_steps(steps)
+        blocks.counts.renumber_steps(indexes)
+        locations = [locations[index] for index in indexes]
+        generated_steps = [new for old, new in indexes.items() if old in blocks.generated_steps]
+    return CompiledSteps(
+        steps,
+        tuple(locations),
+        blocks.counts.build_counts(),
+        tuple(generated_steps),
+        blocks.generated_tables,
+        blocks.consumers,
+        blocks.scope.has_derived_values,
+    )
 
 
-def _build_scope(step_entries: list[Entries], message: Message | None) -> Scope:
-    let_names = frozenset(name for step in step_entries for name in get_entries(step.get("let")))
-    if len(step_entries) > MAX_STEPS_PER_OPERATION or len(let_names) > MAX_LET_BINDINGS:
+def _compile_operation(
+    context: ServiceContext, name: str, operation: Node, message: Message | None
+) -> tuple[BlockCompiler, tuple[Step, ...]]:
+    entries, frame = get_entries(operation), build_frame(operation)
+    if len(frame.step_entries) > MAX_STEPS_PER_OPERATION:
         raise StepLimitError
-    named = [step for step in step_entries if "as" in step]
-    scope = Scope(None, let_names | {get_text(step["as"]) for step in named}, let_names)
+    has_compensations = any("compensates" in step for step in frame.step_entries) or (
+        "dead_letters" in get_entries(entries.get("subscribe"))
+        or (any("use" in step for step in frame.step_entries) and context.imports.can_compensate())
+    )
+    identity = message.identity if message else ()
+    header = OperationHeader(
+        name, get_operation_kind(entries), identity, operation.get_key_location()
+    )
+    known_steps = None
+    for _ in range(1 + has_compensations):
+        scope = _build_scope(frame, message, header.kind)
+        scope.has_compensations = has_compensations
+        blocks = BlockCompiler(context, scope, frame, header, _COMPILERS, known_steps)
+        blocks.counts.add_operation(entries)
+        scope.products.bind_multiples = blocks.bind_multiples
+        steps = compile_body(blocks, operation)
+        # The reference would form a cycle, and a load pauses the garbage collector.
+        scope.products.bind_multiples = None
+        known_steps = blocks.named_steps
+    return blocks, steps
+
+
+def _check_limits(steps: tuple[Step, ...]) -> None:
+    lets = (step for step in iter_steps(steps) if isinstance(step, Let))
+    if len({name for step in lets for name, _ in step.bindings}) > MAX_LET_BINDINGS:
+        raise StepLimitError
+
+
+def _build_scope(frame: Frame, message: Message | None, kind: OperationKind) -> Scope:
+    scope = Scope(None, frame.binding_names, frame.let_names)
     if message is not None:
         scope.fields = {
             name: get_value_type(item) for name, item in get_scalar_fields(message).items()
         }
+        scope.field_types = {} if kind == "poller" else message.fields
         for name, list_field in message.lists.items():
             scope.lists[name] = get_list_type(message, name)
             scope.item_count = len(list_field.elements)
-    if scope.lists:
-        scope.let_names |= {get_text(step["as"]) for step in named if "for_each" in step}
     return scope
 
 
@@ -105,16 +157,21 @@ def _compile_lock(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
     return Lock(index, name, key, lifetime, steps, on_busy)
 
 
-def _compile_let(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
-    bindings = []
+def _compile_let(blocks: BlockCompiler, index: int, entries: Entries) -> list[Step]:
+    steps: list[Step] = []
+    bindings: list[tuple[str, Expression]] = []
     for name, node in blocks.reader.read_mapping(entries["let"], "`let`").items():
         term = blocks.parser.compile_value(node)
+        if prelude := blocks.take_prelude():
+            if bindings:
+                steps.append(Let(blocks.add_step(blocks.locations[index]), tuple(bindings)))
+            steps, bindings = steps + prelude, []
         word = blocks.arguments.find_word(term.expression, node)
         definition = Definition("value", term.value_type, word=word)
         bindings.append(
             (blocks.bind_name(name, node.get_key_location(), definition), term.expression)
         )
-    return Let(index, tuple(bindings))
+    return [*steps, Let(index, tuple(bindings))]
 
 
 def _compile_if(blocks: BlockCompiler, index: int, entries: Entries) -> Step:
@@ -163,6 +220,9 @@ _COMPILERS: dict[str, StepCompiler] = {
     "if": _compile_if,
     "match": desugaring.desugar_match,
     "for_each": desugaring.desugar_for_each,
+    "use": procedures.inline_procedure,
+    "wait": workflows.compile_wait,
+    "signal": workflows.compile_signal,
     "return": _compile_return,
     "fail": _compile_fail,
 }

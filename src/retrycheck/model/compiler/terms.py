@@ -6,10 +6,13 @@ from retrycheck.model.compiler.names import NameResolver, Term, build_literal
 from retrycheck.model.compiler.value_types import (
     BOOLEAN,
     INTEGER,
+    OPAQUE,
     STRING,
     ValueType,
     format_literal,
 )
+from retrycheck.model.constructs.derived_values import build_derived_value
+from retrycheck.model.constructs.products import ProductLimitError
 from retrycheck.model.expressions import (
     Binary,
     BinaryOperator,
@@ -37,6 +40,8 @@ class TermChecker(NameResolver):
         return Term(Unary("-", operand.expression), INTEGER, operator.offset)
 
     def apply_binary(self, operator: Token, left: Term, right: Term) -> Term:
+        if operator.kind == "*":
+            return self._multiply(operator, left, right)
         if operator.kind[0] in "<>" and _are_strings(left, right):
             return self._order_strings(operator, left, right)
         if operator.kind in ("==", "!="):
@@ -48,6 +53,37 @@ class TermChecker(NameResolver):
             right = self.check_operand(right, expected, role)
         expression = Binary(cast(BinaryOperator, operator.kind), left.expression, right.expression)
         return Term(expression, INTEGER if operator.kind in ("+", "-") else BOOLEAN, left.offset)
+
+    def apply_derive(self, function: Token, name: Token, arguments: list[Term]) -> Term:
+        if not self._scope.has_input:
+            message = "`derive` is not allowed in a condition of a table, a flow or `poll`"
+            return self.report(function.offset, "invalid-expression", message, "use it in a step")
+        for term in arguments:
+            if term.problem is not None:
+                return self.report(term.offset, *term.problem)
+            if len(term.value_type.kinds) > 1:
+                message = f"an argument of `derive` is {term.value_type.describe()}"
+                return self.report(term.offset, "type-mismatch", message, "give it one type")
+        self._scope.has_derived_values = True
+        typed = [(min(term.value_type.kinds or {"string"}), term.expression) for term in arguments]
+        return Term(build_derived_value(name.text, typed), OPAQUE, function.offset)
+
+    def _multiply(self, operator: Token, left: Term, right: Term) -> Term:
+        left, right = (self.check_operand(t, INTEGER, "an operand of `*`") for t in (left, right))
+        factor, operand = (left, right) if isinstance(left.expression, Constant) else (right, left)
+        if not (left.value_type.kinds and right.value_type.kinds):
+            return Term(Binary("+", left.expression, right.expression), INTEGER, left.offset)
+        if not (isinstance(factor.expression, Constant) and type(factor.expression.value) is int):
+            message = "one operand of `*` must be an integer literal"
+            hint = "let the input have the product as a field"
+            return self.report(operator.offset, "unsupported-construct", message, hint)
+        try:
+            product = self._scope.products.multiply(factor.expression.value, operand.expression)
+        except ProductLimitError as error:
+            return self.report(operator.offset, "limit-exceeded", *error.args)
+        if isinstance(product, Constant):
+            return build_literal(product.value, left.offset)
+        return Term(product, INTEGER, left.offset)
 
     def _order_strings(self, operator: Token, left: Term, right: Term) -> Term:
         for term in (left, right):
@@ -71,7 +107,7 @@ class TermChecker(NameResolver):
             return term
         message = f"{role} must be {expected.describe()}, not {_describe_term(term)}"
         if term.word is not None and isinstance(term.expression, Constant) and self._scope.bindings:
-            hint = self._reader.suggest_name(term.word, self._scope.bindings)
+            hint = self._reader.suggest_name(term.word, self._scope.list_bindings())
         elif expected is BOOLEAN:
             hint = "write a comparison, such as `input.amount > 0`"
         else:

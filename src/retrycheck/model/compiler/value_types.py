@@ -72,6 +72,15 @@ def get_value_type(field_type: FieldType) -> ValueType:
     return _TYPE_BY_FIELD_KIND.get(field_type.kind) or build_list_type(field_type.literals)
 
 
+def build_field_type(value_type: ValueType) -> FieldType:
+    """Return a type that holds each value of `value_type`."""
+    if value_type.members:
+        return FieldType("list", value_type.members)
+    if value_type.kinds == INTEGER.kinds:
+        return FieldType("int")
+    return FieldType("bool" if value_type.kinds == BOOLEAN.kinds else "string")
+
+
 def join_types(first: ValueType, second: ValueType) -> ValueType:
     """Return the type of a binding that has `first` on one path and `second` on another."""
     both_lists = first.members and second.members

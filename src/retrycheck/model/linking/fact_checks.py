@@ -10,9 +10,10 @@ from retrycheck.model.declarations import Message
 from retrycheck.model.errors import format_location
 from retrycheck.model.facts import FACTS, format_fact_value
 from retrycheck.model.linking.fact_groups import PRESET_KEY, FactGroup, find_preset
-from retrycheck.model.linking.interfaces import ServiceInterface, get_export_key
+from retrycheck.model.linking.interfaces import ServiceInterface
 from retrycheck.model.presets import expand_preset
 from retrycheck.model.syntax.reader import NodeReader
+from retrycheck.model.syntax.references import get_export_key
 from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import get_service_name

@@ -7,10 +7,11 @@ from msgspec.structs import replace
 from retrycheck.model.compiler.contexts import Imports
 from retrycheck.model.intent import NO_EFFECT, Intent
 from retrycheck.model.linking.indexes import update_sorted
-from retrycheck.model.linking.interfaces import Export, get_export_key
+from retrycheck.model.linking.interfaces import Export
 from retrycheck.model.locations import IntentLocations
 from retrycheck.model.syntax.nodes import Node, get_entries, get_items
 from retrycheck.model.syntax.reader import NodeReader
+from retrycheck.model.syntax.references import get_export_key
 
 ChangedExports = Mapping[str, Export | None]
 

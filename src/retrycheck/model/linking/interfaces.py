@@ -5,8 +5,9 @@ only the imports that `references` lists, so their digests are a complete cache 
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
-from typing import Literal
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+
+from msgspec.structs import replace
 
 from retrycheck.model import grammar
 from retrycheck.model.compiler.declarations import (
@@ -17,21 +18,30 @@ from retrycheck.model.compiler.declarations import (
     read_open,
 )
 from retrycheck.model.compiler.intent import compile_effect, compile_flow
+from retrycheck.model.constructs.procedure_declarations import Procedure, compile_procedure
+from retrycheck.model.constructs.topics import (
+    NO_OPTIONS,
+    TRANSACTION_OUTBOX,
+    Subscription,
+    TopicOptions,
+    compile_topic,
+    get_topic_name,
+    read_subscription,
+)
 from retrycheck.model.declarations import External, FieldType, Message
 from retrycheck.model.facts import OperationKind
 from retrycheck.model.hashing import compute_frozen_digest
 from retrycheck.model.intent import Effect, Flow
-from retrycheck.model.syntax.nodes import MappingNode, Node, ScalarNode, get_entries, get_items
-from retrycheck.model.syntax.reader import NodeReader, normalize_text
+from retrycheck.model.syntax.nodes import Fragment, Node, get_entries
+from retrycheck.model.syntax.reader import NodeReader, get_text
+from retrycheck.model.syntax.references import (
+    StepReferences,
+    collect_references,
+    get_export_key,
+    iter_flow_keys,
+)
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Value, compute_digest
-
-Namespace = Literal["topic", "external", "operation", "flow"]
-
-_BLOCK_KEYS = frozenset(
-    {"transaction", "then", "else", "steps", "on_busy", "on_timeout", "on_error"}
-)
-_NESTING_KEYS = _BLOCK_KEYS | {"cases"}
 
 
 class Signature(Value, frozen=True, tag="signature"):
@@ -50,7 +60,8 @@ class Signature(Value, frozen=True, tag="signature"):
 class Export(Value, frozen=True, tag="export", array_like=True):
     """A declaration that others may refer to. It has no member but `digest` if it is invalid.
 
-    `is_open` accompanies `topic`, and `effect` accompanies `external`, if they are declared.
+    `is_open` and `options` accompany `topic`, and `effect` accompanies `external`, if they are
+    declared.
     """
 
     digest: bytes
@@ -60,6 +71,11 @@ class Export(Value, frozen=True, tag="export", array_like=True):
     flow: Flow | None = None
     effect: Effect | None = None
     is_open: bool | None = None
+    options: TopicOptions | None = None
+    procedure: Procedure | None = None
+
+    def get_options(self) -> TopicOptions:
+        return self.options or NO_OPTIONS
 
 
 class ServiceInterface(Value, frozen=True, tag="interface", array_like=True):
@@ -67,13 +83,18 @@ class ServiceInterface(Value, frozen=True, tag="interface", array_like=True):
 
     `sources` holds, by topic, the qualified outboxes through which the service publishes, and an
     empty name if it publishes directly. `compensation_callees` holds the operations that it calls,
-    each of which may serve a compensation or a subscriber.
+    each of which may serve a compensation or a subscriber. `messages` holds the types that it
+    publishes, by topic. By the export key of an operation, `subscriptions` has its subscription,
+    and `procedure_users` the procedures that its own steps use.
     """
 
     exports: dict[str, Export]
     references: tuple[str, ...]
     sources: dict[str, tuple[str, ...]]
     compensation_callees: tuple[str, ...]
+    messages: dict[str, tuple[str, ...]]
+    subscriptions: dict[str, Subscription]
+    procedure_users: dict[str, tuple[str, ...]]
 
 
 def iter_item_counts(interfaces: Iterable[ServiceInterface | None]) -> Iterator[tuple[str, int]]:
@@ -84,22 +105,9 @@ def iter_item_counts(interfaces: Iterable[ServiceInterface | None]) -> Iterator[
                 yield signature.topic, signature.item_count
 
 
-def get_export_key(namespace: Namespace, name: str) -> str:
-    return f"{namespace}:{name}"
-
-
 def get_service_key(name: str) -> str:
     """Return the key by which `runtime` refers to all of a service. `name` may be qualified."""
     return f"service:{get_service_name(name)}"
-
-
-def get_call_namespace(target: str) -> Namespace:
-    return "operation" if "." in target else "external"
-
-
-def get_text(node: Node | None) -> str:
-    """Return the text of a scalar, or an empty string."""
-    return normalize_text(node.text) if type(node) is ScalarNode else ""
 
 
 def get_operation_kind(entries: dict[str, Node]) -> OperationKind:
@@ -108,33 +116,20 @@ def get_operation_kind(entries: dict[str, Node]) -> OperationKind:
     return "poller" if "poll" in entries else "request"
 
 
-def iter_step_entries(operation: Node) -> Iterator[dict[str, Node]]:
-    """Yield the entries of each step of `operation`, nested ones included, in any order."""
-    steps = get_entries(operation).get("steps")
-    pending = list(get_items(steps)) if steps else []
-    for node in pending:
-        if type(node) is MappingNode:
-            yield node.entries
-            if _NESTING_KEYS.isdisjoint(node.entries):
-                continue
-            for key, child in node.entries.items():
-                if key in _BLOCK_KEYS:
-                    pending += get_items(child)
-                elif key == "cases":
-                    pending += [
-                        item for case in get_entries(child).values() for item in get_items(case)
-                    ]
-
-
-def compile_export(reader: NodeReader, section: str, name: str, node: Node) -> Export:
-    """Compile a declaration of the `section` `topics`, `externals` or `flows`."""
+def compile_export(reader: NodeReader, fragments: Sequence[Fragment], node: Node) -> Export:
+    """Compile a topic, an external, a flow or a procedure. `node` is the union of `fragments`."""
+    section, name = fragments[0].section, fragments[0].name
+    if section == "procedures":
+        procedure = compile_procedure(reader, fragments, node)
+        return Export(compute_digest([item.digest for item in fragments]), procedure=procedure)
     if section == "flows":
         flow = compile_flow(reader, name, node)
         return Export(compute_digest(flow), flow=flow)
     if section == "topics":
         reader.check_name(name, node, "a topic")
-        topic = compile_message(reader, node, grammar.TOPIC)
-        return Export(compute_frozen_digest(topic), topic=topic, is_open=read_open(reader, node))
+        topic, options = compile_topic(reader, node)
+        export = Export(b"", topic=topic, is_open=read_open(reader, node), options=options)
+        return add_topic_digest(export)
     reader.check_name(name, node, "an external", forbidden=".")
     external = compile_external(reader, node)
     effect = compile_effect(reader, name, node, external)
@@ -142,47 +137,80 @@ def compile_export(reader: NodeReader, section: str, name: str, node: Node) -> E
     return Export(digest, external=external, effect=effect)
 
 
+def add_topic_digest(export: Export) -> Export:
+    covered = export.topic if export.options is None else (export.topic, export.options)
+    return replace(export, digest=compute_frozen_digest(covered))
+
+
 def build_interface(service: str, node: Node) -> ServiceInterface:
-    exports = {}
-    references = set[str]()
-    sources = defaultdict(set)
-    compensation_callees = set()
+    """`add_procedures` completes the result with what the procedures of the service refer to."""
+    exports, subscriptions, procedure_users = {}, {}, {}
+    references = StepReferences()
     for name, operation in get_entries(get_entries(node).get("operations")).items():
-        statuses = {"ok"}
-        references.update(_iter_flow_keys(get_entries(operation)))
-        for step in iter_step_entries(operation):
-            if "counts" in step:
-                references.update(_iter_flow_keys(step))
-            if "publish" in step:
-                topic, outbox = get_text(step["publish"]), get_text(step.get("outbox"))
-                references.add(get_export_key("topic", topic))
-                sources[topic].add(outbox and f"{service}.{outbox}")
-            if "call" in step:
-                target = get_text(step["call"])
-                references.add(get_export_key(get_call_namespace(target), target))
-                if get_call_namespace(target) == "operation":
-                    compensation_callees.add(target)
-            if "lookup" in step:
-                references.add(get_export_key("external", get_text(step["lookup"])))
-            if "return" in step:
-                statuses.add(get_text(step["return"]))
-        signature = _build_signature(get_entries(operation), statuses, node)
+        entries, key = get_entries(operation), get_export_key("operation", f"{service}.{name}")
+        own = collect_references(operation)
+        signature = _build_signature(entries, {"ok", *own.statuses}, node)
+        exports[key] = Export(compute_digest(signature), signature=signature)
         if signature.topic is not None:
-            references.add(get_export_key("topic", signature.topic))
-        export = Export(compute_digest(signature), signature=signature)
-        exports[get_export_key("operation", f"{service}.{name}")] = export
-    return ServiceInterface(
-        exports,
-        tuple(sorted(references)),
-        {topic: tuple(sorted(names)) for topic, names in sorted(sources.items())},
-        tuple(sorted(compensation_callees)),
+            subscriptions[key] = subscription = read_subscription(NodeReader(), entries)
+            topics = filter(None, (subscription.topic, subscription.dead_letters))
+            own.keys.update(get_export_key("topic", topic) for topic in topics)
+        own.keys.update(iter_flow_keys(entries))
+        references.update(_defer_publishes(own, subscriptions.get(key)))
+        if own.procedures:
+            procedure_users[key] = tuple(sorted(own.procedures))
+    interface = ServiceInterface(exports, (), {}, (), {}, subscriptions, procedure_users)
+    return _add_references(service, interface, references)
+
+
+def add_procedures(
+    service: str, interface: ServiceInterface, procedures: Mapping[str, Export]
+) -> ServiceInterface:
+    """Return `interface` as if each procedure were written where it is used."""
+    if not interface.procedure_users:
+        return interface
+    exports, references = dict(interface.exports), StepReferences()
+    for key, names in interface.procedure_users.items():
+        own, pending, visited = StepReferences(), list(names), set(names)
+        for name in pending:
+            export = procedures.get(name)
+            if export is not None and export.procedure is not None:
+                own.update(export.procedure.references)
+                pending += own.procedures - visited
+                visited |= own.procedures
+        if (signature := exports[key].signature) is not None:
+            statuses = tuple(sorted(own.statuses.union(signature.statuses)))
+            signature = replace(signature, statuses=statuses)
+            exports[key] = Export(compute_digest(signature), signature=signature)
+        references.update(_defer_publishes(own, interface.subscriptions.get(key)))
+    return _add_references(service, replace(interface, exports=exports), references)
+
+
+def _defer_publishes(own: StepReferences, subscription: Subscription | None) -> StepReferences:
+    if subscription is None or not subscription.is_transactional:
+        return own
+    publishes = {(topic, box or TRANSACTION_OUTBOX, name) for topic, box, name in own.publishes}
+    return replace(own, publishes=publishes)
+
+
+def _add_references(
+    service: str, interface: ServiceInterface, added: StepReferences
+) -> ServiceInterface:
+    sources = defaultdict(set, {topic: {*names} for topic, names in interface.sources.items()})
+    messages = defaultdict(set, {topic: {*names} for topic, names in interface.messages.items()})
+    for topic, outbox, message in added.publishes:
+        sources[topic].add(outbox and f"{service}.{outbox}")
+        if message:
+            messages[topic].add(message)
+    keys = sorted(added.keys.union(interface.references))
+    prefix = get_export_key("operation", "")
+    return replace(
+        interface,
+        references=tuple(keys),
+        sources={topic: tuple(sorted(names)) for topic, names in sorted(sources.items())},
+        compensation_callees=tuple(k.removeprefix(prefix) for k in keys if k.startswith(prefix)),
+        messages={topic: tuple(sorted(names)) for topic, names in sorted(messages.items())},
     )
-
-
-def _iter_flow_keys(entries: dict[str, Node]) -> Iterator[str]:
-    for name in get_entries(entries.get("counts")):
-        if "." in name:
-            yield get_export_key("flow", name.partition(".")[0])
 
 
 def _build_signature(entries: dict[str, Node], statuses: set[str], service: Node) -> Signature:
@@ -198,7 +226,7 @@ def _build_signature(entries: dict[str, Node], statuses: set[str], service: Node
             message = Message(dict.fromkeys(names, FieldType("string")), ())
     return Signature(
         get_operation_kind(entries),
-        get_text(entries.get("subscribe")) or None,
+        get_topic_name(entries) or None,
         message,
         tuple(sorted(statuses)),
         compile_bounds(reader, entries["bounds"])[1] if "bounds" in entries else None,

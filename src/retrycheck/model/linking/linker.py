@@ -23,6 +23,8 @@ from retrycheck.model.compiler.contexts import Imports
 from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime, compile_runtime
 from retrycheck.model.compiler.services import CompiledService, compile_service, reuse_unchanged
+from retrycheck.model.constructs.procedure_declarations import check_procedure_uses
+from retrycheck.model.constructs.topics import NO_OPTIONS, add_topic_users
 from retrycheck.model.declarations import External, Message, Service
 from retrycheck.model.errors import Diagnostic, InvalidModelError, build_limit_error
 from retrycheck.model.hashing import compute_frozen_digest
@@ -43,9 +45,10 @@ from retrycheck.model.linking.intent import check_flows, locate_intent, update_i
 from retrycheck.model.linking.interfaces import (
     Export,
     ServiceInterface,
+    add_procedures,
+    add_topic_digest,
     build_interface,
     compile_export,
-    get_export_key,
     get_service_key,
     iter_item_counts,
 )
@@ -58,6 +61,7 @@ from retrycheck.model.locations import IntentLocations
 from retrycheck.model.syntax.nodes import Fragment, Node
 from retrycheck.model.syntax.parsing import ParsedFile, Part, parse_file
 from retrycheck.model.syntax.reader import FailFastReader, NodeReader
+from retrycheck.model.syntax.references import get_export_key
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import Bounds, get_service_name
 
@@ -86,6 +90,7 @@ class LinkState:
     declaration_locations: dict[str, Location] = field(default_factory=dict)
     intent: Intent = NO_INTENT
     intent_locations: dict[str, IntentLocations] = field(default_factory=dict)
+    procedures: dict[str, Export] = field(default_factory=dict)
     interfaces: dict[str, ServiceInterface] = field(default_factory=dict)
     exports: dict[str, Export] = field(default_factory=dict)
     importers: dict[str, frozenset[str]] = field(default_factory=dict)
@@ -135,7 +140,7 @@ class Linker:
         if new.item_count != old.item_count:
             names["topics"] = sorted({*names["topics"], *old.topics.values})
             names["services"] = sorted({*names["services"], *old.interfaces})
-        export_keys = self._update_exports(names)
+        export_keys = self._update_procedures(names) + self._update_exports(names)
         importers = {name for key in export_keys for name in new.importers.get(key, ())}
         service_names = sorted(importers.union(names["services"]))
         self._update_services(service_names)
@@ -225,14 +230,52 @@ class Linker:
         self._new.item_count = item_count or DEFAULT_ITEM_COUNT
 
     def _link_topic(self, name: str) -> Export | None:
-        """Return the topic under the largest `bounds.items` of the model and its subscribers."""
+        """Return the topic under the largest `bounds.items`, and with what its users imply."""
         export, new = self._link_export("topics", name), self._new
-        if export is None or export.topic is None or not export.topic.lists:
+        if export is None or (topic := export.topic) is None:
             return export
-        importers = map(new.interfaces.get, new.importers.get(get_export_key("topic", name), ()))
-        counts = [count for topic, count in iter_item_counts(importers) if topic == name]
-        topic = resize_lists(export.topic, max([new.item_count, *counts]))
-        return Export(compute_frozen_digest(topic), topic=topic, is_open=export.is_open)
+        users = [new.interfaces[n] for n in new.importers.get(get_export_key("topic", name), ())]
+        options, is_open = add_topic_users(name, export.get_options(), export.is_open, users)
+        if options == NO_OPTIONS and not topic.lists:
+            return export
+        counts = [count for subscribed, count in iter_item_counts(users) if subscribed == name]
+        topic = resize_lists(topic, max([new.item_count, *counts]))
+        linked = Export(
+            b"", topic, is_open=is_open, options=None if options == NO_OPTIONS else options
+        )
+        return add_topic_digest(linked)
+
+    def _update_procedures(self, names: dict[str, list[str]]) -> list[str]:
+        """Return the keys of the changed procedures, and add their users to the edited services."""
+        old, new = self._old, self._new
+        linked = {name: self._link_export("procedures", name) for name in names["procedures"]}
+        if not linked:
+            return []
+        new.procedures = update_sorted(old.procedures, linked)
+        if self._all_files_parsed:
+            procedures = {n: e.procedure for n, e in new.procedures.items() if e.procedure}
+            check_procedure_uses(self._reader, procedures, partial(self._get_node, "procedures"))
+        changes = {
+            get_export_key("procedure", name): export
+            for name, export in linked.items()
+            if (export or _MISSING_EXPORT).digest
+            != old.procedures.get(name, _MISSING_EXPORT).digest
+        }
+        new.exports = update_entries(old.exports, changes)
+        users = (name for key in changes for name in old.importers.get(key, ()))
+        names["services"] = sorted({*names["services"], *users})
+        return list(changes)
+
+    def _iter_dependent_topics(self, edited: list[ServiceInterface | None]) -> Iterator[str]:
+        """Yield the topics whose exports can depend on the old or new interfaces `edited`."""
+        yield from (topic for topic, _ in iter_item_counts(edited))
+        for interface in filter(None, edited):
+            subscriptions = interface.subscriptions.values()
+            yield from filter(None, (item.dead_letters for item in subscriptions))
+            for topic in (*interface.sources, *(item.topic for item in subscriptions)):
+                export = self._old.exports.get(get_export_key("topic", topic))
+                if export is not None and export.options is not None:
+                    yield topic
 
     def _update_exports(self, names: dict[str, list[str]]) -> list[str]:
         """Return the keys of the exports that were added, removed or changed."""
@@ -243,8 +286,8 @@ class Linker:
         new.interfaces = update_sorted(old.interfaces, interfaces)
         new.importers = _update_importers(old, interfaces)
         edited = [*map(old.interfaces.get, interfaces), *interfaces.values()]
-        resized = {topic for topic, _ in iter_item_counts(edited)}
-        topics = {name: self._link_topic(name) for name in sorted(resized.union(names["topics"]))}
+        dependent = set(self._iter_dependent_topics(edited))
+        topics = {name: self._link_topic(name) for name in sorted(dependent.union(names["topics"]))}
         new.topics = old.topics.apply_changes(
             {n: (e.topic, e.digest) if e and e.topic else None for n, e in topics.items()}
         )
@@ -274,7 +317,7 @@ class Linker:
             for key, export in exports.items()
             if (export or _MISSING_EXPORT).digest != old.exports.get(key, _MISSING_EXPORT).digest
         }
-        new.exports = update_entries(old.exports, changes)
+        new.exports = update_entries(new.exports, changes)
         return list(changes)
 
     def _locate_intent(self, sections: dict[str, dict[str, Export | None]]) -> None:
@@ -314,17 +357,17 @@ class Linker:
             return parts[0].compiled
         if not parts:
             return None
-        node = self._reader.merge_fragments(_list_fragments(parts))
-        return compile_export(self._reader, section, name, node)
+        fragments = _list_fragments(parts)
+        return compile_export(self._reader, fragments, self._reader.merge_fragments(fragments))
 
     def _link_interface(self, name: str) -> ServiceInterface | None:
         parts = self._get_parts("services", name)
-        if len(parts) == 1 and isinstance(parts[0].compiled, ServiceInterface):
-            return parts[0].compiled
         if not parts:
             return None
-        # The compiler of the service reports the errors of merging.
-        return build_interface(name, NodeReader().merge_fragments(_list_fragments(parts)))
+        if len(parts) > 1 or not isinstance(interface := parts[0].compiled, ServiceInterface):
+            # The compiler of the service reports the errors of merging.
+            interface = build_interface(name, NodeReader().merge_fragments(_list_fragments(parts)))
+        return add_procedures(name, interface, self._new.procedures)
 
     def _update_services(self, names: list[str]) -> None:
         old, new, memo = self._old, self._new, self._caches.services

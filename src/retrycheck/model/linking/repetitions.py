@@ -1,16 +1,18 @@
-"""Allow several files to repeat the declaration of a topic or an external.
+"""Allow several files to repeat the declaration of a topic, an external or a procedure.
 
 The copies of a topic may list different fields, so that each repository can adopt a new field at
-its own time. The topic has the fields of all copies, and each `namespace` that any declares. A copy
-may also omit `open`, `once_per`, `bounds` and `accept`, so one repository can declare them.
+its own time. The topic has the fields and `messages` of all copies, and each `namespace` that any
+declares. A copy may also omit `open`, `once_per`, `bounds` and `accept`, so one repository can
+declare them.
 """
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
 from retrycheck.model.compiler.intent import EFFECT_KEYS
+from retrycheck.model.constructs.topics import MESSAGE_FIELD
 from retrycheck.model.errors import Diagnostic, format_location
 from retrycheck.model.intent import NO_EFFECT
 from retrycheck.model.linking.interfaces import Export
@@ -29,13 +31,15 @@ def remove_repetitions(reader: NodeReader, parts: Sequence[Part]) -> Sequence[Pa
     if len(complete) < 2 or parts[0].fragment.section == "flows":
         return parts
     _report_contradictions(reader, complete)
+    if parts[0].fragment.section == "procedures":
+        return [complete[0][0], *(part for part in parts if not isinstance(part.compiled, Export))]
     # The choice must not depend on file names, which the model's hash ignores.
     copies = _adopt_namespaces(sorted(complete, key=lambda pair: pair[1].digest))
     (chosen, _), *others = copies
     result = [chosen, *(part for part in parts if not isinstance(part.compiled, Export))]
     if chosen.fragment.section == "topics":
-        known_fields = set(_get_fields(decode_fragment(chosen.fragment)))
-        result += filter(None, (_extract_new_fields(part, known_fields) for part, _ in others))
+        known_paths = set(_iter_field_paths(decode_fragment(chosen.fragment)))
+        result += filter(None, (_extract_new_fields(part, known_paths) for part, _ in others))
     declaring = [part for part, export in copies if export.effect or export.is_open is not None]
     known_keys = set(get_entries(decode_fragment(chosen.fragment))) if declaring else set()
     return result + list(filter(None, (_extract_new_keys(p, known_keys) for p in declaring)))
@@ -55,17 +59,27 @@ def _adopt_namespaces(copies: Sequence[tuple[Part, Export]]) -> list[tuple[Part,
         if names := [name for name in declarers if name in types and not types[name].namespace]:
             node, fragment = decode_fragment(part.fragment), part.fragment
             for name in names:
-                _get_fields(node)[name] = _get_fields(decode_fragment(declarers[name].fragment))[
-                    name
-                ]
+                declared = _map_field_groups(decode_fragment(declarers[name].fragment)).values()
+                type_node = next(fields[name] for fields in declared if name in fields)
+                for fields in _map_field_groups(node).values():
+                    fields.update({name: type_node} if name in fields else {})
             fragment = encode_fragment("topics", fragment.name, fragment.file, node)
             part = Part(fragment, part.location, None)
         adopted.append((part, export))
     return adopted
 
 
-def _get_fields(topic: Node) -> dict[str, Node]:
-    return get_entries(get_entries(topic)["fields"])
+def _map_field_groups(topic: Node) -> dict[str | None, dict[str, Node]]:
+    """Return the own fields of each type of message, and the common ones under `None`."""
+    entries = get_entries(topic)
+    types = get_entries(entries.get("messages"))
+    return {None: get_entries(entries["fields"])} | {n: get_entries(t) for n, t in types.items()}
+
+
+def _iter_field_paths(topic: Node) -> Iterator[tuple[str | None, str]]:
+    """Yield the type and the name of each field, and each type with an empty name."""
+    for message, fields in _map_field_groups(topic).items():
+        yield from ((message, name) for name in (*fields, *([""] if message else [])))
 
 
 def find_partial_fields(parts: Sequence[Part]) -> dict[str, Diagnostic]:
@@ -73,15 +87,24 @@ def find_partial_fields(parts: Sequence[Part]) -> dict[str, Diagnostic]:
 
     The diagnostic of each applies unless the topic has publishers, all of which send the field.
     """
-    copies = [
-        (p, p.compiled.topic) for p in parts if isinstance(p.compiled, Export) and p.compiled.topic
-    ]
     # Copies with the same field names count once.
-    distinct = {(*topic.fields,): (part, topic) for part, topic in reversed(copies)}
+    distinct = {
+        (*export.topic.fields, *export.get_options().messages.items()): (part, export.topic, export)
+        for part in reversed(parts)
+        if isinstance(export := part.compiled, Export) and export.topic
+    }
     fields: dict[str, Diagnostic] = {}
-    for (part, topic), (other_part, other) in itertools.permutations(distinct.values(), 2):
-        required = [name for name, type_ in get_scalar_fields(topic).items() if not type_.optional]
-        for name in {*required, *topic.lists} - other.fields.keys() - other.lists.keys():
+    for (part, topic, export), (other_part, other, other_export) in itertools.permutations(
+        distinct.values(), 2
+    ):
+        required = {name for name, type_ in get_scalar_fields(topic).items() if not type_.optional}
+        types, other_types = export.get_options().messages, other_export.get_options().messages
+        # A copy may omit a whole type.
+        omitted = set[str]().union(*types.values(), [MESSAGE_FIELD] if types else [])
+        omitted.difference_update(*(types[name] for name in types.keys() & other_types.keys()))
+        for name in (
+            required.union(topic.lists) - omitted - other.fields.keys() - other.lists.keys()
+        ):
             message = (
                 f"`topics.{part.fragment.name}` is also defined at "
                 f"{format_location(other_part.location)}, without `fields.{name}`"
@@ -108,18 +131,18 @@ def _report_contradictions(reader: NodeReader, copies: Sequence[tuple[Part, Expo
                 break
 
 
-def _extract_new_fields(part: Part, known_fields: set[str]) -> Part | None:
-    """Return a part with the fields of `part` that `known_fields` lacks, and add them to that."""
+def _extract_new_fields(part: Part, known_paths: set[tuple[str | None, str]]) -> Part | None:
+    """Return a part with the fields of `part` that `known_paths` lacks, and add them to that."""
     node, fragment = decode_fragment(part.fragment), part.fragment
-    entries = get_entries(node)
-    fields = get_entries(entries["fields"])
-    for key in entries.keys() - {"fields"}:
-        del entries[key]
-    for name in known_fields.intersection(fields):
-        del fields[name]
-    if not fields:
+    paths = set(_iter_field_paths(node))
+    if paths <= known_paths:
         return None
-    known_fields.update(fields)
+    entries, groups = get_entries(node), _map_field_groups(node)
+    for key in entries.keys() - {"fields", "messages"}:
+        del entries[key]
+    for message, name in paths & known_paths:
+        groups[message].pop(name, None)
+    known_paths.update(paths)
     return Part(encode_fragment("topics", fragment.name, fragment.file, node), part.location, None)
 
 
@@ -136,6 +159,8 @@ def _extract_new_keys(part: Part, known_keys: set[str]) -> Part | None:
 
 def _normalize_export(export: Export) -> dict[str, str]:
     """Return each member and field as text, in which the order of a list does not show."""
+    if export.procedure is not None:
+        return {"steps": export.procedure.content_digest.hex()}
     if (topic := export.topic) is None:
         members = msgspec.to_builtins(export.external)
     else:
@@ -147,6 +172,10 @@ def _normalize_export(export: Export) -> dict[str, str]:
             fields[name] = (field, {member: topic.fields[member] for member in field.elements[0]})
         members = {_FIELD_PREFIX + name: msgspec.to_builtins(v) for name, v in fields.items()}
         members["identity"] = topic.identity
+        members["duplicate_records"] = export.get_options().excludes_duplicates
+        members["messages"] = bool(export.get_options().messages)
+        if members["messages"]:
+            del members[_FIELD_PREFIX + MESSAGE_FIELD]
     effect = export.effect or NO_EFFECT
     declared = (effect.once_per, effect.bounds or None, effect.acceptances or None, export.is_open)
     return {key: _format_unordered(value) for key, value in members.items()} | {

@@ -22,7 +22,7 @@ from retrycheck.model.syntax.reader import FailFastReader, NodeReader
 from retrycheck.schema.locations import Location
 from retrycheck.schema.values import Value
 
-_NAMED_SECTIONS = ("topics", "externals", "flows", "services")
+_NAMED_SECTIONS = ("topics", "externals", "flows", "procedures", "services")
 _UNNAMED_SECTIONS = ("runtime", "bounds")
 
 
@@ -87,10 +87,8 @@ def _build_part(section: str, name: str, file: str, node: Node) -> Part:
         match section:
             case "services":
                 return Part(fragment, location, build_interface(name, node))
-            case "topics" | "externals" | "flows":
-                return Part(
-                    fragment, location, compile_export(FailFastReader(), section, name, node)
-                )
+            case "topics" | "externals" | "flows" | "procedures":
+                return Part(fragment, location, compile_export(FailFastReader(), [fragment], node))
             case "runtime":
                 # Only decoded nodes have the file name, which the locations of the result need.
                 return Part(

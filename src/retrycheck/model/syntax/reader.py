@@ -11,7 +11,7 @@ from typing import Any
 
 from retrycheck.model.errors import Diagnostic, ErrorCode, InvalidModelError, format_location
 from retrycheck.model.facts import SECONDS_BY_UNIT
-from retrycheck.model.grammar import DURATION_PATTERN, INTEGER, Choice, IntegerRange, Record
+from retrycheck.model.grammar import DURATION_PATTERN, INTEGER, STEPS, Choice, IntegerRange, Record
 from retrycheck.model.limits import MAX_DIAGNOSTICS, MAX_INTEGER, MAX_ITEM_COUNT, MAX_NAME_LENGTH
 from retrycheck.model.syntax.nodes import (
     Fragment,
@@ -20,6 +20,7 @@ from retrycheck.model.syntax.nodes import (
     ScalarNode,
     SequenceNode,
     decode_fragment,
+    get_entries,
     get_items,
     is_null,
 )
@@ -56,6 +57,11 @@ _SUGGESTION_BUDGET = 200_000
 def normalize_text(text: str) -> str:
     """Return `text` in NFC, so that composed and decomposed accents are one name."""
     return text if text.isascii() else unicodedata.normalize("NFC", text)
+
+
+def get_text(node: Node | None) -> str:
+    """Return the text of a scalar, or an empty string."""
+    return normalize_text(node.text) if type(node) is ScalarNode else ""
 
 
 def is_identifier(name: str) -> bool:
@@ -177,6 +183,28 @@ class NodeReader:
                 self.report(value.get_key_location(), "unknown-key", message, hint)
                 resembled_keys.append(_find_nearest_name(key, record.keys))
         return resembled_keys
+
+    def read_step_kind(self, node: Node) -> str:
+        """Return the key of `STEPS` that the step at `node` has, or an empty string."""
+        kinds = list(filter(STEPS.__contains__, get_entries(node)))
+        if len(kinds) == 1:
+            return kinds[0]
+        if kinds:
+            message = f"one step has both `{kinds[0]}` and `{kinds[1]}`"
+            location = get_entries(node)[kinds[1]].get_key_location()
+            self.report(location, "conflicting-keys", message, "start each step with `- `")
+        elif isinstance(node, MappingNode) and node.entries:
+            key = next(iter(node.entries))
+            hint = self.suggest_name(key, STEPS)
+            if key in ("then", "else"):
+                hint = f"remove the `- ` before `{key}`, and align it with `if`"
+            elif ":" in key:
+                hint = "put a space after the colon"
+            self.report(node, "unknown-key", f"{quote_text(key)} is not a kind of step", hint)
+        else:
+            message = f"expected a step, not {describe_node(node)}"
+            self.report(node, "invalid-value", message, "write a step such as `return: ok`")
+        return ""
 
     def read_name(self, node: Node | None) -> str:
         """Return the text of `node`, or an empty string if it is absent or invalid."""

@@ -18,7 +18,7 @@ FLOW_MEMBERSHIP_HINT = (
 _WORD_CHARACTER = r"(?:\w|[^\x00-\x7f\s\u2018-\u201f\u2212\u2260-\u2265])"
 _TOKEN_PATTERN = re.compile(
     rf"""(?P<word>{_WORD_CHARACTER}+(?:[-.]{_WORD_CHARACTER}+)*)
-    |(?P<operator>[=!<>]=|[-+<>(),\[\]])
+    |(?P<operator>[=!<>]=|[-+*<>(),\[\]])
     |(?P<string>'(?:[^'\\]|\\.)*'|"(?:[^"\\]|\\.)*")
     |(?P<invalid>\S)""",
     re.VERBOSE | re.DOTALL,
@@ -31,7 +31,6 @@ _CHARACTER_HINTS = {
     "!": "write `not` or `!=`",
     "&": "write `and`",
     "|": "write `or`",
-    "*": "the only arithmetic operators are `+` and `-`",
     "'": "close the quote",
     '"': "close the quote",
 }

@@ -119,11 +119,7 @@ class EventWriter:
             kind, text = action.kind, _INPUT_TEXTS[action.kind].format(input_index + 1)
         else:
             kind, text = action.kind, "faults stop: leases expire, and nothing crashes any more"
-        branches = [
-            f"`{format_expression(note.step.condition)}` is {str(note.is_taken).lower()}"
-            for note in transition.notes
-            if isinstance(note, BranchNote)
-        ]
+        branches = [_describe_branch(n) for n in transition.notes if isinstance(n, BranchNote)]
         has_step = step is not None and step.index >= 0
         return Event(
             kind=kind,
@@ -331,6 +327,12 @@ class EventWriter:
         if attempt is None or attempt.transaction.writes:
             return set()
         return self._appended_rows.pop(self._attempt_number)
+
+
+def _describe_branch(note: BranchNote) -> str:
+    if note.step.note is not None:
+        return note.step.note if note.is_taken else ""
+    return f"`{format_expression(note.step.condition)}` is {str(note.is_taken).lower()}"
 
 
 def _get_row_order(row_id: RowId) -> tuple[str, str]:

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from retrycheck.client.names import get_component_prefix
 from retrycheck.model.compiler.declarations import compile_bounds
 from retrycheck.model.compiler.runtime import CompiledRuntime
+from retrycheck.model.constructs.topics import get_topic_node
 from retrycheck.model.errors import Diagnostic
 from retrycheck.model.facts import get_definition
 from retrycheck.model.grammar import MODEL_BOUNDS
@@ -22,8 +23,7 @@ from retrycheck.model.limits import DEFAULT_ITEM_COUNT, MAX_ITEM_COUNT
 from retrycheck.model.linking.interfaces import (
     Export,
     ServiceInterface,
-    get_export_key,
-    get_text,
+    add_procedures,
     iter_item_counts,
 )
 from retrycheck.model.syntax.nodes import (
@@ -34,7 +34,8 @@ from retrycheck.model.syntax.nodes import (
     get_entries,
 )
 from retrycheck.model.syntax.parsing import Part
-from retrycheck.model.syntax.reader import NodeReader
+from retrycheck.model.syntax.reader import NodeReader, get_text
+from retrycheck.model.syntax.references import get_export_key
 from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.requirements import Bounds, get_service_name
 from retrycheck.service.planner.quotas import exceeds_quota
@@ -43,6 +44,7 @@ _OWNING_LEAVES = {
     "topics": ["identity"],
     "externals": ["idempotency"],
     "flows": ["key"],
+    "procedures": ["steps"],
     "tables": ["key"],
     "operations": ["subscribe", "request.identity", "poll.table"],
 }
@@ -54,6 +56,7 @@ _IMPOSED_HINT = (
 # The sections of `runtime`. The subjects of the first belong to a service.
 _SERVICE_SECTIONS = ("operations", "outboxes", "services")
 _ALL_SECTIONS = (*_SERVICE_SECTIONS, "pools", "topics", "externals")
+_SERVICE_LABELS = ("description", "owner", "tier")
 # An unknown operation is an error of the model.
 _SHARED_SECTIONS = _ALL_SECTIONS[1:]
 # Deleting one of these from another's declaration cannot weaken its checks.
@@ -69,7 +72,8 @@ def list_foreign_edits(
     it declared there for a shared subject may stay, so that a newcomer cannot block it.
     """
     own, others = _split_parts(prefix, parts)
-    usage, other_usage, head_usage = _Usage(own), _Usage(others), _Usage(head_parts)
+    procedures = _map_procedures((*head_parts, *parts))
+    usage, other_usage, head_usage = (_Usage(p, procedures) for p in (own, others, head_parts))
     return [
         *_list_extensions(
             own, {*map(_get_subject, others)} - _collect_kept_splits(own, head_parts)
@@ -95,14 +99,15 @@ def list_imposed_edits(
     An earlier release admitted such files to a head. They would weaken each check of the component.
     """
     own, others = _split_parts(prefix, parts)
-    usage, subjects, diagnostics = _Usage(own), set(map(_get_subject, own)), list[Diagnostic]()
+    procedures, diagnostics = _map_procedures(parts), list[Diagnostic]()
+    usage, subjects = _Usage(own, procedures), set(map(_get_subject, own))
     components = defaultdict[str, list[Part]](list)
     for part in others:
         # Only these can concern the component, so most of a large head is never decoded.
         if _get_subject(part) in subjects or part.fragment.section in ("runtime", "bounds"):
             components[get_component_prefix(part.fragment.file.partition("/")[0])].append(part)
     for other_prefix in sorted(components.keys() & restricted_prefixes):
-        other_usage = _Usage(components[other_prefix])
+        other_usage = _Usage(components[other_prefix], procedures)
         diagnostics += _list_extensions(components[other_prefix], set())
         diagnostics += _iter_foreign_facts(other_usage, usage, other_usage, _SERVICE_SECTIONS)
         diagnostics += _iter_lowered_bounds(other_usage)
@@ -112,6 +117,11 @@ def list_imposed_edits(
 def _split_parts(prefix: str, parts: Sequence[Part]) -> tuple[list[Part], list[Part]]:
     own = [part for part in parts if part.fragment.file.startswith(prefix)]
     return own, [part for part in parts if not part.fragment.file.startswith(prefix)]
+
+
+def _map_procedures(parts: Iterable[Part]) -> dict[str, Export]:
+    exports = ((part.fragment.name, part.compiled) for part in parts)
+    return {name: e for name, e in exports if isinstance(e, Export) and e.procedure is not None}
 
 
 def _get_subject(part: Part) -> tuple[str, str]:
@@ -126,7 +136,8 @@ class _Usage:
     and `item_counts` the highest `bounds.items` of its subscribers, with the part that sets it.
     """
 
-    def __init__(self, parts: Iterable[Part]) -> None:
+    def __init__(self, parts: Iterable[Part], procedures: dict[str, Export]) -> None:
+        self._procedures = procedures
         self.services: dict[str, list[Part]] = {}
         self.runtimes: list[CompiledRuntime] = []
         self.facts: dict[FactPath, FactValue] = {}
@@ -171,12 +182,22 @@ class _Usage:
         return outbox if is_ordered and not others else None
 
     def map_fields(self, topic: str) -> dict[str, Node]:
-        """Return the fields that these components give `topic`."""
-        nodes = (get_entries(decode_fragment(part.fragment)) for part in self.topics.get(topic, ()))
-        return {n: node for each in nodes for n, node in get_entries(each.get("fields")).items()}
+        """Return the fields that these components give `topic`, and its types with theirs."""
+        fields: dict[str, Node] = {}
+        for entries in (
+            get_entries(decode_fragment(p.fragment)) for p in self.topics.get(topic, ())
+        ):
+            fields |= get_entries(entries.get("fields"))
+            for name, node in get_entries(entries.get("messages")).items():
+                own = {
+                    f"messages.{name}.{field}": item for field, item in get_entries(node).items()
+                }
+                fields |= {f"messages.{name}": node} | own
+        return fields
 
     def _add_part(self, part: Part) -> None:
         if isinstance(compiled := part.compiled, ServiceInterface):
+            compiled = add_procedures(part.fragment.name, compiled, self._procedures)
             self.services.setdefault(part.fragment.name, []).append(part)
             self.references.update(compiled.references)
             for topic, outboxes in compiled.sources.items():
@@ -205,7 +226,7 @@ def _iter_foreign_services(own: _Usage, others: _Usage, head: _Usage) -> Iterato
     """A further operation can finish the work of another, and so excuse its loss."""
     for name in sorted(own.services.keys() & others.services.keys()):
         known = {path for p in head.services.get(name, ()) for _, path, _ in _iter_declarations(p)}
-        known.update([f"services.{name}.description"] if known else ())
+        known.update([f"services.{name}.{label}" for label in _SERVICE_LABELS] if known else ())
         other = next((p for p in others.services[name] if any(_iter_declarations(p))), None)
         for path, node in _iter_service_members(own.services[name]):
             if other is not None and path not in known:
@@ -218,12 +239,11 @@ def _iter_foreign_services(own: _Usage, others: _Usage, head: _Usage) -> Iterato
 
 
 def _iter_service_members(parts: Iterable[Part]) -> Iterator[tuple[str, Node]]:
-    """Yield the path and the node of the `description`, and of each whole operation or table."""
+    """Yield the path and the node of each label, and of each whole operation or table."""
     for part in parts:
-        if (
-            description := get_entries(decode_fragment(part.fragment)).get("description")
-        ) is not None:
-            yield f"services.{part.fragment.name}.description", description
+        entries = get_entries(decode_fragment(part.fragment))
+        for label in filter(entries.__contains__, _SERVICE_LABELS):
+            yield f"services.{part.fragment.name}.{label}", entries[label]
         yield from (
             (path, node) for s, path, node in _iter_declarations(part) if _is_whole(s, node)
         )
@@ -429,7 +449,10 @@ def _list_extensions(
         for section, path, node in _iter_declarations(part):
             if _is_whole(section, node):
                 owned_paths.add(path)
-            elif section in ("topics", "externals") and _get_subject(part) in foreign_names:
+            elif (
+                section in ("topics", "externals", "procedures")
+                and _get_subject(part) in foreign_names
+            ):
                 # Any component may repeat the whole declaration, so that proves no ownership.
                 diagnostics.append(_describe_extension(path, node))
             else:
@@ -464,7 +487,7 @@ def _iter_deleted_demands(
 def _iter_declarations(part: Part) -> Iterator[tuple[str, str, Node]]:
     """Yield the section, the path and the node of each declaration in `part`."""
     section, name = part.fragment.section, part.fragment.name
-    if section in ("topics", "externals", "flows"):
+    if section in ("topics", "externals", "flows", "procedures"):
         yield section, f"{section}.{name}", decode_fragment(part.fragment)
     elif section == "services":
         entries = get_entries(decode_fragment(part.fragment))
@@ -479,6 +502,8 @@ def _is_whole(section: str, node: Node) -> bool:
 
 def _has_leaf(node: Node, leaf: str) -> bool:
     parent, _, key = leaf.rpartition(".")
+    if leaf == "subscribe":  # As a mapping, it merges with that of another component.
+        return get_topic_node(get_entries(node)) is not None
     return key in get_entries(get_entries(node).get(parent) if parent else node)
 
 

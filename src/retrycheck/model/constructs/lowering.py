@@ -1,0 +1,87 @@
+"""Apply the lowerings that span services to a linked model. Most models need none."""
+
+import operator
+from typing import NamedTuple, TypeVar
+
+from retrycheck.model.compiler.services import CompiledService
+from retrycheck.model.constructs import widening
+from retrycheck.model.constructs.derived_layouts import Layout, solve_layouts
+from retrycheck.model.constructs.derived_slots import Slot
+from retrycheck.model.constructs.runtime_facts import NO_FACT_LOWERING, Facts, lower_facts
+from retrycheck.model.declarations import Message, Service
+from retrycheck.model.intent import Intent
+from retrycheck.model.linking.linker import LinkState
+from retrycheck.schema.values import compute_digest
+
+_T = TypeVar("_T")
+
+
+class LoweredModel(NamedTuple):
+    topics: dict[str, Message]
+    services: dict[str, Service]
+    compiled_services: dict[str, CompiledService]
+    facts: Facts
+    intent: Intent
+
+
+class ModelLowering:
+    """Keeps the last result, so that what an edit leaves unchanged remains the same object."""
+
+    def __init__(self) -> None:
+        self._last: LoweredModel | None = None
+        self._layouts: dict[Slot, Layout] = {}
+        # By the `cache_key` before widening, under `_layouts`.
+        self._widened: dict[bytes, CompiledService] = {}
+
+    def lower_model(self, state: LinkState) -> LoweredModel:
+        """Raises `InvalidModelError` for a derived value that has no lowering."""
+        compiled = state.compiled_services
+        linked = model = LoweredModel(
+            state.topics.values, state.services.values, compiled, state.facts.facts, state.intent
+        )
+        lowerings = map(operator.attrgetter("fact_lowering"), compiled.values())
+        if needed := [lowering for lowering in lowerings if lowering != NO_FACT_LOWERING]:
+            model = model._replace(facts=lower_facts(model.facts, needed))
+        if roots := [name for name, service in compiled.items() if service.has_derived_values]:
+            model = self._widen_model(model, *solve_layouts(state, roots))
+        if model is not linked and (last := self._last) is not None:
+            model = model._replace(
+                topics=_reuse_value(model.topics, last.topics),
+                facts=last.facts if model.facts == last.facts else model.facts,
+                intent=_reuse_value(model.intent, last.intent),
+            )
+        self._last = None if model is linked else model
+        return model
+
+    def _widen_model(
+        self, model: LoweredModel, layouts: dict[Slot, Layout], names: list[str]
+    ) -> LoweredModel:
+        known = self._widened if layouts == self._layouts else {}
+        sources = [model.compiled_services[name] for name in names]
+        self._layouts, self._widened = (
+            layouts,
+            {
+                source.cache_key: known.get(source.cache_key)
+                or widening.widen_service(layouts, source, model.intent)
+                for source in sources
+            },
+        )
+        widened = {item.service.name: item for item in self._widened.values()}
+        topics, last_topics = dict(model.topics), self._last.topics if self._last else {}
+        for name in {str(slot[1]) for slot in layouts if slot[0] == "topic"}:
+            topic = widening.widen_message(layouts, ("topic", name), topics[name])
+            topics[name] = _reuse_value(topic, last_topics.get(name, topic))
+        services = (source.service for source in sources)
+        return LoweredModel(
+            topics,
+            model.services | {name: item.service for name, item in widened.items()},
+            model.compiled_services | widened,
+            widening.widen_facts(layouts, model.facts, services, model.intent),
+            widening.widen_intent(layouts, model.intent),
+        )
+
+
+def _reuse_value(new: _T, old: _T) -> _T:
+    """`new` and `old` are compared by digest too, as Python takes `True` for 1."""
+    is_equal = new is old or (new == old and compute_digest(new) == compute_digest(old))
+    return old if is_equal else new
