@@ -7,14 +7,15 @@ from collections.abc import Callable, Generator, Iterator
 from multiprocessing.connection import Connection, Pipe, wait
 from typing import NoReturn, cast
 
+from retrycheck.cores import find_cpu_quota, list_allowed_cores
+
 # The parent decodes all results, which it cannot do for more processes than this.
 _MAX_PROCESS_COUNT = 8
 
 
 def count_usable_cores() -> int:
-    if hasattr(os, "sched_getaffinity"):
-        return len(os.sched_getaffinity(0))
-    return os.cpu_count() or 1
+    core_count, quota = len(list_allowed_cores()), find_cpu_quota()
+    return min(core_count, quota.core_count) if quota else core_count
 
 
 def map_in_forks(

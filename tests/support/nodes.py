@@ -98,10 +98,11 @@ class Deployment(contextlib.ExitStack):
             wait_until(server.has_started)
         return server
 
-    def start_workers(self, *servers, prelude=""):
+    def start_workers(self, *servers, prelude="", should_discover=False):
         addresses = ",".join(server.worker_address for server in servers)
         directory = self._directory / uuid.uuid4().hex
         options = [f"--server={addresses}", "--processes=2", f"--data-dir={directory}"]
+        options += ["--no-discovery"] * (self.command == COMMAND and not should_discover)
         return self._start_node(["worker", *options], prelude)
 
     def _start_node(self, arguments, prelude):

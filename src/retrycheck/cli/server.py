@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import contextlib
+import re
 import ssl
 from pathlib import Path
 
@@ -40,6 +41,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             metavar="HOST:PORT",
             help=f"the address for {purpose} (default: %(default)s)",
         )
+    parser.add_argument(
+        "--advertise-host",
+        type=_parse_host,
+        metavar="HOST",
+        help="the name under which other servers announce this one to workers and clients "
+        "(default: the host of each address, or for 0.0.0.0 the host name)",
+    )
     parser.add_argument(
         "--secret-file",
         type=Path,
@@ -90,6 +98,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             cache_retention_days=arguments.cache_days,
             drain_seconds=arguments.drain_seconds,
             parent_pid=arguments.parent_pid,
+            advertised_host=arguments.advertise_host,
         )
         asyncio.run(run_server(settings))
     return 0
@@ -100,6 +109,12 @@ def _parse_address(text: str) -> str:
         split_address(text)
     except ValueError as error:
         raise argparse.ArgumentTypeError(str(error)) from error
+    return text
+
+
+def _parse_host(text: str) -> str:
+    if not re.fullmatch(r"[\w.-]+|[\da-fA-F.]*:[\da-fA-F.]*:[\da-fA-F:.]*", text, re.ASCII):
+        raise argparse.ArgumentTypeError(f"{text!r} is not a host name or an IP address")
     return text
 
 

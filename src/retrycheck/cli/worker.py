@@ -20,7 +20,7 @@ from retrycheck.cluster.credentials import (
     CredentialsError,
     load_credentials,
 )
-from retrycheck.cluster.limits import get_memory_limit, raise_open_file_limit
+from retrycheck.cluster.limits import get_core_group, get_memory_limit, raise_open_file_limit
 from retrycheck.cluster.transport import (
     RefusedError,
     TransportError,
@@ -77,7 +77,10 @@ def _add_network_arguments(parser: argparse.ArgumentParser) -> None:
         required=True,
         type=_parse_addresses,
         metavar="HOST:PORT[,...]",
-        help="the addresses on which the servers accept workers",
+        help="the addresses on which the servers accept workers; each names the other servers",
+    )
+    parser.add_argument(
+        "--no-discovery", action="store_true", help="serve only the servers of --server"
     )
     parser.add_argument(
         "--secret-file",
@@ -121,6 +124,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             memory_bytes=arguments.memory * 2**20 if arguments.memory else default_bytes,
             machine_id=arguments.machine_id,
             peer_host=peer_host,
+            core_group=get_core_group(peer_host),
+            should_discover_servers=not (is_local or arguments.no_discovery),
         )
         Supervisor(
             settings, load_program(), arguments.processes, arguments.pid_file, arguments.parent_pid

@@ -1,5 +1,6 @@
 """Sends idempotent HTTP requests to a set of servers, with failover, retries and Retry-After."""
 
+import contextlib
 import math
 import random
 import time
@@ -14,6 +15,8 @@ if TYPE_CHECKING:
     from retrycheck.client.protocol import ErrorReply
 
 DEFAULT_RETRY_SECONDS = 300.0
+# The URL of the server that replies, and those of the others, separated by commas.
+SERVERS_HEADER = "Retrycheck-Servers"
 
 # If no host name has ever resolved, the URL is more likely wrong than the service restarting.
 _UNKNOWN_HOST_SECONDS = 10.0
@@ -41,7 +44,8 @@ class Request(NamedTuple):
 class _Server:
     """`retry_time` is the earliest time of the next attempt."""
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, is_configured: bool = True) -> None:
+        self.is_configured = is_configured
         self.connection = Connection(url)
         self.url = self.connection.url
         self.retry_time = -math.inf
@@ -63,6 +67,9 @@ class _Server:
         except TimeoutError:
             self._timeout_count += 1
             raise
+        except ServiceError as error:
+            # The certificate may lack the name under which the server is announced.
+            raise error if self.is_configured else ConnectionError(str(error)) from None
 
     def postpone(self, retry_after_seconds: float) -> None:
         """Back off. The jitter spreads the retries of clients that were refused together."""
@@ -76,6 +83,7 @@ class Transport:
     """Stays with one server, selected at random, until that server fails or refuses.
 
     A request is retried for `retry_seconds`. `report_retry` is told the cause of each retry.
+    The replies name further servers.
     """
 
     def __init__(
@@ -123,6 +131,19 @@ class Transport:
         for server in self._servers:
             server.connection.close()
 
+    def _learn_servers(self, server: _Server, header: str) -> None:
+        """A server that does not know the URL that reached it may name others that this cannot."""
+        own_url, *urls = header.split(",")
+        if server.url.rstrip("/") != own_url:
+            return
+        self._servers = [s for s in self._servers if s.is_configured or s.url in (own_url, *urls)]
+        new_urls = set(urls).difference(known.url.rstrip("/") for known in self._servers)
+        for url in random.sample(sorted(new_urls), len(new_urls)):
+            # The token is never sent with less protection.
+            if url.partition(":")[0] == own_url.partition(":")[0]:
+                with contextlib.suppress(ConfigurationError):
+                    self._servers.append(_Server(url, is_configured=False))
+
     def _attempt_request(self, server: _Server, request: Request) -> Response | str:
         """Return the response, or postpone the server and describe its transient failure."""
         try:
@@ -130,6 +151,7 @@ class Transport:
         except OSError as error:
             server.postpone(0.0)
             return f"cannot reach {server.url}: {error}"
+        self._learn_servers(server, response.headers.get(SERVERS_HEADER.lower(), ""))
         if (
             response.status < HTTPStatus.MULTIPLE_CHOICES
             or response.status == request.expected_status

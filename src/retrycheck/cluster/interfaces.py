@@ -18,17 +18,25 @@ from retrycheck.slices.engines import TaskResult
 from retrycheck.slices.searches import ScenarioSearch, SearchTask
 
 
+class CoreGroup(Value, frozen=True):
+    """Workers with an equal group compete for the same `core_count` cores."""
+
+    id: str
+    core_count: int
+
+
 class WorkerInfo(Value, frozen=True):
     """`worker_id` is unique to one process. Workers with equal `machine_id` fail together.
 
     `peer_address` accepts connections from other workers. `memory_bytes` is the memory that a long
-    or partitioned search may use.
+    or partitioned search may use. A worker without a `core_group` has a core of its own.
     """
 
     worker_id: str
     machine_id: str
     peer_address: str
     memory_bytes: int
+    core_group: CoreGroup | None = None
 
 
 class PartitionedTask(Value, frozen=True):
@@ -85,6 +93,9 @@ class WorkerLease(Protocol):
 
     def get_worker_limit(self) -> int:
         """Return the number of connected workers that leases may hold, free or not."""
+
+    def raise_worker_limit(self) -> bool:
+        """Add standby workers for their memory, until the lease ends. Return false without any."""
 
     def report_progress(self, state_count: int, frontier_count: int) -> None: ...
 

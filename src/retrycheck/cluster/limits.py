@@ -1,14 +1,22 @@
 """The resource limits of this process and machine."""
 
+import ipaddress
 import os
 import resource
+import socket
 from pathlib import Path
+
+from retrycheck.cluster.interfaces import CoreGroup
+from retrycheck.cores import find_cpu_quota, list_allowed_cores
+from retrycheck.forks import count_usable_cores
+from retrycheck.schema.values import compute_digest
 
 _CGROUP_MEMORY_LIMITS = (
     Path("/sys/fs/cgroup/memory.max"),
     Path("/sys/fs/cgroup/memory/memory.limit_in_bytes"),
 )
 _OPEN_FILE_LIMIT = 65536
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 def get_memory_limit() -> int:
@@ -18,6 +26,16 @@ def get_memory_limit() -> int:
         if path.exists() and (text := path.read_text().strip()).isdigit():
             limits.append(int(text))
     return min(limits)
+
+
+def get_core_group(peer_host: str | None) -> CoreGroup:
+    """Two machines must never share a group, not even clones of one snapshot of memory."""
+    boot_id = _BOOT_ID_PATH.read_text() if _BOOT_ID_PATH.exists() else ""
+    address = socket.getaddrinfo(peer_host, 0)[0][4][0]
+    address = "" if ipaddress.ip_address(address).is_loopback else address
+    quota = find_cpu_quota()
+    members = (boot_id, socket.gethostname(), address, list_allowed_cores(), quota and quota.inode)
+    return CoreGroup(compute_digest(members).hex()[:16], count_usable_cores())
 
 
 def raise_open_file_limit() -> None:

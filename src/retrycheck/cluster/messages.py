@@ -120,6 +120,16 @@ class LeasePayload(Message, frozen=True):
     payload: bytes
 
 
+class ServerList(Message, frozen=True):
+    """The first message of a server, which it repeats when it changes.
+
+    `addresses` has the workers' address of each server of its version, by name.
+    """
+
+    own_name: str
+    addresses: dict[str, str]
+
+
 class ServerHeartbeat(Message, frozen=True):
     """The reply to a `WorkerHeartbeat`. A server that `is_starved` asks for the highest rank."""
 
@@ -182,7 +192,13 @@ class Draining(Message, frozen=True):
 
 
 ServerMessage = (
-    RunChecks | SearchTasks | StartLease | StopAssignment | LeasePayload | ServerHeartbeat
+    RunChecks
+    | SearchTasks
+    | StartLease
+    | StopAssignment
+    | LeasePayload
+    | ServerHeartbeat
+    | ServerList
 )
 WorkerReport = (
     WorkerHeartbeat
@@ -197,7 +213,8 @@ WorkerReport = (
     | Draining
 )
 
-# The first message of a connection is the worker's `WorkerInfo`.
+# A worker answers the first `ServerList` with its `WorkerInfo`, unless it serves that server.
+SERVER_LIST_DECODER = msgspec.msgpack.Decoder(ServerList)
 WORKER_INFO_DECODER = msgspec.msgpack.Decoder(WorkerInfo)
 SERVER_MESSAGE_DECODER: msgspec.msgpack.Decoder[ServerMessage] = msgspec.msgpack.Decoder(
     ServerMessage

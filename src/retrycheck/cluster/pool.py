@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import secrets
 from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
@@ -21,6 +22,7 @@ from retrycheck.cluster.messages import (
     HEARTBEAT_SECONDS,
     WORKER_INFO_DECODER,
     WORKER_REPORT_DECODER,
+    ServerList,
     describe_error,
     encode_fault,
 )
@@ -65,6 +67,7 @@ class WorkerPool:
         self._timer: asyncio.Task[None] | None = None
         self._is_flush_scheduled = False
         self._closing_result: msgspec.Raw | None = None
+        self._server_list = ServerList(secrets.token_hex(8), {})
 
     async def listen(self, address: str, credentials: Credentials | None) -> str:
         """Accept workers on `address`, and return it with the actual port."""
@@ -85,6 +88,12 @@ class WorkerPool:
         await asyncio.gather(*tasks, return_exceptions=True)
         if self._listener:
             await self._listener.close()
+
+    def announce_servers(self, server_list: ServerList) -> None:
+        if server_list != self._server_list:
+            self._server_list = server_list
+            for connection in self._connections.values():
+                connection.send_message(server_list)
 
     def open_stream(self, submitter: str, deliver_results: ResultCallback) -> "CheckStream":
         """Slots are shared evenly among submitters, and then among the streams of each."""
@@ -123,8 +132,11 @@ class WorkerPool:
             self._schedule_flush()
 
     async def _serve_worker(self, connection: Connection) -> None:
+        connection.send_message(server_list := self._server_list)
         async with asyncio.timeout(transport.HANDSHAKE_TIMEOUT_SECONDS):
             info = await connection.receive_message(WORKER_INFO_DECODER)
+        if server_list != self._server_list:
+            connection.send_message(self._server_list)
         worker_id = info.worker_id
         self._scheduler.remove_worker(worker_id, "it connected again")
         self._flush_instructions()
@@ -298,6 +310,10 @@ class _PoolLease:
 
     def get_worker_limit(self) -> int:
         return self._pool._scheduler.slots.count_unreserved_workers()
+
+    def raise_worker_limit(self) -> bool:
+        self._pool._schedule_flush()
+        return self._pool._scheduler.leases.raise_worker_limit(self._lease)
 
     def report_incident(self, kind: IncidentKind) -> None:
         self._pool._scheduler.incident_counts[kind] += 1

@@ -22,6 +22,8 @@ class PoolStatistics(Value, frozen=True):
 
     worker_count: int
     busy_worker_count: int
+    standby_worker_count: int
+    busy_worker_seconds_total: float
     unfinished_check_count: int
     search_count: int
     partitioned_search_count: int

@@ -36,6 +36,15 @@ class Metrics:
         self.active_runs = Gauge(
             "retrycheck_active_runs", "Runs that this server executes.", registry=registry
         )
+        self.servers = Gauge("retrycheck_servers", "Servers in the cluster.", registry=registry)
+        self.queue_wait_seconds = Gauge(
+            "retrycheck_queue_wait_seconds", "The longest wait of a queued run.", registry=registry
+        )
+        self.planner_load = Gauge(
+            "retrycheck_planner_load",
+            "Runs that are being planned or wait for that, for each planner of this server.",
+            registry=registry,
+        )
         self.warm_planners = Gauge(
             "retrycheck_warm_planners",
             "Planners that hold a large model and its results.",

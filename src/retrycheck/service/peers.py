@@ -14,6 +14,8 @@ QUEUE_SECONDS = 30
 MIN_QUEUE_CAPACITY = 200
 
 _RATE_HEARTBEAT_COUNT = 10
+# Two servers' heartbeats drift, so one can seem to be missed.
+_LATE_HEARTBEAT_COUNT = 2
 # A server leaves the runs to one that has more than this many times its workers.
 _WORKER_RATIO = 4
 
@@ -52,9 +54,30 @@ class PeerMonitor:
             if missed_count >= MISSED_HEARTBEAT_LIMIT
         }
 
+    def count_servers(self) -> int:
+        return len(self._servers)
+
     @property
     def has_peers(self) -> bool:
         return len(self._servers) > 1
+
+    def list_api_urls(self) -> list[str]:
+        """Return those of the servers that accept submissions and send heartbeats."""
+        return [
+            server.activity.api_url
+            for server_id, server in self._servers.items()
+            if server.activity.api_url
+            and self._missed_counts.get(server_id, 0) < _LATE_HEARTBEAT_COUNT
+        ]
+
+    def map_worker_addresses(self) -> dict[str, str]:
+        """Return those of the servers of this version, by name."""
+        return {
+            server.identity.name: server.activity.worker_address
+            for server in self._servers.values()
+            if server.activity.worker_address
+            and server.identity.checker_version == self._identity.checker_version
+        }
 
     def has_better_server(self, worker_count: int) -> bool:
         """Return whether a server with `worker_count` workers should leave the runs to another."""

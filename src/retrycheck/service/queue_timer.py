@@ -31,5 +31,8 @@ class QueueTimer:
         now = self._get_time()
         return max(now - self._start_times.get(run_id, now), 0.0)
 
+    def get_longest_wait_seconds(self) -> float:
+        return max(map(self.get_wait_seconds, self._queued_ids), default=0.0)
+
     def _get_time(self) -> float:
         return time.monotonic() - self._outages.measure_seconds()

@@ -244,5 +244,8 @@ class ServerNode(Node):
     def report_incident(self, kind):
         self.simulation.statistics[kind] += 1
 
+    def raise_worker_limit(self):
+        return False
+
     def get_worker_limit(self):
         return len(self.simulation.workers) + self.simulation.busy_worker_count

@@ -52,6 +52,9 @@ class CoordinatorPort(CommitPort, Protocol):
     def get_worker_limit(self) -> int:
         """Return the number of workers that the search could get, busy ones included."""
 
+    def raise_worker_limit(self) -> bool:
+        """Ask for workers that have memory but no core, and return whether there are any."""
+
 
 class Phase(Enum):
     # The store has not confirmed the epoch yet.
@@ -267,9 +270,13 @@ class Coordinator:
         )
         if (plan := planning.plan_epoch(request, settings)) is not None:
             self._run_plan(plan)
-        elif wait_seconds >= settings.memory_timeout_seconds or (
-            len(workers) >= self._port.get_worker_limit()
-            and self._now - self._loss_time >= settings.recovery_timeout_seconds
+            return
+        has_all_workers = len(workers) >= self._port.get_worker_limit()
+        is_overdue = wait_seconds >= settings.memory_timeout_seconds
+        if (has_all_workers or is_overdue) and self._port.raise_worker_limit():
+            self._begin_epoch("its states need the memory of standby workers")
+        elif is_overdue or (
+            has_all_workers and self._now - self._loss_time >= settings.recovery_timeout_seconds
         ):
             memory_mib = sum(worker.memory_bytes for worker in workers) // 2**20
             fault = (

@@ -197,5 +197,8 @@ class _Driver:
     def report_incident(self, kind: interfaces.IncidentKind) -> None:
         self._lease.report_incident(kind)
 
+    def raise_worker_limit(self) -> bool:
+        return self._lease.raise_worker_limit()
+
     def get_worker_limit(self) -> int:
         return self._lease.get_worker_limit()

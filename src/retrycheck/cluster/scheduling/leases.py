@@ -38,6 +38,7 @@ class Lease:
     requested_count: int | None = None
     grants: dict[str, "_Grant"] = field(default_factory=dict)
     excess_tick_count: int = 0
+    activated_count: int = 0
     state_count: int = 0
     frontier_count: int = 0
 
@@ -74,6 +75,16 @@ class LeaseTable:
         for worker_id in list(lease.grants):
             self.release_worker(lease, worker_id)
         del self.leases[lease.lease_id]
+        self._slots.activate_standby_workers(-lease.activated_count)
+
+    def raise_worker_limit(self, lease: Lease) -> bool:
+        """Double the active workers, as far as there are standby ones."""
+        slots = self._slots
+        worker_count = min(slots.count_standby_workers(), slots.count_active_workers())
+        if lease.lease_id in self.leases:
+            lease.activated_count += worker_count
+            slots.activate_standby_workers(worker_count)
+        return bool(worker_count)
 
     def release_worker(self, lease: Lease, worker_id: str) -> None:
         if grant := lease.grants.get(worker_id):

@@ -13,6 +13,7 @@ import msgspec
 
 from retrycheck.cluster.interfaces import IncidentKind, WorkerInfo
 from retrycheck.cluster.messages import (
+    HEARTBEAT_SECONDS,
     BatchReport,
     CheckFinished,
     CheckOutcome,
@@ -82,6 +83,7 @@ class Scheduler:
         self._retried_tasks_total = 0
         self._faulted_checks_total = 0
         self._lost_workers_total = 0
+        self._busy_worker_seconds_total = 0.0
 
     def add_checks(self, flow: Flow, tasks: Iterable[KeyedTask]) -> None:
         """Queue each check for `flow`, or share it if one with its key is unfinished."""
@@ -171,6 +173,7 @@ class Scheduler:
             self._queue_again(self._delayed_checks.pop())
         self.searches.handle_tick()
         self._detect_starvation()
+        self._busy_worker_seconds_total += HEARTBEAT_SECONDS * self._count_busy_workers()
         timeout_ticks = self._settings.worker_timeout_ticks
         for worker_id, worker in list(self.slots.workers.items()):
             worker.silent_tick_count += 1
@@ -206,7 +209,9 @@ class Scheduler:
     def get_statistics(self) -> PoolStatistics:
         return PoolStatistics(
             worker_count=len(self.slots.workers),
-            busy_worker_count=sum(not worker.is_idle for worker in self.slots.workers.values()),
+            busy_worker_count=self._count_busy_workers(),
+            standby_worker_count=self.slots.count_standby_workers(),
+            busy_worker_seconds_total=self._busy_worker_seconds_total,
             unfinished_check_count=len(self._checks),
             search_count=len(self.searches.jobs),
             partitioned_search_count=len(self.leases.leases),
@@ -222,6 +227,9 @@ class Scheduler:
             overdue_checkpoints_total=self.incident_counts["overdue_checkpoint"],
         )
 
+    def _count_busy_workers(self) -> int:
+        return sum(not worker.is_idle for worker in self.slots.workers.values())
+
     def _needs_long_slots(self) -> bool:
         return self.searches.has_unmet_demand() or self.leases.has_unmet_demand()
 
@@ -234,7 +242,8 @@ class Scheduler:
         self._starved_tick_count = self._starved_tick_count + 1 if is_starved else 0
         if workers and self._starved_tick_count >= _STARVATION_TICKS:
             self._starved_tick_count = 0
-            self.slots.send_message(workers[max(workers)], ServerHeartbeat(True, is_starved=True))
+            last_id = max(workers, key=lambda key: (not workers[key].is_standby, key))
+            self.slots.send_message(workers[last_id], ServerHeartbeat(True, is_starved=True))
 
     def _is_search_next(self) -> bool:
         """Between equally entitled flows, search tasks and checks get half the slots each."""
@@ -256,7 +265,8 @@ class Scheduler:
         worker = self.slots.find_short_slot(flow, first.worker) or worker
         even_share = -(-len(items) // self.slots.count_sharing_workers())
         batch_size = min(flow.batch_sizer.size, even_share)
-        is_backlog = len(items) >= _BACKLOG_CHECKS_PER_WORKER * len(self.slots.workers)
+        worker_count = self.slots.count_active_workers()
+        is_backlog = len(items) >= _BACKLOG_CHECKS_PER_WORKER * worker_count
         is_claimed = is_backlog and not (first.loss_count or first.completed_searches)
         candidates = self._claim_checks(worker, items, batch_size) if is_claimed else items
         checks: list[CheckJob] = []
@@ -275,7 +285,7 @@ class Scheduler:
         self._batches[assignment_id] = CheckBatch(assignment_id, worker, flow, checks)
         requests = [CheckRequest(check.task, check.completed_searches) for check in checks]
         settings = self._settings
-        slice_seconds = settings.compute_short_slice(flow.worker_seconds, len(self.slots.workers))
+        slice_seconds = settings.compute_short_slice(flow.worker_seconds, worker_count)
         message = RunChecks(assignment_id, requests, settings.check_seconds, slice_seconds)
         self.slots.send_message(worker, message)
 

@@ -135,7 +135,9 @@ class SearchTable:
         # The jobs of a flow take turns, so each gets one worker before another gets a second.
         jobs.move_to_end(job)
         job.waiting_tick_count = 0
-        seconds = settings.compute_short_slice(flow.worker_seconds, len(self._slots.workers))
+        seconds = settings.compute_short_slice(
+            flow.worker_seconds, self._slots.count_active_workers()
+        )
         tasks = job.take_untried_tasks(seconds, self._slots.count_sharing_workers())
         assignment_id = self._slots.take_short_slot(worker, flow)
         worker.record_lowering(job.key)
@@ -243,7 +245,9 @@ class SearchTable:
         if source is job.large:
             tasks = source.take_tasks(1)
         else:
-            tasks = job.take_untried_tasks(settings.long_slice_seconds, len(self._slots.workers))
+            tasks = job.take_untried_tasks(
+                settings.long_slice_seconds, self._slots.count_active_workers()
+            )
         worker, assignment_id = self._slots.take_long_slot()
         batch = TaskBatch(assignment_id, worker, flow, job, source, tasks, is_long=True)
         self._start_batch(batch, settings.long_slice_seconds, settings.long_task_seconds)

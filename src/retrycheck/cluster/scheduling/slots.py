@@ -1,7 +1,7 @@
 """The connected workers, and which of their slots are free."""
 
 import itertools
-from collections import OrderedDict
+from collections import Counter, OrderedDict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 
@@ -14,6 +14,8 @@ from retrycheck.cluster.scheduling.instructions import Instruction, SendMessage
 _MIN_RESERVING_WORKER_COUNT = 4
 # Bounds the search for a worker that has lowered a search.
 _RECENT_WORKER_COUNT = 8
+# A group has more active workers than cores, since the reserved ones are mostly idle.
+_CORES_PER_EXTRA_WORKER = 7
 
 
 @dataclass(slots=True, eq=False)
@@ -22,6 +24,7 @@ class Worker:
 
     `short_flows` has the flow of each assignment of a short slot.
     `lowered_keys` mirrors the searches that the short slot keeps lowered, the most recent last.
+    A worker that `is_standby` has no core, so it gets no new work.
     """
 
     info: WorkerInfo
@@ -30,6 +33,7 @@ class Worker:
     has_offer: bool = False
     is_draining: bool = False
     is_reserved: bool = False
+    is_standby: bool = False
     silent_tick_count: int = 0
     memberships: list["_WorkerSet"] = field(default_factory=list)
     lowered_keys: dict[bytes, None] = field(default_factory=dict)
@@ -57,7 +61,9 @@ class SlotTable:
         self._instructions = instructions
         self._assignment_ids = itertools.count(1)
         self._is_reservation_stale = False
-        self._unreserved_count = 0
+        self._unreserved_count = self._active_count = self._standby_count = 0
+        # The standby workers that searches need for their memory.
+        self._activated_count = 0
         self.short_usage = SlotUsage()
         # The workers without short work, by whether their long slot is free too.
         self._short_on_free_core = _WorkerSet()
@@ -84,6 +90,19 @@ class SlotTable:
         worker.has_offer = True
         self._index_worker(worker)
 
+    def activate_standby_workers(self, worker_count: int) -> None:
+        """Add `worker_count`, which can be negative, to the workers that need no core."""
+        self._activated_count += worker_count
+        self._is_reservation_stale |= bool(worker_count)
+
+    def count_active_workers(self) -> int:
+        self._update_reservation()
+        return self._active_count
+
+    def count_standby_workers(self) -> int:
+        self._update_reservation()
+        return self._standby_count
+
     def count_free_short_slots(self) -> int:
         return len(self._short_on_free_core) + len(self._short_on_busy_core)
 
@@ -102,10 +121,11 @@ class SlotTable:
 
     def count_sharing_workers(self) -> int:
         """Return the number of workers over which a few items are spread."""
-        return self.count_free_short_slots() or len(self.workers)
+        return self.count_free_short_slots() or self.count_active_workers()
 
     def find_short_slot(self, flow: Flow, preferred: Worker | None = None) -> Worker | None:
         """Return a worker without short work, or else one whose work `flow` may overtake."""
+        self._update_reservation()
         if members := self._short_on_free_core or self._short_on_busy_core:
             return preferred if preferred in members else next(iter(members))
         usage = self.short_usage
@@ -159,7 +179,7 @@ class SlotTable:
 
     def _index_worker(self, worker: Worker) -> None:
         self._unindex_worker(worker)
-        if worker.is_draining:
+        if worker.is_draining or worker.is_standby:
             return
         is_long_slot_free = worker.has_offer and worker.long_assignment_id is None
         if not worker.short_flows:
@@ -181,12 +201,37 @@ class SlotTable:
         if not self._is_reservation_stale:
             return
         self._is_reservation_stale = False
-        active = [worker for _, worker in sorted(self.workers.items()) if not worker.is_draining]
+        workers = [worker for _, worker in sorted(self.workers.items()) if not worker.is_draining]
+        standby = set(_list_workers_without_core(workers)[self._activated_count :])
+        active = [worker for worker in workers if worker not in standby]
+        self._active_count, self._standby_count = len(active), len(standby)
         reserved_count = 0
         if self._reserved_fraction and len(active) >= _MIN_RESERVING_WORKER_COUNT:
             reserved_count = max(1, int(len(active) * self._reserved_fraction))
         self._unreserved_count = len(active) - reserved_count
-        for index, worker in enumerate(active):
-            if worker.is_reserved != (index < reserved_count):
-                worker.is_reserved = index < reserved_count
+        reserved = set(active[:reserved_count])
+        for worker in workers:
+            roles = (worker in reserved, worker in standby)
+            if (worker.is_reserved, worker.is_standby) != roles:
+                worker.is_reserved, worker.is_standby = roles
                 self._index_worker(worker)
+
+
+def _list_workers_without_core(workers: list[Worker]) -> list[Worker]:
+    """Return those of the least crowded groups first.
+
+    The machine identifiers of a group take turns, so that a search can copy its states to another.
+    """
+    machine_counts, group_counts = Counter[object](), Counter[str]()
+    turns: dict[Worker, int] = {}
+    for worker in workers:
+        machine = (worker.info.core_group, worker.info.machine_id)
+        turns[worker] = machine_counts[machine] = machine_counts[machine] + 1
+    loads: dict[Worker, float] = {}
+    for worker in sorted(workers, key=turns.__getitem__):
+        if group := worker.info.core_group:
+            group_counts[group.id] += 1
+            core_count = max(group.core_count, 1)
+            if group_counts[group.id] > core_count + max(core_count // _CORES_PER_EXTRA_WORKER, 1):
+                loads[worker] = group_counts[group.id] / core_count
+    return sorted(loads, key=loads.__getitem__)

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from retrycheck.checker.tasks import PendingSearch
 from retrycheck.cluster.credentials import Credentials
-from retrycheck.cluster.interfaces import PartitionHost, WorkerEnvironment
+from retrycheck.cluster.interfaces import CoreGroup, PartitionHost, WorkerEnvironment
 from retrycheck.slices.engines import SearchBudget, SearchEngine
 from retrycheck.slices.results import CheckTask, LocalResult
 from retrycheck.slices.searches import ScenarioSearch, SearchResult
@@ -30,6 +30,8 @@ class WorkerSettings:
     peer_host: str | None
     drain_seconds: float = 10.0
     overrun_seconds: float = 300.0
+    core_group: CoreGroup | None = None
+    should_discover_servers: bool = False
 
 
 @dataclass(frozen=True)

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import random
 import threading
-from collections.abc import AsyncIterator, Coroutine
+from collections.abc import AsyncIterator, Callable, Coroutine
 from dataclasses import dataclass
 
 from retrycheck.cluster.addresses import UNIX_PREFIX
@@ -21,6 +21,7 @@ from retrycheck.cluster.messages import (
     RunChecks,
     SearchTasks,
     ServerHeartbeat,
+    ServerList,
     ServerMessage,
     StartLease,
     StopAssignment,
@@ -80,7 +81,9 @@ class Session:
         connection: Connection,
         resources: WorkerResources,
         short_runners: asyncio.LifoQueue[BatchRunner],
+        observe_servers: Callable[[ServerList], None],
     ) -> None:
+        self._observe_servers = observe_servers
         self._connection = connection
         self._resources = resources
         self._short_runners = short_runners
@@ -119,6 +122,8 @@ class Session:
                 self._claimant.is_waiting = message.needs_long_slots
                 if message.is_starved:
                     self._resources.long_slot.promote_claimant(self._claimant)
+            case ServerList():
+                self._observe_servers(message)
             case StartLease(assignment_id):
                 self._start_lease(assignment_id)
             case StopAssignment(assignment_id):

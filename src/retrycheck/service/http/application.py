@@ -9,6 +9,7 @@ from aiohttp import hdrs, web
 from aiohttp.typedefs import Handler
 
 from retrycheck.client.limits import MAX_REQUEST_BYTES
+from retrycheck.client.transport import SERVERS_HEADER
 from retrycheck.service.errors import LostDataError, RequestError, UnavailableError
 from retrycheck.service.http.authentication import Authenticator
 from retrycheck.service.http.bodies import create_json_response, get_body_size
@@ -64,9 +65,14 @@ def create_application(
         metrics.requests.labels(request.match_info.route.name or "other", response.status).inc()
         return response
 
+    async def announce_servers(request: web.Request, response: web.StreamResponse) -> None:
+        if TOKEN in request and (urls := handlers.list_api_urls()):
+            response.headers[SERVERS_HEADER] = ",".join(urls)
+
     application = web.Application(
         middlewares=[report_errors], client_max_size=MAX_REQUEST_BYTES + 1
     )
+    application.on_response_prepare.append(announce_servers)
     for route in ROUTES:
         handler = getattr(handlers, route.name)
         application.router.add_route(

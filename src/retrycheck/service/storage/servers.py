@@ -24,10 +24,15 @@ class ServerIdentity(NamedTuple):
 
 
 class ServerActivity(NamedTuple):
-    """`worker_count` is 0 while the server does not want runs. `ended_run_count` only grows."""
+    """`worker_count` is 0 while the server does not want runs. `ended_run_count` only grows.
+
+    `api_url` is empty while the server does not want clients, or has no URL of its own.
+    """
 
     worker_count: int = 0
     ended_run_count: int = 0
+    api_url: str = ""
+    worker_address: str = ""
 
 
 class ServerRecord(NamedTuple):
@@ -71,10 +76,12 @@ def record_heartbeat(
     A suspect is removed only if it still has the heartbeat count that `suspects` gives.
     """
     transaction.query(
-        "INSERT INTO servers (id, name, checker_version, worker_count, ended_run_count, "
-        "heartbeat_count) VALUES (?, ?, ?, ?, ?, 0) ON CONFLICT (id) DO UPDATE SET "
+        "INSERT INTO servers (id, name, checker_version, worker_count, ended_run_count, api_url, "
+        "worker_address, heartbeat_count) VALUES (?, ?, ?, ?, ?, ?, ?, 0) "
+        "ON CONFLICT (id) DO UPDATE SET "
         "heartbeat_count = servers.heartbeat_count + 1, worker_count = excluded.worker_count, "
-        "ended_run_count = excluded.ended_run_count",
+        "ended_run_count = excluded.ended_run_count, api_url = excluded.api_url, "
+        "worker_address = excluded.worker_address",
         *server,
         *activity,
     )
@@ -101,8 +108,8 @@ def record_heartbeat(
 
 def list_servers(transaction: Transaction) -> list[ServerRecord]:
     rows = transaction.query(
-        "SELECT id, name, checker_version, heartbeat_count, worker_count, ended_run_count "
-        "FROM servers WHERE reserving_release IS NULL ORDER BY name"
+        "SELECT id, name, checker_version, heartbeat_count, worker_count, ended_run_count, "
+        "api_url, worker_address FROM servers WHERE reserving_release IS NULL ORDER BY name"
     )
     return [ServerRecord(ServerIdentity(*r[:3]), r[3], ServerActivity(*r[4:])) for r in rows]
 
