@@ -20,6 +20,7 @@ import psutil
 RETRYCHECK_COMMAND = tuple(
     shlex.split(os.environ.get("BENCHMARK_RETRYCHECK", "")) or (sys.executable, "-m", "retrycheck")
 )
+RENDERER_MODULE = "retrycheck.service.renderer.process"
 START_TIMEOUT_SECONDS = 600
 STOP_TIMEOUT_SECONDS = 60
 POLL_INTERVAL_SECONDS = 0.1
@@ -38,17 +39,17 @@ class LocalCluster:
 
     def get_cpu_seconds(self) -> dict[str, float]:
         """Return the CPU time of each role, with that of the children that its processes reaped."""
-        seconds = dict.fromkeys(("server", "planner", "worker", "store"), 0.0)
+        seconds = dict.fromkeys(("server", "planner", "renderer", "worker", "store"), 0.0)
         for node in self.read_description()["nodes"]:
             child_role = "planner" if node["role"] == "server" else node["role"]
             with suppress(psutil.NoSuchProcess):
                 root = psutil.Process(node["pid"])
                 for process in (root, *root.children(recursive=True)):
                     with suppress(psutil.NoSuchProcess):
-                        times, role = (
-                            process.cpu_times(),
-                            node["role"] if process is root else child_role,
-                        )
+                        times = process.cpu_times()
+                        role = node["role"] if process is root else child_role
+                        if RENDERER_MODULE in process.cmdline():
+                            role = "renderer"
                         seconds[role] += times.user + times.system
                         seconds[child_role] += times.children_user + times.children_system
         return seconds

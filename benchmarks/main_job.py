@@ -1,13 +1,13 @@
 """Checks the promise of two minutes: `benchmarks.pull_requests` on each shape of the company.
 
-All options are those of that benchmark. The exit code is the worse of both.
+All options are those of that benchmark. The exit code is the worst of them.
 """
 
 import sys
 
 from benchmarks import pull_requests
 
-SHAPE_OPTIONS = {"ordinary": [], "tangled": ["--tangled"]}
+SHAPE_OPTIONS = {"ordinary": [], "flows": ["--flows"], "tangled": ["--tangled"]}
 
 
 def main() -> int:

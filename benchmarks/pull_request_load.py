@@ -39,6 +39,7 @@ def add_company_arguments(parser: argparse.ArgumentParser) -> None:
     add("--wide-share", type=float, default=0.1, help="the fraction of the handlers that are wide")
     add("--legacy", action="store_true", help="use the company that release 0.1.0 can decide")
     add("--tangled", action="store_true", help="use the company that forwards its identifiers")
+    add("--flows", action="store_true", help="use the company with sagas and declared flows")
 
 
 def create_company(arguments: argparse.Namespace) -> Company:
@@ -48,6 +49,7 @@ def create_company(arguments: argparse.Namespace) -> Company:
         wide_share=arguments.wide_share,
         is_legacy=arguments.legacy,
         is_tangled=arguments.tangled,
+        has_flows=arguments.flows,
     )
 
 

@@ -12,10 +12,13 @@ from pathlib import Path
 
 import msgspec
 
-# The kinds of run that have a row of their own in the summary. All others are ordinary edits.
-EXTRAORDINARY_KINDS = ("base", "busiest_topic", "wide_handler")
+from benchmarks.company.edits import FLOW_EDIT_KINDS
+
+# The row of each kind of run in the summary. All others are ordinary edits.
+SUMMARY_ROWS = {kind: kind for kind in ("base", "busiest_topic", "wide_handler")}
+SUMMARY_ROWS |= dict.fromkeys(FLOW_EDIT_KINDS, "flow")
 MAX_PRINTED_ERROR_COUNT = 20
-MAX_PRINTED_MISS_COUNT = 8
+MAX_PRINTED_MISS_COUNT = 4
 PROMISED_SECONDS = 120
 
 
@@ -23,6 +26,7 @@ class Run(msgspec.Struct):
     """One `submit` process. `misses` has the checks that a limit, a deadline or a fault ended.
 
     `compared_count` is the number of its verdicts that were compared with `check --no-cache`.
+    `service_seconds` is the time from the run's admission to its durable report.
     """
 
     name: str
@@ -31,6 +35,8 @@ class Run(msgspec.Struct):
     start_offset_seconds: float = 0
     launch_delay_seconds: float = 0
     seconds: float = 0
+    service_seconds: float = 0
+    output_bytes: int = 0
     misses: list[str] = []
     compared_count: int = 0
     errors: list[str] = []
@@ -102,12 +108,24 @@ def format_cost(phase: Phase) -> str:
     return text
 
 
+def format_shares(phase: Phase) -> str:
+    columns = {
+        "s in the service": [run.service_seconds for run in phase.runs],
+        "s outside": [run.seconds - run.service_seconds for run in phase.runs],
+        "kB of output": [run.output_bytes / 1000 for run in phase.runs],
+    }
+    texts = (
+        f"{get_percentile(values, 50):.2f}, {get_percentile(values, 99):.2f} {name}"
+        for name, values in columns.items()
+    )
+    return f"{phase.name} p50, p99: {'; '.join(texts)}"
+
+
 def format_summary(phases: Sequence[Phase]) -> str:
     groups = defaultdict(list)
     for phase in phases:
         for run in phase.runs:
-            kind = run.kind if run.kind in EXTRAORDINARY_KINDS else "ordinary"
-            groups[f"{phase.name} {kind}"].append(run)
+            groups[f"{phase.name} {SUMMARY_ROWS.get(run.kind, 'ordinary')}"].append(run)
     runs = [run for phase in phases for run in phase.runs]
     misses = Counter(miss for run in runs for miss in run.misses)
     causes = Counter(miss.rpartition(" ")[2].strip("()") for miss in misses)
@@ -116,6 +134,7 @@ def format_summary(phases: Sequence[Phase]) -> str:
         f"checks that ended early: {dict(causes)}",
         format_table(groups),
         *map(format_cost, phases),
+        *map(format_shares, phases[1:]),
         f"longest launch delay: {max(run.launch_delay_seconds for run in runs):.2f} s",
         f"verdicts compared with check --no-cache: {sum(run.compared_count for run in runs)}",
     ])  # fmt: skip

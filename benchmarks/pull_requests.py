@@ -18,8 +18,8 @@ import sys
 import tempfile
 import time
 from collections import Counter
-from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ProcessPoolExecutor
 from contextlib import ExitStack
 from multiprocessing import get_context
 from pathlib import Path
@@ -44,12 +44,14 @@ from benchmarks.pull_request_verdicts import (
     compare_with_local_check,
     read_obligations,
 )
+from retrycheck.client.service import ServiceClient
+from retrycheck.client.transport import Transport
 
 HOT_MODEL_PATH = Path(__file__).with_name("hot_operation.yaml")
 HOT_SEARCH_OPTIONS = ("--no-wait", "--no-cache", "--no-rules", "--no-reductions")
 # The later phases need a complete base, however long that takes.
 EMPTY_CACHE_OPTIONS = ("--deadline", "3600")
-REPORT_READER_COUNT = 8
+REPORT_READER_COUNT = min(os.cpu_count() or 1, 16)
 # Shards other than the first submit the base this long before the first phase.
 BASE_SUBMISSION_LEAD_SECONDS = 20
 
@@ -104,6 +106,22 @@ def run_client_command(*arguments: str) -> str:
 
 def download_report(run_id: str, path: Path) -> None:
     run_client_command("report", run_id, "--format=json", f"--output={path}")
+
+
+def check_report(
+    run: Run, seeded_bugs: Mapping[str, str], path: Path, is_kept: bool
+) -> tuple[float, list[str], list[str]]:
+    """Return the run's time in the service, its misses and its errors."""
+    urls = os.environ["RETRYCHECK_SERVER"].split(",")
+    with ServiceClient(Transport(urls, os.environ["RETRYCHECK_TOKEN"])) as client:
+        status = client.get_status(run.run_id)
+        if not path.exists():
+            with path.open("wb") as file:
+                file.writelines(client.stream_report(run.run_id))
+    misses, errors = check_seeded_bugs(path, seeded_bugs)
+    if not is_kept:
+        path.unlink()
+    return (status.finished_at or math.inf) - status.submitted_at, misses, errors
 
 
 def sleep_until(unix_time: float) -> None:
@@ -215,25 +233,25 @@ class Benchmark:
             run.errors.append(f"submit exited with {process.returncode}: {stderr.decode()[-500:]}")
         else:
             run.run_id = re.findall(r"submitted (run-\w+)", stderr.decode())[0]
+            run.output_bytes = report_path.stat().st_size
         return run
 
     def _check_reports(self, planned_phase: PlannedPhase, phase: Phase) -> None:
         pairs = zip(planned_phase.runs, phase.runs, strict=True)
         finished = [(planned, run) for planned, run in pairs if not run.errors]
-        paths = [self._get_report_path(run) for _, run in finished]
-        if planned_phase.format_name != "json":
-            with ThreadPoolExecutor(REPORT_READER_COUNT) as threads:
-                list(threads.map(download_report, [run.run_id for _, run in finished], paths))
-        bugs = [planned.edit.seeded_bugs for planned, _ in finished]
+        random.Random(self._arguments.seed).shuffle(finished)
+        sample_size = self._arguments.sample
         with ProcessPoolExecutor(REPORT_READER_COUNT, get_context("fork")) as readers:
-            outcomes = readers.map(check_seeded_bugs, paths, bugs)
-            for (_, run), outcome in zip(finished, outcomes, strict=True):
-                run.misses, run.errors = outcome
-        correct = [(planned, run) for planned, run in finished if not run.errors]
-        random.Random(self._arguments.seed).shuffle(correct)
-        self._sample += correct[: self._arguments.sample]
-        for _, run in correct[self._arguments.sample :]:
-            self._get_report_path(run).unlink()
+            checked_runs = readers.map(
+                check_report,
+                [run for _, run in finished],
+                [planned.edit.seeded_bugs for planned, _ in finished],
+                [self._get_report_path(run) for _, run in finished],
+                [index < sample_size for index in range(len(finished))],
+            )
+            for (_, run), result in zip(finished, checked_runs, strict=True):
+                run.service_seconds, run.misses, run.errors = result
+        self._sample += [pair for pair in finished[:sample_size] if not pair[1].errors]
 
 
 def run_benchmark(arguments: argparse.Namespace, directory: Path) -> list[Phase]:

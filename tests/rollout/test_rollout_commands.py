@@ -8,6 +8,9 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect
 
+from retrycheck.cli import check, output
+from retrycheck.cli.destinations import FORMATS
+from retrycheck.cli.main import main
 from tests.support.browser import launch_browser
 from tests.support.runs import run_command
 
@@ -37,17 +40,52 @@ def run_with_service(cluster):
     return run
 
 
+def flatten_text(text):
+    return " ".join(text.replace("\\", "").replace("\u2060", "").split())
+
+
 @pytest.mark.parametrize("directory", sorted(CASES.iterdir()), ids=lambda path: path.name)
-def test_check_and_submit_give_the_expected_exit_code_and_one_report(run_with_service, directory):
-    expected_codes = re.findall(r"\d", (directory / "edit.yaml").read_text().partition("\n")[0])
+def test_check_and_submit_give_the_expected_result_in_every_format(
+    cluster, directory, tmp_path, monkeypatch
+):
+    for name, value in cluster.get_environment().items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.chdir(directory)
+    monkeypatch.setattr(output, "get_page_url", lambda *_: None)
     checked = check_case(directory, "--format=json")
-    assert str(checked.returncode) in expected_codes, checked.stderr
-    assert bool(list_rollout_changes(checked)) == bool(checked.returncode)
-    submitted = run_with_service("submit", *ARGUMENTS, "--format=json", cwd=directory)
-    assert (submitted.returncode, submitted.stdout) == (checked.returncode, checked.stdout)
+    assert str(checked.returncode) in re.findall(
+        r"\d", Path("edit.yaml").read_text().split("\n")[0]
+    )
+    failed_ids = [change_id for change_id, _ in list_rollout_changes(checked)]
+    assert bool(failed_ids) == bool(checked.returncode)
+    # Every format of `check` renders the reports of one run.
+    check_models, reports = check.check_models, []
+
+    def check_once(*arguments):
+        reports[:] = reports or check_models(*arguments)
+        return reports
+
+    monkeypatch.setattr(check, "check_models", check_once)
+    for name in FORMATS:
+        paths = [tmp_path / f"{command}.{name}" for command in ("check", "submit")]
+        for path, options in zip(paths, (["--jobs=1"], []), strict=True):
+            options = [*options, f"--format={name}", f"--output={path}"]
+            assert main([path.stem, *ARGUMENTS, *options]) == checked.returncode, path.name
+        text, submitted_text = (path.read_text() for path in paths)
+        assert text == submitted_text, name
+        assert [each for each in failed_ids if each not in flatten_text(text)] == [], name
+    assert (tmp_path / "check.json").read_text() == checked.stdout
+    with launch_browser() as browser:
+        page, errors = browser.new_page(), []
+        page.on("pageerror", errors.append)
+        page.goto((tmp_path / "submit.html").as_uri())
+        summary = "regression against|regressions against" if failed_ids else "against the base"
+        for phrase in (re.compile(summary), *failed_ids):
+            expect(page.locator("body")).to_contain_text(phrase, timeout=60_000)
+        assert errors == []
 
 
-@pytest.mark.parametrize("name", ["text", "json", "sarif", "junit", "github", "markdown", "html"])
+@pytest.mark.parametrize("name", FORMATS)
 @pytest.mark.parametrize(
     ("directory", "expected_code", "phrases"),
     [
@@ -59,7 +97,7 @@ def test_check_and_submit_give_the_expected_exit_code_and_one_report(run_with_se
 )
 def test_every_format_has_the_result(run_with_service, name, directory, expected_code, phrases):
     result = run_with_service("submit", *ARGUMENTS, f"--format={name}", cwd=directory)
-    text = " ".join(result.stdout.replace("\\", "").replace("\u2060", "").split())
+    text = flatten_text(result.stdout)
     assert result.returncode == expected_code
     assert [phrase for phrase in phrases if phrase not in text] == []
 

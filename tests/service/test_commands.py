@@ -56,7 +56,7 @@ def test_submit_imports_no_slow_module(cluster):
     arguments = ("submit", PROVEN_MODEL, "--base", DISPROVEN_MODEL)
     result = cluster.run_command(*arguments, environment={"PYTHONPROFILEIMPORTTIME": "1"})
     modules = {line.rpartition("|")[2].strip() for line in result.stderr.decode().splitlines()}
-    assert "retrycheck.report.view" in modules
+    assert "retrycheck.client.runs" in modules
     assert not modules & {"numba", "numpy", "yaml", "aiohttp", "asyncio", "jinja2", "psycopg"}
 
 

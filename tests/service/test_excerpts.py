@@ -10,6 +10,7 @@ import pytest
 import yaml
 
 from benchmarks.company import EDIT_KINDS, generate_company, iter_edits
+from retrycheck.cli import output
 from retrycheck.cli.destinations import add_output_arguments
 from retrycheck.cli.exits import CommandError
 from retrycheck.cli.main import main
@@ -141,7 +142,7 @@ def runs(cluster, tmp_path, monkeypatch, capsys):
         return wait_for_content(client, method, path, body)
 
     monkeypatch.setattr(ServiceClient, "_wait_for_content", record_request)
-    monkeypatch.setattr(ServiceClient, "get_page_url", lambda *_: None)
+    monkeypatch.setattr(output, "get_page_url", lambda *_: None)
     with cluster.create_client() as client:
         runs = Runs(client, tmp_path / "output", capsys)
         yield runs

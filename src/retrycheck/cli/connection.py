@@ -7,14 +7,16 @@ import contextlib
 import os
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import TYPE_CHECKING
 
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cli.progress import format_progress
+from retrycheck.client.connection import Response
 from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceError
 from retrycheck.client.limits import DEFAULT_PORT
+from retrycheck.client.runs import get_page_url
 from retrycheck.client.transport import DEFAULT_RETRY_SECONDS, Transport
 
 if TYPE_CHECKING:
@@ -67,6 +69,17 @@ def create_client(transport: Transport) -> ServiceClient:
     return ServiceClient(transport, _Notices().print_progress)
 
 
+def create_progress_printer() -> Callable[[Response], None]:
+    notices = _Notices()
+
+    def print_progress(response: Response) -> None:
+        from retrycheck.client.service import decode_status
+
+        notices.print_progress(decode_status(response))
+
+    return print_progress
+
+
 @contextlib.contextmanager
 def open_transport(arguments: argparse.Namespace) -> Iterator[Transport]:
     """Convert each `ServiceError` within the context to `CommandError`."""
@@ -95,12 +108,14 @@ def open_transport(arguments: argparse.Namespace) -> Iterator[Transport]:
 
 @contextlib.contextmanager
 def announce_run(
-    client: ServiceClient, verb: str, run_id: str, base_id: str | None
+    transport: Transport, verb: str, run_id: str, base_id: str | None
 ) -> Iterator[None]:
     """Print the address of a run, and after Ctrl-C the commands that get or cancel it."""
     try:
         print(
-            f"{verb} {run_id}: {client.get_page_url(run_id, base_id)}", file=sys.stderr, flush=True
+            f"{verb} {run_id}: {get_page_url(transport, run_id, base_id)}",
+            file=sys.stderr,
+            flush=True,
         )
         yield
     except KeyboardInterrupt:

@@ -5,31 +5,49 @@ This module is on the path of every `submit`, so it imports decoders and rendere
 
 import argparse
 import contextlib
-import importlib
 import itertools
+import math
 import os
 import sys
 from collections.abc import Iterable, Iterator
-from types import ModuleType
 from typing import TYPE_CHECKING
 
+from retrycheck.cli.connection import create_client, create_progress_printer
 from retrycheck.cli.destinations import get_format, get_model_root, write_blocks
 from retrycheck.cli.exits import CommandError, ExitCode
-from retrycheck.client.errors import RefusalError
+from retrycheck.client.errors import RefusalError, ServiceError
+from retrycheck.client.limits import MAX_TEXT_WIDTH
 from retrycheck.client.names import get_component_prefix
-from retrycheck.client.protocol import RunStatus
-from retrycheck.report.header import InvalidReportError, ReportHeader, decode_header, format_summary
+from retrycheck.client.runs import (
+    ComparisonTimeoutError,
+    RenderedComparison,
+    RunReference,
+    get_page_url,
+    wait_for_comparison,
+)
+from retrycheck.client.transport import Transport
 from retrycheck.report.settings import (
+    DEFAULT_TEXT_WIDTH,
     INVALID_BASE_NOTICE,
     ViewSettings,
     describe_pending_components,
 )
 
 if TYPE_CHECKING:
-    from retrycheck.client.service import ServiceClient
+    from retrycheck.client.protocol import RunStatus
+    from retrycheck.report.header import ReportHeader
     from retrycheck.report.view import ReportView
 
-_MAX_TERMINAL_WIDTH = 160
+# The other formats list unchanged obligations too, so the client renders them.
+_SERVER_FORMATS = ("text", "markdown", "github", "json")
+# A run that ends at its deadline, or later after a fault, leaves its comparison this long.
+MIN_COMPARISON_SECONDS = 10.0
+_EXIT_CODES = {
+    "proven": ExitCode.PROVEN,
+    "unknown": ExitCode.UNKNOWN,
+    "disproven": ExitCode.DISPROVEN,
+    "incomplete": ExitCode.INCOMPLETE,
+}
 _MAX_NOTICE_LINE_COUNT = 6
 _NO_OBLIGATION_MESSAGE = (
     "the model has no requirement, so nothing was checked\n"
@@ -38,10 +56,18 @@ _NO_OBLIGATION_MESSAGE = (
 
 
 class ReportWriter:
-    """`component` is the one whose files the user has, if the run belongs to a project."""
+    """`component` is the one whose files the user has, if the run belongs to a project.
 
-    def __init__(self, arguments: argparse.Namespace, component: str | None = None) -> None:
-        self._arguments = arguments
+    `end_time` is the monotonic time of the run's deadline.
+    """
+
+    def __init__(
+        self,
+        arguments: argparse.Namespace,
+        component: str | None = None,
+        end_time: float = math.inf,
+    ) -> None:
+        self._arguments, self._end_time = arguments, end_time
         self._format = get_format(arguments)
         self._settings = ViewSettings(
             model_root=get_model_root(arguments),
@@ -55,9 +81,11 @@ class ReportWriter:
         summary = " ".join(line.strip() for line in text.splitlines()[:_MAX_NOTICE_LINE_COUNT])
         self._settings = self._settings._replace(notices=(*self._settings.notices, summary))
 
-    def note_pending_components(self, client: "ServiceClient", run: RunStatus) -> None:
+    def note_pending_components(
+        self, transport: Transport, run: "RunStatus | RunReference"
+    ) -> None:
         if names := [name for name in run.pending_components if name != run.component]:
-            pending = client.get_pending_names(run)
+            pending = create_client(transport).get_pending_names(run)
             self._settings = self._settings._replace(
                 pending_components={name: pending[name] for name in names}
             )
@@ -76,6 +104,8 @@ class ReportWriter:
         self.add_notice(INVALID_BASE_NOTICE)
 
     def write_report(self, report_json: bytes, base_json: bytes | None = None) -> ExitCode:
+        from retrycheck.report.header import decode_header
+
         with _convert_report_errors():
             header = decode_header(report_json)
             if self._can_copy_report() and base_json is None and not header.options.select:
@@ -87,19 +117,22 @@ class ReportWriter:
 
     def write_run_report(
         self,
-        client: "ServiceClient",
+        transport: Transport,
         run_id: str,
         base_id: str | None = None,
         base_json: bytes | None = None,
     ) -> ExitCode:
         """Wait for a run and its base, and download only what the output needs."""
-        self._settings = self._settings._replace(page_url=client.get_page_url(run_id, base_id))
+        self._settings = self._settings._replace(page_url=get_page_url(transport, run_id, base_id))
         try:
             if base_json is not None:
-                return self.write_report(client.wait_for_report(run_id), base_json)
-            if self._can_copy_report() and base_id is None:
-                return self._copy_report(client.stream_report(run_id))
-            return self._write_excerpts(client, run_id, base_id)
+                report_json = create_client(transport).wait_for_report(run_id)
+                return self.write_report(report_json, base_json)
+            if base_id is None and self._can_copy_report():
+                return self._copy_report(create_client(transport).stream_report(run_id))
+            if base_id and (comparison := self._request_comparison(transport, run_id, base_id)):
+                return self._write_comparison(transport, run_id, comparison)
+            return self._write_excerpts(transport, run_id, base_id)
         except RefusalError as error:
             if error.reply.code == "invalid_model":
                 self.write_errors(error.reply.message)
@@ -109,27 +142,73 @@ class ReportWriter:
         """Write the diagnostics of an invalid model, so that no earlier report stays in view."""
         if self._format not in ("text", "json"):
             from retrycheck.report.diagnostics import parse_errors
+            from retrycheck.report.formats.dispatch import import_renderer
 
-            content = self._import_renderer().render_errors(parse_errors(text), self._settings)
+            renderer = import_renderer(self._format)
+            content = renderer.render_errors(parse_errors(text), self._settings)
             write_blocks(self._arguments, [content], "The model is invalid", ExitCode.INVALID)
 
-    def _write_excerpts(
-        self, client: "ServiceClient", run_id: str, base_id: str | None
+    def _request_comparison(
+        self, transport: Transport, run_id: str, base_id: str
+    ) -> RenderedComparison | None:
+        if self._format not in _SERVER_FORMATS:
+            return None
+        settings, (width, has_color) = self._settings, self._describe_terminal()
+        members = {
+            "base": base_id,
+            "format": self._format,
+            "allow_weakened": settings.allow_weakened,
+            "model_root": settings.model_root,
+            "file_prefix": settings.file_prefix,
+            "page_url": settings.page_url,
+            "notices": settings.notices,
+            "width": width,
+            "has_color": has_color,
+            "is_verbose": self._arguments.verbose,
+        }
+        try:
+            return wait_for_comparison(
+                transport,
+                run_id,
+                members,
+                create_progress_printer(),
+                lambda start_time: max(self._end_time, start_time + MIN_COMPARISON_SECONDS),
+            )
+        except ComparisonTimeoutError as error:
+            hint = f"to wait for it, run `retrycheck report {run_id} --base {base_id}`"
+            raise CommandError(f"{error}\n  hint: {hint}", ExitCode.INCOMPLETE) from error
+
+    def _write_comparison(
+        self, transport: Transport, run_id: str, comparison: RenderedComparison
     ) -> ExitCode:
+        if comparison.outcome not in _EXIT_CODES:
+            raise ServiceError(f"the comparison has the unknown outcome {comparison.outcome!r}")
+        output = comparison.output.encode()
+        blocks: Iterable[bytes] = [output]
+        if self._format == "json":
+            from retrycheck.report.header import append_members
+
+            blocks = append_members(create_client(transport).stream_report(run_id), output)
+        return self._write_output(
+            blocks, comparison.summary, comparison.outcome, comparison.obligation_count
+        )
+
+    def _write_excerpts(self, transport: Transport, run_id: str, base_id: str | None) -> ExitCode:
         # These imports precede the wait, so that they take place while the service works.
         from retrycheck.client.reports import InvalidBaseError, open_reports
+        from retrycheck.report.formats.dispatch import import_renderer
         from retrycheck.report.reading import prepare_decoders
         from retrycheck.report.view import create_lazy_view
 
         if self._format != "json":
-            self._import_renderer()
+            import_renderer(self._format)
         prepare_decoders()
         with _convert_report_errors():
             try:
-                report, base = open_reports(client, run_id, base_id)
+                report, base = open_reports(create_client(transport), run_id, base_id)
             except InvalidBaseError as error:
                 self.note_invalid_base(str(base_id), error)
-                return self.write_run_report(client, run_id)
+                return self.write_run_report(transport, run_id)
             return self._write_view(create_lazy_view(report, base, self._settings))
 
     def _can_copy_report(self) -> bool:
@@ -137,70 +216,56 @@ class ReportWriter:
 
     def _copy_report(self, blocks: Iterator[bytes]) -> ExitCode:
         """Write JSON as it is decompressed, unless a `--select` has to be checked against it."""
+        from retrycheck.report.header import InvalidReportError, decode_header
+
         first_block = next(blocks, b"")
         with contextlib.suppress(InvalidReportError):
             if not (header := decode_header(first_block)).options.select:
                 return self._write_copy(header, itertools.chain([first_block], blocks))
         return self.write_report(b"".join((first_block, *blocks)))
 
-    def _write_copy(self, header: ReportHeader, blocks: Iterable[bytes]) -> ExitCode:
-        exit_code = _get_verdict_code(header, self._settings)
-        return self._write_output(header, blocks, format_summary(header), exit_code)
+    def _write_copy(self, header: "ReportHeader", blocks: Iterable[bytes]) -> ExitCode:
+        from retrycheck.report.header import format_summary
+
+        outcome, count = self._settings.judge_counts(header.counts), sum(header.summary.values())
+        return self._write_output(blocks, format_summary(header), outcome, count)
 
     def _write_view(self, view: "ReportView") -> ExitCode:
-        blocks = view.encode_json() if self._format == "json" else [self._render_view(view)]
-        summary = ". ".join(view.list_summary_lines())
-        return self._write_output(view.report.header, blocks, summary, _get_exit_code(view))
+        from retrycheck.report.formats.dispatch import render_view
+        from retrycheck.report.formats.terminal import Terminal
+
+        if self._format == "json":
+            blocks: Iterable[bytes] = view.encode_json()
+        else:
+            terminal, is_verbose = Terminal(*self._describe_terminal()), self._arguments.verbose
+            blocks = [render_view(view, self._format, terminal, is_verbose=is_verbose)]
+        summary, count = (
+            ". ".join(view.list_summary_lines()),
+            sum(view.report.header.summary.values()),
+        )
+        return self._write_output(blocks, summary, view.outcome, count)
 
     def _write_output(
-        self, header: ReportHeader, blocks: Iterable[bytes], summary: str, exit_code: ExitCode
+        self, blocks: Iterable[bytes], summary: str, outcome: str, obligation_count: int
     ) -> ExitCode:
-        write_blocks(self._arguments, blocks, summary, exit_code)
-        if not any(header.summary.values()):
+        write_blocks(self._arguments, blocks, summary, _EXIT_CODES[outcome])
+        if not obligation_count:
             print(_NO_OBLIGATION_MESSAGE, file=sys.stderr)
-        return exit_code
+        return _EXIT_CODES[outcome]
 
-    def _import_renderer(self) -> ModuleType:
-        """All but that of text define `render_report` and `render_errors`."""
-        name = "web.pages" if self._format == "html" else f"formats.{self._format}"
-        return importlib.import_module(f"retrycheck.report.{name}")
-
-    def _render_view(self, view: "ReportView") -> bytes:
-        if self._format != "text":
-            content: bytes = self._import_renderer().render_report(view)
-            return content
-
-        from retrycheck.report.formats.terminal import Terminal
-        from retrycheck.report.formats.text import render_text
-
-        terminal = Terminal()
-        if self._arguments.output is None and sys.stdout.isatty():
-            width = min(os.get_terminal_size().columns or terminal.width, _MAX_TERMINAL_WIDTH)
-            has_color = not os.environ.get("NO_COLOR") and os.environ.get("TERM") != "dumb"
-            terminal = Terminal(width, has_color)
-        return render_text(view, terminal, is_verbose=self._arguments.verbose)
+    def _describe_terminal(self) -> tuple[int, bool]:
+        """Return the width of the output, and whether it has colors."""
+        if self._format != "text" or self._arguments.output or not sys.stdout.isatty():
+            return DEFAULT_TEXT_WIDTH, False
+        width = min(os.get_terminal_size().columns or DEFAULT_TEXT_WIDTH, MAX_TEXT_WIDTH)
+        return width, not os.environ.get("NO_COLOR") and os.environ.get("TERM") != "dumb"
 
 
 @contextlib.contextmanager
 def _convert_report_errors() -> Iterator[None]:
+    from retrycheck.report.header import InvalidReportError
+
     try:
         yield
     except InvalidReportError as error:
         raise CommandError(str(error), ExitCode.INVALID) from error
-
-
-def _get_exit_code(view: "ReportView") -> ExitCode:
-    if view.comparison is None:
-        return _get_verdict_code(view.report.header, view.settings)
-    if any(change.is_disproof for change in view.comparison.changes):
-        return ExitCode.DISPROVEN
-    if not view.comparison.is_complete:
-        return ExitCode.INCOMPLETE
-    return ExitCode.UNKNOWN if view.comparison.regressions else ExitCode.PROVEN
-
-
-def _get_verdict_code(header: ReportHeader, settings: ViewSettings) -> ExitCode:
-    if header.counts["disproven"]:
-        return ExitCode.DISPROVEN
-    is_failure = header.counts["unknown"] or settings.needs_review
-    return ExitCode.UNKNOWN if is_failure else ExitCode.PROVEN

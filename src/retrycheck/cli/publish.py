@@ -3,7 +3,12 @@
 import argparse
 import sys
 
-from retrycheck.cli.connection import add_connection_arguments, announce_run, open_client
+from retrycheck.cli.connection import (
+    add_connection_arguments,
+    announce_run,
+    create_client,
+    open_transport,
+)
 from retrycheck.cli.destinations import add_output_arguments, protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import add_deadline_argument, add_model_argument, read_source
@@ -44,9 +49,9 @@ def run_command(arguments: argparse.Namespace) -> int:
     protect_sources(arguments, [source] if source else [])
     project, component, labels = arguments.project, arguments.component, get_labels(arguments)
     writer = ReportWriter(arguments, component)
-    with open_client(arguments) as client:
+    with open_transport(arguments) as transport:
         files = source.files if source else None
-        status = client.publish_component(
+        status = create_client(transport).publish_component(
             project,
             component,
             files,
@@ -68,10 +73,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         if (run := status.run) is not None and arguments.no_wait:
             print(run.id)
         elif run is not None:
-            with announce_run(client, "the new head is", run.id, run.base):
+            with announce_run(transport, "the new head is", run.id, run.base):
                 try:
-                    writer.note_pending_components(client, run)
-                    writer.write_run_report(client, run.id, run.base)
+                    writer.note_pending_components(transport, run)
+                    writer.write_run_report(transport, run.id, run.base)
                 except (ServiceError, CommandError) as error:
                     print(f"the publication is saved, but has no report: {error}", file=sys.stderr)
     return 0

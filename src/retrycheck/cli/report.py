@@ -2,9 +2,10 @@
 
 import argparse
 
-from retrycheck.cli.connection import add_connection_arguments, open_client
+from retrycheck.cli.connection import add_connection_arguments, open_transport
 from retrycheck.cli.destinations import add_output_arguments, protect_sources
 from retrycheck.cli.output import ReportWriter
+from retrycheck.client.runs import get_run
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -23,13 +24,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     protect_sources(arguments, [])
-    with open_client(arguments) as client:
-        run, base_id = client.get_status(arguments.run_id), arguments.base
+    with open_transport(arguments) as transport:
+        run, base_id = get_run(transport, arguments.run_id), arguments.base
         if base_id is None and run.project is not None and not arguments.no_base:
             base_id = run.base
         # Without the directory of the component, its name tells its files from the others.
         writer = ReportWriter(arguments, None if arguments.model_root is None else run.component)
-        writer.note_pending_components(client, run)
+        writer.note_pending_components(transport, run)
         if base_id != run.base:
             writer.note_missing_base_model()
-        return writer.write_run_report(client, run.id, base_id)
+        return writer.write_run_report(transport, run.id, base_id)

@@ -1,17 +1,17 @@
 """`retrycheck submit`: check a model on the shared service.
 
-Nothing imports msgspec before the run is saved. The modules that this one imports at its start
-do so only within functions.
+A gate that the server renders does not import msgspec. The modules that this one imports at its
+start do so only within functions.
 """
 
 import argparse
+import time
 from collections.abc import Mapping
 
 from retrycheck.cli.bases import read_base
 from retrycheck.cli.connection import (
     add_connection_arguments,
     announce_run,
-    create_client,
     open_transport,
 )
 from retrycheck.cli.destinations import add_output_arguments, protect_sources
@@ -22,12 +22,14 @@ from retrycheck.cli.options import (
     get_option_members,
     read_source,
 )
+from retrycheck.cli.output import ReportWriter
 from retrycheck.cli.projects import add_project_arguments, get_labels
 from retrycheck.client.connection import Response
 from retrycheck.client.errors import RefusalError
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.names import is_run_id
-from retrycheck.client.uploads import RUNS_PATH, FileSender, read_run_id
+from retrycheck.client.runs import read_run
+from retrycheck.client.uploads import RUNS_PATH, FileSender
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -42,6 +44,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    start_time = time.monotonic()
     _check_arguments(arguments)
     source, labels = read_source(arguments.models), get_labels(arguments)
     protect_sources(arguments, [source])
@@ -55,27 +58,22 @@ def run_command(arguments: argparse.Namespace) -> int:
     with open_transport(arguments) as transport:
         sender, base_id = FileSender(transport), base.run_id
         if base.source is not None:
-            base_id = read_run_id(sender.send_files(RUNS_PATH, members, base.source.files))
+            base_id = read_run(sender.send_files(RUNS_PATH, members, base.source.files)).id
         members |= {"labels": labels, "base": None if arguments.project else base_id}
-        response = _submit_files(sender, members, source.files)
+        run = read_run(_submit_files(sender, members, source.files))
         if arguments.no_wait:
-            print(read_run_id(response))
+            print(run.id)
             return 0
 
-        # These imports take place while the service works.
-        from retrycheck.cli.output import ReportWriter
-        from retrycheck.client.service import decode_status
-
-        client, run = create_client(transport), decode_status(response)
-        writer = ReportWriter(arguments, arguments.component)
+        writer = ReportWriter(arguments, arguments.component, start_time + arguments.deadline)
         base_id = base_id if arguments.base else run.base
         if base.error is not None:
             writer.note_invalid_base(" ".join(arguments.base), base.error)
         if base_id is None or base_id != run.base:
             writer.note_missing_base_model()
-        with announce_run(client, "submitted", run.id, base_id):
-            writer.note_pending_components(client, run)
-            return writer.write_run_report(client, run.id, base_id, base.report_json)
+        with announce_run(transport, "submitted", run.id, base_id):
+            writer.note_pending_components(transport, run)
+            return writer.write_run_report(transport, run.id, base_id, base.report_json)
 
 
 def _submit_files(

@@ -15,10 +15,12 @@ from retrycheck.client.limits import (
     MAX_LABEL_COUNT,
     MAX_LISTED_RUN_COUNT,
     MAX_MANIFEST_PAGE_COUNT,
+    MAX_TEXT_WIDTH,
     MAX_WAIT_SECONDS,
 )
 from retrycheck.client.names import check_label, check_name
 from retrycheck.files import MAX_FILE_COUNT
+from retrycheck.report.settings import DEFAULT_TEXT_WIDTH, Outcome
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.pending import PendingNames
 
@@ -130,6 +132,38 @@ class EncodedExcerpt(msgspec.Struct):
     report: msgspec.Raw
     base: msgspec.Raw = msgspec.Raw(b"null")
     base_id: str | None = None
+
+
+class ComparisonRequest(msgspec.Struct, forbid_unknown_fields=True):
+    """How to show the changes against the run `base`.
+
+    `model_root` replaces `file_prefix` in the names of files. The output links to `page_url`, and
+    repeats `notices`. `width`, `has_color` and `is_verbose` apply to text.
+    """
+
+    base: str
+    format: Literal["text", "markdown", "github", "json"] = "text"
+    allow_weakened: bool = False
+    model_root: str = ""
+    file_prefix: str = ""
+    page_url: str | None = None
+    notices: tuple[str, ...] = ()
+    width: Annotated[int, Meta(ge=1, le=MAX_TEXT_WIDTH)] = DEFAULT_TEXT_WIDTH
+    has_color: bool = False
+    is_verbose: bool = False
+
+
+class ComparisonReply(msgspec.Struct):
+    """`outcome` is `proven` if the gate passes. `base_id` is the base, or its stand-in.
+
+    In the format `json`, `output` is an object with `comparison`, and any `rollout`.
+    """
+
+    base_id: str
+    outcome: Outcome
+    summary: str
+    obligation_count: int
+    output: str
 
 
 class RunProgress(msgspec.Struct, frozen=True):

@@ -1,10 +1,12 @@
 """Reports that stay on the service. Only the services that a reader asks for are downloaded."""
 
+from abc import abstractmethod
 from collections.abc import Iterable, Iterator
 from functools import cached_property
 
 import msgspec
 
+from retrycheck.client.compression import join_blocks
 from retrycheck.client.errors import RefusalError, ServiceError
 from retrycheck.client.protocol import ExcerptRequest
 from retrycheck.client.service import ServiceClient
@@ -21,18 +23,23 @@ class InvalidBaseError(ServiceError):
 class RemoteReport(LazyReport):
     """A report of which `encoded_obligations` and `encoded_services` cover only `services`.
 
-    Every other member answers for the whole report, and can raise `ServiceError`.
+    Every other member answers for the whole report.
     """
 
-    def __init__(
-        self, client: ServiceClient, run_id: str, excerpt: msgspec.Raw, services: Iterable[str]
-    ) -> None:
+    def __init__(self, excerpt: bytes | msgspec.Raw, services: Iterable[str]) -> None:
         super().__init__(excerpt)
-        self._client, self._run_id = client, run_id
         self._excerpts: dict[str, LazyReport] = dict.fromkeys(
             (*services, *self.encoded_services), self
         )
         self._whole_report: LazyReport | None = None
+
+    @abstractmethod
+    def read_excerpt(self, request: ExcerptRequest) -> tuple[bytes | msgspec.Raw, Iterable[str]]:
+        """Return the JSON of an excerpt, and the services that it covers."""
+
+    @abstractmethod
+    def read_blocks(self) -> Iterator[bytes]:
+        """Return the JSON of the whole report, without its `rollout`."""
 
     @cached_property
     def unproven_obligations(self) -> dict[str, ObligationReport]:
@@ -42,13 +49,13 @@ class RemoteReport(LazyReport):
 
     def get_whole_report(self) -> LazyReport:
         if self._whole_report is None:
-            self._whole_report = LazyReport(self._client.wait_for_report(self._run_id))
+            self._whole_report = LazyReport(join_blocks(self.read_blocks()))
         return self._whole_report
 
     def iter_content(self) -> Iterator[bytes]:
         if self._whole_report is not None:
             return self._whole_report.iter_content()
-        return self._client.stream_report(self._run_id)
+        return self.read_blocks()
 
     def load_services(self, names: Iterable[str]) -> None:
         if missing_names := sorted({name for name in names if name not in self._excerpts}):
@@ -67,13 +74,30 @@ class RemoteReport(LazyReport):
 
     def _fetch_excerpt(self, request: ExcerptRequest) -> LazyReport:
         """Return a report that covers `request`: the whole one, if it is here."""
-        report, services = self._whole_report, request.services
-        if report is None:
-            excerpt = self._client.wait_for_excerpt(self._run_id, request)
-            report, services = LazyReport(excerpt.report), excerpt.services
+        services: Iterable[str] = request.services
+        if (report := self._whole_report) is None:
+            excerpt, services = self.read_excerpt(request)
+            report = LazyReport(excerpt)
         for name in services:
             self._excerpts.setdefault(name, report)
         return report
+
+
+class _DownloadedReport(RemoteReport):
+    """Its members can raise `ServiceError`."""
+
+    def __init__(
+        self, client: ServiceClient, run_id: str, excerpt: msgspec.Raw, services: Iterable[str]
+    ) -> None:
+        super().__init__(excerpt, services)
+        self._client, self._run_id = client, run_id
+
+    def read_excerpt(self, request: ExcerptRequest) -> tuple[msgspec.Raw, list[str]]:
+        excerpt = self._client.wait_for_excerpt(self._run_id, request)
+        return excerpt.report, excerpt.services
+
+    def read_blocks(self) -> Iterator[bytes]:
+        return self._client.stream_report(self._run_id)
 
 
 def open_reports(
@@ -88,11 +112,11 @@ def open_reports(
             raise
         _wait_for_base(client, base_id)
         excerpt = client.wait_for_excerpt(run_id, request)
-    report = RemoteReport(client, run_id, excerpt.report, excerpt.services)
+    report = _DownloadedReport(client, run_id, excerpt.report, excerpt.services)
     if base_id is None:
         return report, None
     with attribute_errors_to_base():
-        return report, RemoteReport(
+        return report, _DownloadedReport(
             client, excerpt.base_id or base_id, excerpt.base, excerpt.services
         )
 

@@ -3,13 +3,13 @@
 from collections.abc import Callable, Iterator, Mapping
 from http import HTTPStatus
 from typing import Any, TypeVar
-from urllib.parse import quote, urlencode
+from urllib.parse import urlencode
 
 import msgspec
 
 from retrycheck.client.compression import iter_decompressed_blocks, join_blocks
 from retrycheck.client.connection import Response
-from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceError
+from retrycheck.client.errors import RefusalError, ServiceError
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS, MAX_LISTED_RUN_COUNT
 from retrycheck.client.protocol import (
     EncodedExcerpt,
@@ -24,13 +24,13 @@ from retrycheck.client.protocol import (
     RunStatus,
     Submission,
 )
+from retrycheck.client.runs import POLL_SECONDS, RunReference, get_run_path, quote_name
 from retrycheck.client.transport import Request, Transport
 from retrycheck.client.uploads import RUNS_PATH, FileSender
 from retrycheck.report.header import END_OF_REPORT
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.pending import PendingNames
 
-_POLL_SECONDS = 2.0
 # During an upgrade, a server can lack these members of `Publication`.
 _ORDER_MEMBERS = ("revision", "allow_older")
 _UNKNOWN_ORDER_MESSAGES = tuple(f"unknown field `{name}`" for name in _ORDER_MEMBERS)
@@ -89,7 +89,7 @@ class ServiceClient:
 
         `members` are those of `Publication`.
         """
-        path = f"{_get_project_path(project)}/components/{_quote_name(component)}"
+        path = f"{_get_project_path(project)}/components/{quote_name(component)}"
         publication = Publication(is_removal=files is None, **members)
         body = msgspec.to_builtins(publication)
         try:
@@ -106,12 +106,12 @@ class ServiceClient:
         return _decode_reply(response, ProjectStatus, "the status of a project")
 
     def get_files(self, run_id: str) -> dict[str, bytes]:
-        response = self._transport.send_request(Request("GET", f"{_get_path(run_id)}/files"))
+        response = self._transport.send_request(Request("GET", f"{get_run_path(run_id)}/files"))
         return _decode_reply(response, RunFiles, "the files of a run").files
 
-    def get_pending_names(self, run: RunStatus) -> dict[str, PendingNames | None]:
+    def get_pending_names(self, run: RunStatus | RunReference) -> dict[str, PendingNames | None]:
         request = Request(
-            "GET", f"{_get_path(run.id)}/pending-names", expected_status=HTTPStatus.NOT_FOUND
+            "GET", f"{get_run_path(run.id)}/pending-names", expected_status=HTTPStatus.NOT_FOUND
         )
         names: dict[str, PendingNames | None] = dict.fromkeys(run.pending_components)
         # During an upgrade, a server can lack the route.
@@ -144,12 +144,12 @@ class ServiceClient:
             limit, query["before"] = limit - len(page.runs), page.runs[-1].id
 
     def get_status(self, run_id: str) -> RunStatus:
-        return decode_status(self._transport.send_request(Request("GET", _get_path(run_id))))
+        return decode_status(self._transport.send_request(Request("GET", get_run_path(run_id))))
 
     def wait_for_run(self, run_id: str) -> None:
         """Return when the run has a report, or raise the refusal of `wait_for_report`."""
-        path = f"{_get_path(run_id)}?wait={_POLL_SECONDS}"
-        request = Request("GET", path, wait_seconds=_POLL_SECONDS)
+        path = f"{get_run_path(run_id)}?wait={POLL_SECONDS}"
+        request = Request("GET", path, wait_seconds=POLL_SECONDS)
         while not (status := decode_status(self._transport.send_request(request))).has_ended:
             self._report_progress(status)
         if status.error is not None:
@@ -161,10 +161,10 @@ class ServiceClient:
 
     def stream_report(self, run_id: str) -> Iterator[bytes]:
         """Wait for the report and download it, and return an iterator that decompresses it."""
-        return _check_report_end(self._wait_for_content("GET", f"{_get_path(run_id)}/report"))
+        return _check_report_end(self._wait_for_content("GET", f"{get_run_path(run_id)}/report"))
 
     def wait_for_excerpt(self, run_id: str, request: ExcerptRequest) -> EncodedExcerpt:
-        path = f"{_get_path(run_id)}/excerpt"
+        path = f"{get_run_path(run_id)}/excerpt"
         blocks = self._wait_for_content("POST", path, msgspec.json.encode(request))
         try:
             excerpt = msgspec.json.decode(join_blocks(blocks), type=EncodedExcerpt)
@@ -174,18 +174,13 @@ class ServiceClient:
             raise ServiceError(f"the reply to {path} lacks the service {min(missing_names)!r}")
         return excerpt
 
-    def get_page_url(self, run_id: str, base_id: str | None = None) -> str:
-        """Return the address of the web report."""
-        query = "" if base_id is None else f"?base={_quote_name(base_id)}"
-        return f"{self._transport.get_current_url()}{_get_path(run_id)}/page{query}"
-
     def cancel_run(self, run_id: str) -> RunStatus:
-        request = Request("POST", f"{_get_path(run_id)}/cancel")
+        request = Request("POST", f"{get_run_path(run_id)}/cancel")
         return decode_status(self._transport.send_request(request))
 
     def _wait_for_content(self, method: str, path: str, body: bytes = b"") -> Iterator[bytes]:
         headers = {"Accept-Encoding": "zstd"}
-        request = Request(method, f"{path}?wait={_POLL_SECONDS}", headers, body, _POLL_SECONDS)
+        request = Request(method, f"{path}?wait={POLL_SECONDS}", headers, body, POLL_SECONDS)
         while (response := self._transport.send_request(request)).status == HTTPStatus.ACCEPTED:
             self._report_progress(decode_status(response))
         if response.headers.get("content-encoding") != "zstd":
@@ -203,18 +198,8 @@ def _check_report_end(blocks: Iterator[bytes]) -> Iterator[bytes]:
         raise ServiceError("the downloaded report is truncated")
 
 
-def _quote_name(name: str) -> str:
-    return quote(name, safe="", errors="surrogateescape")
-
-
-def _get_path(run_id: str) -> str:
-    if not run_id:
-        raise ConfigurationError("the run's identifier is empty")
-    return f"/v1/runs/{_quote_name(run_id)}"
-
-
 def _get_project_path(project: str) -> str:
-    return f"/v1/projects/{_quote_name(project)}"
+    return f"/v1/projects/{quote_name(project)}"
 
 
 def decode_status(response: Response) -> RunStatus:

@@ -71,12 +71,6 @@ class FileSender:
         return {}
 
 
-def read_run_id(response: Response) -> str:
-    if not isinstance(run_id := _read_member(response, "id"), str):
-        raise ServiceError("the server's reply is not the status of a run")
-    return run_id
-
-
 def _select_missing_blobs(manifest: Manifest, refusal: Response) -> dict[str, bytes]:
     try:
         return {digest: manifest.blobs[digest] for digest in _read_member(refusal, "missing")}

@@ -1,5 +1,7 @@
 """The first members of a report, which suffice for an exit code. This imports nothing heavy."""
 
+from collections.abc import Iterable, Iterator
+
 import msgspec
 
 from retrycheck.schema.report import ReportedOptions
@@ -57,6 +59,17 @@ def decode_header(content: bytes) -> ReportHeader:
         return msgspec.json.decode(content if end < 0 else content[:end] + b"}", type=ReportHeader)
     except (ValueError, RecursionError) as error:
         raise InvalidReportError(f"not a JSON report: {error}") from error
+
+
+def append_members(blocks: Iterable[bytes], members: bytes) -> Iterator[bytes]:
+    """Add those of the JSON object `members` to the JSON object in `blocks`."""
+    tail = b""
+    for block in blocks:
+        if b"}" in block:
+            yield tail
+            tail = b""
+        tail += block
+    yield b"%b,\n%b\n" % (tail[: tail.rfind(b"}")], members[1:])
 
 
 def format_summary(header: ReportHeader) -> str:

@@ -13,6 +13,12 @@ from msgspec.structs import replace
 
 from retrycheck.report.header import START_OF_ROLLOUT, ReportHeader
 from retrycheck.report.header import InvalidReportError as InvalidReportError
+from retrycheck.report.outlines import (
+    ModelOutline,
+    ObligationOutline,
+    ServiceOutline,
+    create_outline,
+)
 from retrycheck.schema.findings import (
     BLOCKER_SET_KEY,
     AcceptEntry,
@@ -137,7 +143,7 @@ class LazyReport:
 
     @cached_property
     def obligation_ids(self) -> list[str]:
-        return [item.id for item in self.get_whole_report()._verdicts]
+        return list(self.model_outline.obligations)
 
     @cached_property
     def unproven_obligations(self) -> dict[str, ObligationReport]:
@@ -147,6 +153,17 @@ class LazyReport:
     @cached_property
     def _verdicts(self) -> list[ObligationVerdict]:
         return [_decode_json(item, ObligationVerdict) for item in self.encoded_obligations]
+
+    @cached_property
+    def model_outline(self) -> ModelOutline:
+        return self._build_model_outline()
+
+    def _build_model_outline(self) -> ModelOutline:
+        whole = self.get_whole_report()
+        return create_outline(
+            (_decode_json(item, ServiceOutline) for item in whole.encoded_services.values()),
+            (_decode_json(item, ObligationOutline) for item in whole.encoded_obligations),
+        )
 
     def get_whole_report(self) -> "LazyReport":
         """Return a report whose encoded members cover every service. A subclass's need not."""

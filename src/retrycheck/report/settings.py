@@ -2,11 +2,16 @@
 
 import posixpath
 from collections.abc import Iterable, Mapping
-from typing import NamedTuple
+from typing import TYPE_CHECKING, Literal, NamedTuple
 
-from retrycheck.schema.locations import Location
-from retrycheck.schema.pending import PendingNames
+if TYPE_CHECKING:
+    from retrycheck.schema.locations import Location
+    from retrycheck.schema.pending import PendingNames
 
+# What sets the exit code: the worst verdict, or with a base the worst change.
+Outcome = Literal["proven", "unknown", "disproven", "incomplete"]
+
+DEFAULT_TEXT_WIDTH = 100
 INVALID_BASE_NOTICE = (
     "without a valid base, any requirement may have been removed and any declaration strengthened; "
     "compare with the last valid model, or review the edit and pass --allow-weakened"
@@ -35,7 +40,7 @@ class ViewSettings(NamedTuple):
     allow_weakened: bool = False
     # The edit was checked without the files of this base, so its deployment was not.
     lacks_base_model: bool = False
-    pending_components: Mapping[str, PendingNames | None] = {}
+    pending_components: Mapping[str, "PendingNames | None"] = {}
     has_invalid_base: bool = False
 
     @property
@@ -44,14 +49,20 @@ class ViewSettings(NamedTuple):
         has_doubt = bool(self.pending_components) or self.has_invalid_base
         return has_doubt and not self.allow_weakened
 
-    def is_own_file(self, location: Location) -> bool:
+    def judge_counts(self, counts: Mapping[str, int]) -> Outcome:
+        """Return the outcome of a report without a base, from its effective verdicts."""
+        if counts["disproven"]:
+            return "disproven"
+        return "unknown" if counts["unknown"] or self.needs_review else "proven"
+
+    def is_own_file(self, location: "Location") -> bool:
         return bool(location.file) and location.file.startswith(self.file_prefix)
 
-    def get_path(self, location: Location) -> str:
+    def get_path(self, location: "Location") -> str:
         if not self.is_own_file(location):
             return location.file
         return posixpath.join(self.model_root, location.file.removeprefix(self.file_prefix))
 
-    def format_location(self, location: Location) -> str:
+    def format_location(self, location: "Location") -> str:
         """Return an empty string for a change of the whole model, which has no file."""
         return location.file and f"{self.get_path(location)}:{location.line}:{location.column}"

@@ -10,7 +10,7 @@ from retrycheck.model.intent import ONCE_PER_STEP
 from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.comparison.rollouts import get_rollout
 from retrycheck.report.comparison.weakening import is_mark_applicable
-from retrycheck.report.header import format_count, format_summary
+from retrycheck.report.header import append_members, format_count, format_summary
 from retrycheck.report.items import (
     FAILING_VERDICTS,
     Item,
@@ -26,7 +26,7 @@ from retrycheck.report.reading import (
     check_selection,
     get_operation_name,
 )
-from retrycheck.report.settings import ViewSettings
+from retrycheck.report.settings import Outcome, ViewSettings
 from retrycheck.schema.changes import CHANGE_KINDS, Change, Comparison
 from retrycheck.schema.findings import RootCause
 from retrycheck.schema.intent import get_effect_key
@@ -86,6 +86,16 @@ class ReportView(msgspec.Struct, dict=True):
         causes = self.report.root_causes if self.comparison is None else ()
         return [cause for cause in causes if cause.blocked_count > 1]
 
+    @property
+    def outcome(self) -> Outcome:
+        if self.comparison is None:
+            return self.settings.judge_counts(self.report.header.counts)
+        if any(change.is_disproof for change in self.comparison.changes):
+            return "disproven"
+        if not self.comparison.is_complete:
+            return "incomplete"
+        return "unknown" if self.comparison.regressions else "proven"
+
     def is_failure(self, item: Item) -> bool:
         """Return whether `item` makes the exit code differ from 0."""
         if self.comparison is None:
@@ -131,11 +141,12 @@ class ReportView(msgspec.Struct, dict=True):
     def encode_json(self) -> Iterator[bytes]:
         """Return the bytes of the report, and with a base its `rollout` and its `comparison`."""
         blocks = self.report.iter_content()
-        if self.comparison is None:
-            return blocks
-        if self.rollout is not None:
-            blocks = _append_member(blocks, b'"rollout":' + msgspec.json.encode(self.rollout))
-        return _append_member(blocks, b'"comparison":' + msgspec.json.encode(self.comparison))
+        return append_members(blocks, self.encode_comparison()) if self.comparison else blocks
+
+    def encode_comparison(self) -> bytes:
+        """Return the JSON object of the members that a base adds to the report."""
+        rollout = b'"rollout":%b,\n' % msgspec.json.encode(self.rollout) if self.rollout else b""
+        return b'{%b"comparison":%b}' % (rollout, msgspec.json.encode(self.comparison))
 
     def _list_items(self, obligations: Iterable[ObligationReport]) -> list[Item]:
         changed_ids = {item.id for item in self._items_of_changes if item.obligation is not None}
@@ -197,14 +208,3 @@ def format_comparison_summary(comparison: Comparison) -> str:
         return f"The comparison with the base is incomplete, so run it again ({kinds})"
     regressions = format_count(count, "regression") if count else "No regression"
     return f"{regressions} against the base ({kinds})"
-
-
-def _append_member(blocks: Iterable[bytes], member: bytes) -> Iterator[bytes]:
-    """Insert `member` before the last brace of the JSON object in `blocks`."""
-    tail = b""
-    for block in blocks:
-        if b"}" in block:
-            yield tail
-            tail = b""
-        tail += block
-    yield b"%b,\n%b}\n" % (tail[: tail.rfind(b"}")], member)

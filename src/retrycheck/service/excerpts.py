@@ -6,6 +6,7 @@ The entries of the header are selected in the same way, by their position and th
 """
 
 from collections.abc import Iterable, Iterator, Sequence
+from typing import NamedTuple
 
 import msgspec
 import zstandard
@@ -21,19 +22,30 @@ _BASE_MEMBER_FRAME = zstandard.compress(b',"base":')
 _END_FRAME = zstandard.compress(b"}\n")
 
 
+class ExcerptSelection(NamedTuple):
+    services: set[str]
+    changed_entries: set[_EntryKey]
+
+
+def select_excerpt(
+    request: ExcerptRequest, pages: Sequence[Page], base_pages: Sequence[Page]
+) -> ExcerptSelection:
+    changed = _collect_entry_keys(pages) ^ _collect_entry_keys(base_pages) if base_pages else set()
+    return ExcerptSelection(_select_services(request, pages, base_pages), changed)
+
+
 def list_excerpt_frames(
     request: ExcerptRequest, pages: Sequence[Page], base_pages: Sequence[Page]
 ) -> list[bytes]:
     """Return the frames of an `Excerpt`. `base_pages` is empty if `request` has no base."""
-    services = _select_services(request, pages, base_pages)
-    members: dict[str, object] = {"services": sorted(services)}
+    selection = select_excerpt(request, pages, base_pages)
+    members: dict[str, object] = {"services": sorted(selection.services)}
     if base_pages:
         members["base_id"] = request.base
     opening = b'%b,"report":' % msgspec.json.encode(members)[:-1]
-    changed = _collect_entry_keys(pages) ^ _collect_entry_keys(base_pages) if base_pages else set()
-    frames = [zstandard.compress(opening), *_iter_frames(pages, services, changed)]
+    frames = [zstandard.compress(opening), *iter_excerpt_frames(pages, selection)]
     if base_pages:
-        frames += [_BASE_MEMBER_FRAME, *_iter_frames(base_pages, services, changed)]
+        frames += [_BASE_MEMBER_FRAME, *iter_excerpt_frames(base_pages, selection)]
     return [*frames, _END_FRAME]
 
 
@@ -73,9 +85,8 @@ def _collect_entry_keys(pages: Sequence[Page]) -> set[_EntryKey]:
     return {key for key, chunk in chunks if chunk.index.role == "entries"}
 
 
-def _iter_frames(
-    pages: Sequence[Page], services: set[str], changed_entries: set[_EntryKey]
-) -> Iterator[bytes]:
+def iter_excerpt_frames(pages: Sequence[Page], selection: ExcerptSelection) -> Iterator[bytes]:
+    services, changed_entries = selection
     pages = [p for p in pages if p.has_header_chunks or not services.isdisjoint(p.services)]
     chunks = list(_iter_keyed_chunks(pages))
     names = services.union(

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
+from typing import Protocol
 from weakref import WeakValueDictionary
 
 import zstandard
@@ -27,7 +28,7 @@ _UNMERGED_DOWNLOAD_COUNT = 2
 _MAX_MERGED_BYTES = 2**19
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class Chunk:
     digest: bytes
     frame: bytes
@@ -75,11 +76,32 @@ class Page:
         return self._merged_frame or b"".join([chunk.frame for chunk in self.chunks])
 
 
+class ChunkSource(Protocol):
+    async def read_listings(self, page_digests: Sequence[bytes]) -> Mapping[bytes, Sequence[bytes]]:
+        """Return the digests of the chunks of each page."""
+
+    async def read_chunks(self, digests: set[bytes]) -> list[Chunk]: ...
+
+
+class StoredChunks:
+    def __init__(self, database: Database) -> None:
+        self._database = database
+
+    async def read_listings(self, page_digests: Sequence[bytes]) -> Mapping[bytes, Sequence[bytes]]:
+        return await read_chunk_digests(self._database, page_digests)
+
+    async def read_chunks(self, digests: set[bytes]) -> list[Chunk]:
+        frames = await read_frames(self._database, digests)
+        if sum(map(len, frames.values())) < _THREAD_THRESHOLD_BYTES:
+            return _index_frames(frames)
+        return await asyncio.to_thread(_index_frames, frames)
+
+
 class ReportCache:
     """Content is addressed by digest, so it needs no confirmed read once its run had one."""
 
-    def __init__(self, database: Database) -> None:
-        self._database = database
+    def __init__(self, source: ChunkSource) -> None:
+        self._source = source
         self._pages = LRUCache[bytes, Page](_CACHE_BYTES, _get_page_memory)
         # The page of an edit shares all but the edited chunks with a page of its base.
         self._chunks = WeakValueDictionary[bytes, Chunk]()
@@ -98,7 +120,7 @@ class ReportCache:
         return [pages[digest] for digest in digests]
 
     async def _load_pages(self, digests: Sequence[bytes]) -> dict[bytes, Page]:
-        listings = await read_chunk_digests(self._database, digests)
+        listings = await self._source.read_listings(digests)
         chunks = await self._load_chunks({chunk for page in listings.values() for chunk in page})
         pages = {key: Page(key, [chunks[c] for c in listing]) for key, listing in listings.items()}
         self._pages.update(
@@ -108,11 +130,7 @@ class ReportCache:
 
     async def _load_chunks(self, digests: set[bytes]) -> dict[bytes, Chunk]:
         chunks = {chunk.digest: chunk for chunk in map(self._chunks.get, digests) if chunk}
-        frames = await read_frames(self._database, digests - chunks.keys())
-        if sum(map(len, frames.values())) < _THREAD_THRESHOLD_BYTES:
-            loaded = _index_frames(frames)
-        else:
-            loaded = await asyncio.to_thread(_index_frames, frames)
+        loaded = {c.digest: c for c in await self._source.read_chunks(digests - chunks.keys())}
         self._chunks.update(loaded)
         return chunks | loaded
 
@@ -136,12 +154,9 @@ def _get_page_memory(page: Page) -> int:
     return 2 * page.byte_count + _CHUNK_OVERHEAD_BYTES * len(page.chunks)
 
 
-def _index_frames(frames: Mapping[bytes, bytes]) -> dict[bytes, Chunk]:
+def _index_frames(frames: Mapping[bytes, bytes]) -> list[Chunk]:
     decompress = zstandard.ZstdDecompressor().decompress
-    return {
-        digest: Chunk(digest, frame, index_chunk(decompress(frame)))
-        for digest, frame in frames.items()
-    }
+    return [Chunk(key, frame, index_chunk(decompress(frame))) for key, frame in frames.items()]
 
 
 def decompress_report(pages: Sequence[Page]) -> bytes:

@@ -14,11 +14,10 @@ from retrycheck.report.comparison.exempt_work import (
     get_channel_key,
     is_below_default,
     is_step_mark_on,
-    map_operations,
 )
 from retrycheck.report.comparison.renames import Renames
+from retrycheck.report.outlines import OperationOutline
 from retrycheck.report.reading import LazyReport
-from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.options import is_selected
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import OperationSummary
@@ -30,6 +29,7 @@ _DEFAULT_REQUIREMENTS = ("idempotency", "race_freedom", "recoverability")
 
 # A declaration key, and whether the path to it has the exemption in question.
 _Node = tuple[str, bool]
+_Operation = OperationSummary | OperationOutline
 
 
 class _Edge(NamedTuple):
@@ -62,10 +62,10 @@ def iter_exempt_paths(report: LazyReport, renames: Renames) -> Iterator[tuple[st
 
     has_new_send = any(is_channel(key) for pairs in gained.values() for _, key in pairs)
     rerouted = [pair for pair in _iter_rerouted_sends(renames) if is_channel(pair[1])]
-    # Only these need the whole report. `iter_exempt_work` covers a further step with work.
+    # Only these need the whole model. `iter_exempt_work` covers a further step with work.
     if has_new_send or (gained and lost) or rerouted:
         input_keys = {key for pairs in (*gained.values(), *lost.values()) for key, _ in pairs}
-        comparer = _PathComparer(report.get_whole_report(), renames, old)
+        comparer = _PathComparer(report, renames, old)
         yield from comparer.iter_weakenings(sorted(input_keys), gained)
         for name, key in rerouted:
             input_key = get_channel_key(renames.new[name].targets[0])
@@ -106,7 +106,7 @@ class _Graph:
     def __init__(
         self,
         report: LazyReport,
-        operations: Mapping[str, tuple[str, OperationSummary]],
+        operations: Mapping[str, tuple[str, _Operation]],
         new_keys: Mapping[str, str],
     ) -> None:
         self._report, self._operations, self._new_keys = report, operations, new_keys
@@ -187,28 +187,26 @@ class _Graph:
     def _iter_exemptions(self, name: str) -> Iterator[tuple[str, str]]:
         """Yield each exemption of `name` with its target, which is empty if it covers all steps."""
         _, operation = self._operations[name]
-        obligations = self._report.find_obligations(name)
+        obligations = self._report.model_outline.obligations
         yield from (
             (f"an opt-out of {each}", "") for each in operation.opt_outs if each != "rollout"
         )
         kinds = {"abandoned": "an `abandoned` mark", "reconciles": "a `reconciles` mark"}
         yield from ((kinds[mark.kind], "") for mark in operation.marks if mark.kind in kinds)
-        keys: list[tuple[str, FindingKey]] = [
-            (entry.requirement, entry.finding_key) for entry in operation.acceptances
-        ]
+        targets = [(entry.requirement, entry.finding_key.target) for entry in operation.acceptances]
         for requirement in _DEFAULT_REQUIREMENTS:
             if not is_selected(f"{name}/{requirement}", self._report.header.options.select):
                 yield f"a check of {requirement} that --select omits", ""
             elif obligation := obligations.get(f"{name}/{requirement}"):
-                keys += ((requirement, finding.key) for finding in obligation.findings)
+                targets += ((requirement, finding.target) for finding in obligation.findings)
                 if obligation.check_cause is not None:
                     yield f"an incomplete check of {requirement}", ""
                 if is_below_default(level := obligation.requirement.level, name, operation):
                     yield f"the level {level}", ""
-        for requirement, key in keys:
+        for requirement, target in targets:
             # A loss on one target can hide that of a later step.
-            is_general = requirement == "recoverability" or key.target == name
-            yield _KNOWN_FINDING.format(requirement), "" if is_general else key.target
+            is_general = requirement == "recoverability" or target == name
+            yield _KNOWN_FINDING.format(requirement), "" if is_general else target
 
 
 def _may_replace(key: str, lost_keys: Collection[str], exemption: str) -> bool:
@@ -225,11 +223,13 @@ def _get_target_name(key: str) -> str:
 
 
 class _PathComparer:
-    """`report` is whole. `old_names` maps the new name of each of `renames.old` to its old one."""
+    """`old_names` maps the new name of each of `renames.old` to its old one."""
 
     def __init__(self, report: LazyReport, renames: Renames, old_names: Mapping[str, str]) -> None:
         self._report = report
-        operations = {name: (name, each) for name, each in map_operations(report).items()}
+        operations: dict[str, tuple[str, _Operation]] = {
+            name: (name, operation) for name, operation in report.model_outline.operations.items()
+        }
         old_operations = {n: pair for n, pair in operations.items() if n not in renames.new}
         old_operations |= {name: (old, renames.old[old]) for name, old in old_names.items()}
         self._base = _Graph(report, old_operations, renames.new_keys)

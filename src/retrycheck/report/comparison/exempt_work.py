@@ -5,6 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator
 
 from retrycheck.report.comparison.renames import Renames
+from retrycheck.report.outlines import OperationOutline
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.summaries import Mark, OperationSummary
@@ -40,12 +41,12 @@ def iter_lowered_work(
     new = renames.new[name]
     if (old := renames.old.get(renames.operations.get(name, ""))) and old.shape == new.shape:
         return
-    if not is_below_default(level := get_level(report, name), name, new):
+    if not is_below_default(level := _get_level(report, name), name, new):
         return
     old_counts, counts = _count_work(renames, name)
     for other, old_name in renames.operations.items():
         moved_keys = (counts - old_counts) & operator.sub(*_count_work(renames, other))
-        if moved_keys and get_level(base, old_name) not in (None, level):
+        if moved_keys and _get_level(base, old_name) not in (None, level):
             yield f"work on {min(moved_keys)} moved from {other}, and its level is now {level}"
 
 
@@ -64,9 +65,8 @@ def iter_rerouted_work(report: LazyReport, renames: Renames, name: str) -> Itera
         for key in renames.old[renames.operations[each]].targets[:1]
     ]
     for key in sorted(set(old_keys) - set(new.targets[:1])):
-        whole_report = report.get_whole_report()
-        senders = _collect_lossy_senders(whole_report, new.targets[0])
-        if added := senders - _collect_lossy_senders(whole_report, key):
+        senders = _collect_lossy_senders(report, new.targets[0])
+        if added := senders - _collect_lossy_senders(report, key):
             yield f"work moved from {key} behind {min(added)[0]}, which is not required to send"
 
 
@@ -87,7 +87,6 @@ def iter_delegated_work(report: LazyReport, renames: Renames, name: str) -> Iter
     ]
     if not (lost_keys and -change):
         return
-    report = report.get_whole_report()
     receivers = _map_receivers(report, -change)
     for key in lost_keys:
         old_receivers = _map_receivers(report, [key])
@@ -107,12 +106,7 @@ def _count_work_change(renames: Renames, name: str) -> Counter[str]:
     return old_counts
 
 
-def map_operations(report: LazyReport) -> dict[str, OperationSummary]:
-    services = report.list_services(report.encoded_services)
-    return {name: each for service in services for name, each in service.operations.items()}
-
-
-def _list_written_keys(operation: OperationSummary) -> list[str]:
+def _list_written_keys(operation: OperationOutline) -> list[str]:
     """Return the targets of the writes and sends. An earlier release has no `statement_counts`."""
     counts = dict(zip(operation.targets, operation.statement_counts, strict=False))
     return [key for key in operation.targets[1:] if key not in counts or counts[key][1]]
@@ -124,8 +118,8 @@ def get_channel_key(input_key: str) -> str:
 
 def _map_receivers(report: LazyReport, target_keys: Iterable[str]) -> dict[str, str]:
     """Map each direct or transitive receiver of `target_keys` to the key of its input."""
-    receivers = defaultdict[str, dict[str, OperationSummary]](dict)
-    for name, operation in map_operations(report).items():
+    receivers = defaultdict[str, dict[str, OperationOutline]](dict)
+    for name, operation in report.model_outline.operations.items():
         for key in operation.targets[:1]:
             receivers[get_channel_key(key)][name] = operation
     keys, input_keys = list(target_keys), dict[str, str]()
@@ -141,24 +135,25 @@ def _collect_lossy_senders(report: LazyReport, *target_keys: str) -> set[tuple[s
 
     The target is empty if the level of the operation excuses the loss of a whole input.
     """
-    senders = defaultdict[str, dict[str, OperationSummary]](dict)
-    for name, operation in map_operations(report).items():
+    senders = defaultdict[str, dict[str, OperationOutline]](dict)
+    for name, operation in report.model_outline.operations.items():
         for key in _list_written_keys(operation):
             senders[key][name] = operation
     keys, pairs = list(target_keys), set[tuple[str, str]]()
     for key in map(get_channel_key, keys):
         for name, sender in senders.pop(key, {}).items():
             keys += sender.targets[:1]
-            if is_below_default(get_level(report, name), name, sender):
+            obligation = report.model_outline.find_recoverability(name)
+            if obligation and is_below_default(obligation.requirement.level, name, sender):
                 pairs.add((name, ""))
             if _can_skip_target(report, name, sender, key):
                 pairs.add((name, key))
     return pairs
 
 
-def _can_skip_target(report: LazyReport, name: str, sender: OperationSummary, key: str) -> bool:
+def _can_skip_target(report: LazyReport, name: str, sender: OperationOutline, key: str) -> bool:
     """Return whether a lost step of `sender` on `key` may be excused, accepted or known."""
-    obligation = report.find_obligations(name).get(f"{name}/recoverability")
+    obligation = report.model_outline.find_recoverability(name)
     return (
         "recoverability" in sender.opt_outs
         or bool(obligation.findings if obligation else report.header.options.select)
@@ -176,12 +171,14 @@ def is_step_mark_on(mark: Mark, name: str, key: str) -> bool:
     return mark.target == key.partition(" ")[2]
 
 
-def is_below_default(level: str | None, name: str, operation: OperationSummary) -> bool:
+def is_below_default(
+    level: str | None, name: str, operation: OperationSummary | OperationOutline
+) -> bool:
     is_request = not {f"request {name}", f"operation {name}"}.isdisjoint(operation.targets[:1])
     return level not in (None, "guaranteed") and not (level == "resumable" and is_request)
 
 
-def get_level(report: LazyReport, name: str) -> str | None:
+def _get_level(report: LazyReport, name: str) -> str | None:
     obligation = report.find_obligations(name).get(f"{name}/recoverability")
     return obligation.requirement.level if obligation else None
 

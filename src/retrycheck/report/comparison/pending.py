@@ -3,11 +3,11 @@
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Iterator, Mapping
 
+from retrycheck.report.outlines import OperationOutline
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.locations import Location
 from retrycheck.schema.pending import PendingNames, may_contain_name
 from retrycheck.schema.requirements import get_service_name
-from retrycheck.schema.summaries import OperationSummary
 
 # Its nodes are the declaration keys of operations, topics and polled tables.
 _Graph = defaultdict[str, list[str]]
@@ -22,9 +22,7 @@ def iter_pending_dependencies(
     one of its declarations. The component's files in the head count, and so do its pending files.
     If the names in those are `None`, every operation may rest on them.
     """
-    report = report.get_whole_report()
-    services = report.list_services(report.encoded_services)
-    operations = {name: each for service in services for name, each in service.operations.items()}
+    operations = report.model_outline.operations
     receivers, senders = _Graph(list), _Graph(list)
     for sender, receiver in _iter_edges(operations):
         receivers[sender].append(receiver)
@@ -59,11 +57,9 @@ def collect_reordered_publishers(base: LazyReport, report: LazyReport) -> set[st
     }
     if not topics:
         return set()
-    report = report.get_whole_report()
     return {
         name
-        for service in report.list_services(report.encoded_services)
-        for name, operation in service.operations.items()
+        for name, operation in report.model_outline.operations.items()
         if not topics.isdisjoint(operation.targets[1:])
     }
 
@@ -85,9 +81,8 @@ def iter_unchecked_facts(
         if key.startswith(("pool ", "facts of ", "topic "))
     }
     if keys:
-        report = report.get_whole_report()
-        for service in report.list_services(report.encoded_services):
-            keys.difference_update(*(each.targets[1:] for each in service.operations.values()))
+        operations = report.model_outline.operations.values()
+        keys.difference_update(*(operation.targets[1:] for operation in operations))
     for component, names in components.items():
         text = (
             f"it or its facts changed, and {component}, whose latest publication is pending, may "
@@ -105,7 +100,8 @@ def _select_keys(keys: Iterable[str], tokens: frozenset[str]) -> list[str]:
 def _uses_declaration(report: LazyReport, name: str, component: str, names: PendingNames) -> bool:
     """Return whether `component` may declare a subject of the operation `name`, or its facts."""
     service_name = get_service_name(name)
-    (service,) = report.list_services([service_name])
+    service = report.get_service(service_name)
+    assert service is not None
     targets = service.operations[name].targets
     declarations = filter(None, map(report.get_declaration, targets))
     subjects = [name, service_name] if "services" in names.subjects else [name]
@@ -120,7 +116,7 @@ def _is_in_component(location: Location | None, component: str) -> bool:
     return location is not None and location.file.partition("/")[0] == component
 
 
-def _iter_edges(operations: Mapping[str, OperationSummary]) -> Iterator[tuple[str, str]]:
+def _iter_edges(operations: Mapping[str, OperationOutline]) -> Iterator[tuple[str, str]]:
     for name, operation in operations.items():
         yield from ((key, f"operation {name}") for key in operation.targets[:1])
         yield from ((f"operation {name}", key) for key in operation.targets[1:])

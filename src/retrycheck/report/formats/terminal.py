@@ -5,6 +5,7 @@ import unicodedata
 from typing import NamedTuple
 
 from retrycheck.model.escaping import escape_controls
+from retrycheck.report.settings import DEFAULT_TEXT_WIDTH
 
 _SGR_CODES = {
     "disproven": "1;31",
@@ -27,7 +28,7 @@ _MIN_WIDTH = 20
 
 
 class Terminal(NamedTuple):
-    width: int = 100
+    width: int = DEFAULT_TEXT_WIDTH
     has_color: bool = False
 
     def apply_style(self, style: str | None, text: str) -> str:

@@ -11,7 +11,14 @@ from aiohttp import hdrs, web
 from retrycheck.client import limits
 from retrycheck.client.manifest import build_manifest
 from retrycheck.client.names import compute_hex_digest
-from retrycheck.client.protocol import ExcerptRequest, Publication, RunRequest, Submission, Upload
+from retrycheck.client.protocol import (
+    ComparisonRequest,
+    ExcerptRequest,
+    Publication,
+    RunRequest,
+    Submission,
+    Upload,
+)
 from retrycheck.files import MAX_FILE_BYTES
 from retrycheck.service.errors import InvalidRequestError, RequestError, check_limit
 from retrycheck.service.submissions import SentFiles
@@ -68,6 +75,12 @@ def parse_excerpt_request(body: bytes) -> ExcerptRequest:
     limit = limits.MAX_EXCERPT_REQUEST_BYTES
     check_limit("the size of an excerpt request in bytes", len(body), limit)
     return _decode_json(body, ExcerptRequest)
+
+
+def parse_comparison_request(body: bytes) -> ComparisonRequest:
+    limit = limits.MAX_COMPARISON_REQUEST_BYTES
+    check_limit("the size of a comparison request in bytes", len(body), limit)
+    return _decode_json(body, ComparisonRequest)
 
 
 def create_json_response(value: object, status: HTTPStatus = HTTPStatus.OK) -> web.Response:

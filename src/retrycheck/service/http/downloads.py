@@ -5,6 +5,7 @@ import contextlib
 from collections.abc import Awaitable, Mapping, Sequence
 
 import msgspec
+import zstandard
 from aiohttp import hdrs, web
 
 from retrycheck.batching import iter_sized_batches
@@ -15,6 +16,7 @@ from retrycheck.service.storage.manifests import StoredFile
 
 # Each write is a system call, and the event loop serves other requests between two writes.
 _WRITE_BYTES = 2**18
+_MAX_UNCOMPRESSED_BYTES = 2**15
 # A client that stops reading must not hold its share of the server's memory for ever.
 _WRITE_TIMEOUT_SECONDS = 120.0
 
@@ -38,6 +40,13 @@ async def send_frames(
             await asyncio.sleep(0)
         await _wait_for_write(request, response.write_eof())
     return response
+
+
+async def send_frame(request: web.Request, frame: bytes) -> web.StreamResponse:
+    """A client needs longer to import a decompressor than to receive a small reply."""
+    if zstandard.frame_content_size(frame) > _MAX_UNCOMPRESSED_BYTES:
+        return await send_frames(request, [frame], headers={})
+    return web.Response(body=zstandard.decompress(frame), content_type="application/json")
 
 
 async def send_files(

@@ -7,6 +7,8 @@ import msgspec
 
 from retrycheck.client import limits, protocol
 from retrycheck.client.protocol import (
+    ComparisonReply,
+    ComparisonRequest,
     ErrorReply,
     ExcerptRequest,
     ProjectStatus,
@@ -228,6 +230,20 @@ ROUTES = (
             422: Reply("There is no report: `invalid_model`, `run_failed` or `invalid_base`."),
         },
         body=ExcerptRequest,
+        parameters=("run_id", "wait"),
+    ),
+    Route(
+        "POST",
+        "/v1/runs/{run_id}/comparison",
+        "get_comparison",
+        "Get the changes against a base, and the outcome of the gate",
+        {
+            200: Reply("The rendered changes.", ComparisonReply),
+            202: Reply("This run, the base or their comparison has not ended.", RunStatus),
+            404: Reply("The run or the base does not exist."),
+            422: Reply("There is no report: `invalid_model`, `run_failed` or `invalid_base`."),
+        },
+        body=ComparisonRequest,
         parameters=("run_id", "wait"),
     ),
     Route(

@@ -1,0 +1,111 @@
+"""The requests on the path of every pull request, after its submission.
+
+This module does not import msgspec, whose import takes longer than these requests.
+"""
+
+import json
+import time
+from collections.abc import Callable, Mapping
+from http import HTTPStatus
+from typing import Any, NamedTuple, TypeVar
+from urllib.parse import quote
+
+from retrycheck.client.connection import Response
+from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceError
+from retrycheck.client.transport import Request, Transport
+
+POLL_SECONDS = 2.0
+
+_Reply = TypeVar("_Reply", "RunReference", "RenderedComparison")
+
+
+class RunReference(NamedTuple):
+    """The members of `RunStatus` with these names."""
+
+    id: str
+    state: str
+    base: str | None = None
+    project: str | None = None
+    component: str | None = None
+    pending_components: list[str] = []
+
+
+class RenderedComparison(NamedTuple):
+    """The members of `ComparisonReply` with these names."""
+
+    outcome: str
+    summary: str
+    obligation_count: int
+    output: str
+
+
+class ComparisonTimeoutError(ServiceError):
+    """The run and its base have ended, but their comparison has not."""
+
+
+def read_run(response: Response) -> RunReference:
+    run = _read_members(response.body, RunReference, "the status of a run")
+    if not isinstance(run.id, str):
+        raise ServiceError("the server's reply is not the status of a run")
+    return run
+
+
+def get_run(transport: Transport, run_id: str) -> RunReference:
+    return read_run(transport.send_request(Request("GET", get_run_path(run_id))))
+
+
+def wait_for_comparison(
+    transport: Transport,
+    run_id: str,
+    members: Mapping[str, object],
+    report_progress: Callable[[Response], None],
+    get_end_time: Callable[[float], float],
+) -> RenderedComparison | None:
+    """Post `members` of a `ComparisonRequest`. Return `None` if this server cannot compare.
+
+    `get_end_time` maps the monotonic time at which both runs had ended to that of the timeout.
+    """
+    path, body = f"{get_run_path(run_id)}/comparison?wait={POLL_SECONDS}", json.dumps(members)
+    request = Request("POST", path, {"Accept-Encoding": "zstd"}, body.encode(), POLL_SECONDS)
+    end_time = None
+    try:
+        while (response := transport.send_request(request)).status == HTTPStatus.ACCEPTED:
+            if read_run(response).state != "finished":
+                report_progress(response)
+            elif time.monotonic() >= (end_time := end_time or get_end_time(time.monotonic())):
+                raise ComparisonTimeoutError("the deadline passed during the comparison")
+    except RefusalError as error:
+        # During an upgrade, a server can lack the route.
+        if error.reply.code in ("not_found", "invalid_base"):
+            return None
+        raise
+    content = response.body
+    if response.headers.get("content-encoding") == "zstd":
+        from retrycheck.client.compression import decompress_frames
+
+        content = decompress_frames(content)
+    return _read_members(content, RenderedComparison, "a comparison")
+
+
+def get_page_url(transport: Transport, run_id: str, base_id: str | None = None) -> str:
+    """Return the address of the web report."""
+    query = "" if base_id is None else f"?base={quote_name(base_id)}"
+    return f"{transport.get_current_url()}{get_run_path(run_id)}/page{query}"
+
+
+def get_run_path(run_id: str) -> str:
+    if not run_id:
+        raise ConfigurationError("the run's identifier is empty")
+    return f"/v1/runs/{quote_name(run_id)}"
+
+
+def quote_name(name: str) -> str:
+    return quote(name, safe="", errors="surrogateescape")
+
+
+def _read_members(content: bytes, type_: type[_Reply], description: str) -> _Reply:
+    try:
+        members: dict[str, Any] = json.loads(content)
+        return type_(**{name: members[name] for name in type_._fields if name in members})
+    except (ValueError, TypeError, RecursionError) as error:
+        raise ServiceError(f"the server's reply is not {description}: {error}") from error

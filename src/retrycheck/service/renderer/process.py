@@ -1,0 +1,110 @@
+"""The renderer process. Its argument is the descriptor of a socket to its server."""
+
+import asyncio
+import gc
+import os
+import signal
+import socket
+import sys
+from collections.abc import Sequence
+
+import msgspec
+import zstandard
+
+from retrycheck.client.protocol import ComparisonReply
+from retrycheck.report.formats.dispatch import render_view
+from retrycheck.report.formats.terminal import Terminal
+from retrycheck.report.reading import InvalidReportError, prepare_decoders
+from retrycheck.report.settings import ViewSettings
+from retrycheck.report.view import create_lazy_view
+from retrycheck.service.logs import configure_logging
+from retrycheck.service.planner.channel import Channel, open_channel
+from retrycheck.service.renderer.messages import (
+    GetChunks,
+    ListChunks,
+    PreloadReport,
+    RenderComparison,
+    RendererRequest,
+    Rendering,
+)
+from retrycheck.service.renderer.reports import open_stored_reports, outline_page
+from retrycheck.service.report_cache import Chunk, Page, ReportCache
+
+# The outlines are many long-lived objects, which frequent collections would only rescan.
+_COLLECTION_THRESHOLD = 100_000
+# A call passes through several iterations of the event loop, and `sleep(0)` allows only one.
+_PAUSE_SECONDS = 0.001
+_REQUEST_DECODER = msgspec.msgpack.Decoder(RendererRequest)
+
+
+class _ServerChunks:
+    """The server's pages of the calls in progress."""
+
+    def __init__(self, channel: Channel) -> None:
+        self._channel = channel
+
+    async def read_listings(self, page_digests: Sequence[bytes]) -> dict[bytes, list[bytes]]:
+        return await self._channel.call(ListChunks(list(page_digests)), dict[bytes, list[bytes]])
+
+    async def read_chunks(self, digests: set[bytes]) -> list[Chunk]:
+        return await self._channel.call(GetChunks(digests), list[Chunk])
+
+
+async def _serve_server(server_socket: socket.socket) -> None:
+    channel = await open_channel(server_socket)
+    reports = ReportCache(_ServerChunks(channel))
+
+    async def handle_request(request: RendererRequest) -> Rendering | None:
+        pages = await reports.read_pages(request.page_digests)
+        if isinstance(request, PreloadReport):
+            for page in pages:
+                outline_page(page)
+                await asyncio.sleep(_PAUSE_SECONDS)
+            return None
+        base_pages = await reports.read_pages(request.base_page_digests)
+        try:
+            reply = _render_comparison(request, pages, base_pages)
+        except InvalidReportError as error:
+            return Rendering(error=str(error))
+        return Rendering(zstandard.compress(msgspec.json.encode(reply)))
+
+    await channel.serve_calls(_REQUEST_DECODER, handle_request, lambda _: None)
+    os._exit(0)
+
+
+def _render_comparison(
+    call: RenderComparison, pages: Sequence[Page], base_pages: Sequence[Page]
+) -> ComparisonReply:
+    request = call.request
+    settings = ViewSettings(
+        request.model_root,
+        request.file_prefix,
+        request.page_url,
+        request.notices,
+        request.allow_weakened,
+        call.lacks_base_model,
+        call.pending_components,
+    )
+    view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
+    if request.format == "json":
+        output = view.encode_comparison()
+    else:
+        terminal = Terminal(request.width, request.has_color)
+        output = render_view(view, request.format, terminal, is_verbose=request.is_verbose)
+    return ComparisonReply(
+        request.base,
+        view.outcome,
+        ". ".join(view.list_summary_lines()),
+        sum(view.report.header.summary.values()),
+        output.decode(),
+    )
+
+
+if __name__ == "__main__":
+    # A signal to the whole process group must leave the server time to answer its requests.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    configure_logging("renderer")
+    gc.set_threshold(_COLLECTION_THRESHOLD)
+    prepare_decoders()
+    asyncio.run(_serve_server(socket.socket(fileno=int(sys.argv[1]))))
