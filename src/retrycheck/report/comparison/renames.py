@@ -28,6 +28,8 @@ from retrycheck.schema.summaries import OperationSummary
 STEP_NAMESPACES = {"publish": "topic", "call": "external", "lookup": "external"}
 
 _Operations = dict[str, OperationSummary]
+# A declaration key and a field, as in `NamedDigest.references`.
+_Reference = tuple[str, str]
 
 
 class Renames:
@@ -52,6 +54,8 @@ class Renames:
         self.predecessors: dict[str, str] = {}
         self.replaced_keys = defaultdict[str, set[str]](set)
         self._field_names: dict[tuple[str, str], dict[str, str]] = {}
+        self._references = defaultdict[str, dict[_Reference, _Reference]](dict)
+        self._mapping_depth = 0
         for name, old_name in self._iter_renamed_operations():
             self.operations[name] = old_name
             self.new_keys |= {f"{k} {old_name}": f"{k} {name}" for k in ("operation", "request")}
@@ -77,7 +81,9 @@ class Renames:
                     members = self._drop_unused_fields(old_key, old.members, new.members)
                     names = map_fields(members, new.members, old_uses, uses)
             elif key.startswith("operation "):
+                self._mapping_depth += 1
                 names = self._map_result_members(old_key.partition(" ")[2], key.partition(" ")[2])
+                self._mapping_depth -= 1
             self._field_names[old_key, key] = names
         return self._field_names[old_key, key]
 
@@ -151,18 +157,26 @@ class Renames:
         )
 
     def rename_references(self, old_operation: str, named: NamedDigest) -> NamedDigest:
+        # While `map_fields` runs, the names that it has yet to return are missing.
+        memo = {} if self._mapping_depth else self._references[old_operation]
+        if missing := [reference for reference in named.references if reference not in memo]:
+            memo.update(self._iter_renamed_references(old_operation, missing))
+        return NamedDigest(named.digest, tuple([memo[reference] for reference in named.references]))
+
+    def _iter_renamed_references(
+        self, old_operation: str, references: list[_Reference]
+    ) -> Iterator[tuple[_Reference, _Reference]]:
         old = self._base.get_operation(old_operation)
         new = self._report.get_operation(self.rename_operation(old_operation))
         if not (old and old.targets and new and new.targets):
-            return named
+            yield from zip(references, references, strict=True)
+            return
         keys = {self.predecessors.get(key): key for key in new.targets}
         keys |= {key: key for key in new.targets}
-        references = []
-        for old_key, name in named.references:
+        for old_key, name in references:
             key = old_key and (keys.get(old_key) or self.new_keys.get(old_key, old_key))
             names = self.map_fields(old_key or old.targets[0], key or new.targets[0])
-            references.append((key, names.get(name, name)))
-        return NamedDigest(named.digest, tuple(references))
+            yield (old_key, name), (key, names.get(name, name))
 
     def _collect_operations(self, report: LazyReport) -> _Operations:
         services = report.list_services(self.service_names)
