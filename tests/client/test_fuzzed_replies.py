@@ -12,10 +12,12 @@ import zstandard
 from retrycheck.cli.exits import ExitCode
 from retrycheck.cli.main import main
 from retrycheck.client.compression import decompress_frames
-from retrycheck.client.protocol import ExcerptRequest, RunStatus
+from retrycheck.client.protocol import ComparisonRequest, ExcerptRequest, RunStatus
 from retrycheck.report.chunks import index_chunk
 from retrycheck.report.header import END_OF_REPORT
 from retrycheck.service.excerpts import list_excerpt_frames
+from retrycheck.service.renderer.comparisons import render_comparison
+from retrycheck.service.renderer.messages import RenderComparison
 from retrycheck.service.report_cache import Chunk, Page
 from tests.support.fuzzing import create_generator, mutate_frame, mutate_json
 from tests.support.models import load_document
@@ -65,16 +67,23 @@ class ReplyHandler(http.server.BaseHTTPRequestHandler):
 
     def do_POST(self):
         body = self.rfile.read(int(self.headers["Content-Length"]))
-        request, pages = msgspec.json.decode(body, type=ExcerptRequest), self.server.pages
-        run_pages = pages[self.path.split("/")[3]]
-        frames = list_excerpt_frames(request, run_pages, pages.get(request.base, []))
-        self.send_frames(b"".join(frames))
+        pages, (*_, run_id, route) = self.server.pages, self.path.partition("?")[0].split("/")
+        if route == "excerpt":
+            request = msgspec.json.decode(body, type=ExcerptRequest)
+            frames = list_excerpt_frames(request, pages[run_id], pages.get(request.base, []))
+            self.send_frames(b"".join(frames))
+        elif self.server.can_compare:
+            request = msgspec.json.decode(body, type=ComparisonRequest)
+            call = RenderComparison(request, [], [], {}, lacks_base_model=True)
+            self.send_frames(render_comparison(call, pages[run_id], pages[request.base]).frame)
+        else:
+            self.send_body(b'{"code":"not_found","message":"no route"}', "identity", 404)
 
     def send_frames(self, frames):
         self.send_body(self.server.mutate(frames), "zstd")
 
-    def send_body(self, body, encoding):
-        self.send_response_only(200)
+    def send_body(self, body, encoding, status=200):
+        self.send_response_only(status)
         self.send_header("Content-Encoding", encoding)
         self.end_headers()
         self.wfile.write(body)
@@ -85,8 +94,8 @@ def run_report(pages, tmp_path, monkeypatch):
     """Return a function that runs `report` while `mutate` changes the frames of each reply."""
     output_path = tmp_path / "output"
 
-    def run_report(arguments, mutate):
-        server.mutate = mutate
+    def run_report(arguments, mutate, can_compare=False):
+        server.mutate, server.can_compare = mutate, can_compare
         exit_code = main([*arguments, f"--output={output_path}"])
         return exit_code, None if exit_code in ERROR_CODES else output_path.read_bytes()
 
@@ -113,8 +122,9 @@ def test_damaged_frames_give_an_error_or_the_right_output(run_report):
     for arguments in ARGUMENTS:
         expected = run_report(arguments, bytes)
         assert expected[0] == ExitCode.DISPROVEN
-        for _ in range(MUTATION_COUNT // len(ARGUMENTS)):
-            result = run_report(arguments, damage_frames)
+        assert run_report(arguments, bytes, can_compare=True) == expected
+        for index in range(MUTATION_COUNT // len(ARGUMENTS)):
+            result = run_report(arguments, damage_frames, can_compare=index % 2)
             assert result == expected or result[0] in ERROR_CODES, arguments
             error_count += result != expected
     assert 0 < error_count < MUTATION_COUNT
@@ -139,6 +149,18 @@ def test_mutated_excerpts_are_refused_or_rendered(run_report):
         run_report(rng.choice(ARGUMENTS), mutate_reply)[0] for _ in range(MUTATION_COUNT * 2)
     }
     assert {ExitCode.DISPROVEN, *ERROR_CODES} <= exit_codes
+
+
+@pytest.mark.parametrize("member", ["outcome", "summary", "obligation_count", "output"])
+@pytest.mark.parametrize("value", [None, [], 0.5])
+def test_malformed_comparison_is_an_error(run_report, capsys, member, value):
+    def replace_member(frame):
+        document = json.loads(decompress_frames(frame)) | {member: value}
+        return zstandard.compress(json.dumps(document).encode())
+
+    arguments = ["report", "run", "--base=base"]
+    assert run_report(arguments, replace_member, can_compare=True)[0] == ExitCode.SERVICE_FAILED
+    assert "is not a comparison" in capsys.readouterr().err
 
 
 def test_deeply_nested_excerpt_is_an_error(run_report):

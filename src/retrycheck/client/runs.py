@@ -84,7 +84,10 @@ def wait_for_comparison(
         from retrycheck.client.compression import decompress_frames
 
         content = decompress_frames(content)
-    return _read_members(content, RenderedComparison, "a comparison")
+    comparison = _read_members(content, RenderedComparison, "a comparison")
+    if list(map(type, comparison)) != [str, str, int, str]:
+        raise ServiceError("the server's reply is not a comparison")
+    return comparison
 
 
 def get_page_url(transport: Transport, run_id: str, base_id: str | None = None) -> str:

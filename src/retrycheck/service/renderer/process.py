@@ -9,26 +9,20 @@ import sys
 from collections.abc import Sequence
 
 import msgspec
-import zstandard
 
-from retrycheck.client.protocol import ComparisonReply
-from retrycheck.report.formats.dispatch import render_view
-from retrycheck.report.formats.terminal import Terminal
-from retrycheck.report.reading import InvalidReportError, prepare_decoders
-from retrycheck.report.settings import ViewSettings
-from retrycheck.report.view import create_lazy_view
+from retrycheck.report.reading import prepare_decoders
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.planner.channel import Channel, open_channel
+from retrycheck.service.renderer.comparisons import render_comparison
 from retrycheck.service.renderer.messages import (
     GetChunks,
     ListChunks,
     PreloadReport,
-    RenderComparison,
     RendererRequest,
     Rendering,
 )
-from retrycheck.service.renderer.reports import open_stored_reports, outline_page
-from retrycheck.service.report_cache import Chunk, Page, ReportCache
+from retrycheck.service.renderer.reports import outline_page
+from retrycheck.service.report_cache import Chunk, ReportCache
 
 # The outlines are many long-lived objects, which frequent collections would only rescan.
 _COLLECTION_THRESHOLD = 100_000
@@ -62,42 +56,10 @@ async def _serve_server(server_socket: socket.socket) -> None:
                 await asyncio.sleep(_PAUSE_SECONDS)
             return None
         base_pages = await reports.read_pages(request.base_page_digests)
-        try:
-            reply = _render_comparison(request, pages, base_pages)
-        except InvalidReportError as error:
-            return Rendering(error=str(error))
-        return Rendering(zstandard.compress(msgspec.json.encode(reply)))
+        return render_comparison(request, pages, base_pages)
 
     await channel.serve_calls(_REQUEST_DECODER, handle_request, lambda _: None)
     os._exit(0)
-
-
-def _render_comparison(
-    call: RenderComparison, pages: Sequence[Page], base_pages: Sequence[Page]
-) -> ComparisonReply:
-    request = call.request
-    settings = ViewSettings(
-        request.model_root,
-        request.file_prefix,
-        request.page_url,
-        request.notices,
-        request.allow_weakened,
-        call.lacks_base_model,
-        call.pending_components,
-    )
-    view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
-    if request.format == "json":
-        output = view.encode_comparison()
-    else:
-        terminal = Terminal(request.width, request.has_color)
-        output = render_view(view, request.format, terminal, is_verbose=request.is_verbose)
-    return ComparisonReply(
-        request.base,
-        view.outcome,
-        ". ".join(view.list_summary_lines()),
-        sum(view.report.header.summary.values()),
-        output.decode(),
-    )
 
 
 if __name__ == "__main__":

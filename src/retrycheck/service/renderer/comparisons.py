@@ -1,0 +1,54 @@
+"""Answers the request for a comparison from the pages of two reports."""
+
+from collections.abc import Sequence
+
+import msgspec
+import zstandard
+
+from retrycheck.client.protocol import ComparisonReply
+from retrycheck.report.formats.dispatch import render_view
+from retrycheck.report.formats.terminal import Terminal
+from retrycheck.report.reading import InvalidReportError
+from retrycheck.report.settings import ViewSettings
+from retrycheck.report.view import create_lazy_view
+from retrycheck.service.renderer.messages import RenderComparison, Rendering
+from retrycheck.service.renderer.reports import open_stored_reports
+from retrycheck.service.report_cache import Page
+
+
+def render_comparison(
+    call: RenderComparison, pages: Sequence[Page], base_pages: Sequence[Page]
+) -> Rendering:
+    try:
+        content = msgspec.json.encode(_build_reply(call, pages, base_pages))
+    except InvalidReportError as error:
+        return Rendering(error=str(error))
+    return Rendering(zstandard.ZstdCompressor(write_checksum=True).compress(content))
+
+
+def _build_reply(
+    call: RenderComparison, pages: Sequence[Page], base_pages: Sequence[Page]
+) -> ComparisonReply:
+    request = call.request
+    settings = ViewSettings(
+        request.model_root,
+        request.file_prefix,
+        request.page_url,
+        request.notices,
+        request.allow_weakened,
+        call.lacks_base_model,
+        call.pending_components,
+    )
+    view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
+    if request.format == "json":
+        output = view.encode_comparison()
+    else:
+        terminal = Terminal(request.width, request.has_color)
+        output = render_view(view, request.format, terminal, is_verbose=request.is_verbose)
+    return ComparisonReply(
+        request.base,
+        view.outcome,
+        ". ".join(view.list_summary_lines()),
+        sum(view.report.header.summary.values()),
+        output.decode(),
+    )
