@@ -223,7 +223,7 @@ def test_a_receiver_duplicates_only_with_values_that_its_sender_sends(condition,
     ("function", "verdicts"),
     [
         ("planner.cascades.constrain_sender", {"shop.place/idempotency": "unknown"}),
-        ("lints.collection.iter_message_cycles", {"shop.place/recoverability": "unknown"}),
+        ("lints.registry.Analysis.__call__", {"shop.place/recoverability": "unknown"}),
     ],
 )
 def test_an_error_in_one_analysis_costs_only_the_verdicts_that_need_it(

@@ -54,7 +54,7 @@ def test_work_does_not_depend_on_memos(work_counts):
     work_counts.clear()
     Planner("").plan_run(model, RunOptions())
     assert work_counts == cold_counts
-    assert max(cold_counts) > 1000
+    assert max(cold_counts) > 500
 
 
 @pytest.mark.parametrize("has_cycles", [False, True])

@@ -4,6 +4,7 @@ from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
@@ -32,7 +33,9 @@ def list_transitive_callees(relations: Relations, operation: str) -> list[str]:
     return ordered
 
 
-def iter_call_cycles(relations: Relations, operation: str) -> Iterator[Hazard]:
+def iter_call_cycles(
+    relations: Relations, profile: ServiceProfile, operation: str
+) -> Iterator[Hazard]:
     for callee in relations.callees.get(operation, ()):
         if operation in list_transitive_callees(relations, callee):
             reason = (
@@ -43,10 +46,12 @@ def iter_call_cycles(relations: Relations, operation: str) -> Iterator[Hazard]:
             yield Hazard(operation, "ends_calls", callee, reason)
 
 
-def iter_lock_cycles(relations: Relations, operation: str) -> Iterator[Hazard]:
+def iter_lock_cycles(
+    relations: Relations, profile: ServiceProfile, operation: str
+) -> Iterator[Hazard]:
     """A callee that needs the very lock of its caller is the subject of `avoids_lock`."""
     service = get_service_name(operation)
-    for call, description in relations.profiles[service].footprints[operation].locked_calls:
+    for call, description in profile.footprints[operation].locked_calls:
         held = _ServiceLock(service, description)
         for awaited in sorted(set(_iter_callee_locks(relations, call.target)) - {held}):
             if hazard := _check_lock_cycle(relations, operation, call.target, held, awaited):

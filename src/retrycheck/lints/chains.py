@@ -1,7 +1,7 @@
 """Follows one input through the subscribers, pollers and callees that act on it later."""
 
 import functools
-from collections.abc import Callable, Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import (
@@ -19,6 +19,8 @@ from retrycheck.analysis.preconditions import (
     get_written_value,
 )
 from retrycheck.analysis.republished_fields import list_relay_targets
+from retrycheck.lints.analyses import OperationAnalyses
+from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.return_paths import ANY_FIELD, SUMMARIZED, ReturnPaths, map_field_sources
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
@@ -206,11 +208,13 @@ def is_same_cell(first: Cell, second: Cell) -> bool:
 
 
 class Chains:
-    def __init__(
-        self, relations: Relations, get_preconditions: Callable[[str], Preconditions]
-    ) -> None:
+    def __init__(self, relations: Relations) -> None:
         self.relations = relations
-        self._get_preconditions = get_preconditions
+        analyses = OperationAnalyses(relations)
+        self.get_preconditions, self.get_accesses = (
+            analyses.get_preconditions,
+            analyses.get_accesses,
+        )
         self.get_first_stage = functools.cache(self._create_first_stage)
         self.list_writes = functools.cache(lambda n: list(self.get_first_stage(n).iter_writes()))
         self._list_handoffs = functools.cache(self._find_handoffs)
@@ -218,10 +222,21 @@ class Chains:
         self.return_paths = ReturnPaths(relations)
 
     def _create_first_stage(self, name: str) -> Stage:
-        preconditions = self._get_preconditions(name)
+        preconditions = self.get_preconditions(name)
         analysis = preconditions.analysis
         fields = {n: Term(InputField(n), frozenset([n])) for n in analysis.operation.input.fields}
         return Stage(analysis, preconditions, fields, {})
+
+    def list_reporters(self, name: str) -> list[str]:
+        """Return the callees of the operation `name`, at any depth, that can report a cell."""
+        callees = list_transitive_callees(self.relations, name)[:-1]
+        profiles = self.relations.profiles
+        return [n for n in callees if profiles[get_service_name(n)].can_report_cells(n)]
+
+    def has_remote_read(self, name: str) -> bool:
+        """Tell whether a callee of the operation `name` reports a cell, or shares its tables."""
+        services = map(get_service_name, list_transitive_callees(self.relations, name)[:-1])
+        return get_service_name(name) in services or bool(self.list_reporters(name))
 
     def list_stages(
         self, first: Stage, steps: Iterable[Step], followed: frozenset[str], has_leaves: bool

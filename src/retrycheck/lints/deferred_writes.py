@@ -37,6 +37,7 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.relations.missed_writes import find_conditional_steps
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
@@ -44,9 +45,8 @@ from retrycheck.slices.values import Hazard
 _ANY_TARGET = "(any)"
 
 
-def iter_deferred_writes(chains: Chains, name: str, reporters: list[str]) -> Iterator[Hazard]:
-    """`reporters` are those of the callees of the operation `name` that can report a cell."""
-    if (source := create_source(chains, name, reporters)) is None:
+def iter_deferred_writes(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    if (source := create_source(chains, name, chains.list_reporters(name))) is None:
         return
     for handoff in source.handoffs:
         if reason := next(filter(None, map(_Race.find_reason, _iter_races(source, handoff))), None):

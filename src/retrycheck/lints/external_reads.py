@@ -9,17 +9,19 @@ from retrycheck.model.steps import Call, Lookup, get_expressions, get_step_targe
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
-from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 
-def iter_external_reads(relations: Relations, name: str) -> Iterator[Hazard]:
+def iter_external_reads(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
     """Yield the calls of externals that act on what a `read_only` call said of the same entity.
 
     The model does not say whether a call changes what another external answers. So a hazard needs
     a call that names every field of the read, and that cannot refuse an amount.
     """
-    profile = relations.profiles[get_service_name(name)]
+    if len(profile.footprints[name].externals) < 2:
+        return
     calls = {
         step.index: (step, relations.externals[step.target])
         for step in profile.footprints[name].steps
@@ -108,9 +110,10 @@ def _has_amount(analysis: AccessAnalysis, call: Call) -> bool:
     return any(types[name].kind == "int" for name in fields)
 
 
-def iter_shared_lookups(relations: Relations, name: str) -> Iterator[Hazard]:
+def iter_shared_lookups(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
     """Yield each call that a `lookup` guards, under a key that two classes of inputs can share."""
-    profile = relations.profiles[get_service_name(name)]
     operation = profile.service.operations[name]
     for lookup in (step for step in profile.footprints[name].steps if isinstance(step, Lookup)):
         flow = profile.get_data_flow(name)

@@ -38,7 +38,13 @@ from retrycheck.slices.values import Hazard
 _OWN_VALUE = "\0own"
 
 
-class FaultAnswers:
+def iter_fault_answers(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    return _FaultAnswers(relations).iter_hazards(profile, name)
+
+
+class _FaultAnswers:
     def __init__(self, relations: Relations) -> None:
         self._relations = relations
         self._answers: dict[str, dict[frozenset[str], str]] = {}

@@ -6,11 +6,14 @@ from collections.abc import Iterator
 from retrycheck.analysis.preconditions import MAX_NODE_COUNT
 from retrycheck.model.expressions import Binding, Expression, iter_subexpressions
 from retrycheck.model.steps import Let, Step, Write, get_expressions
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.values import Hazard
 
 
-def iter_large_expressions(profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+def iter_large_expressions(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
     steps = profile.footprints[name].steps
     if _count_largest_expansion(steps) > MAX_NODE_COUNT:
         reason = (

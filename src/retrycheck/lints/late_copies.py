@@ -19,11 +19,13 @@ from retrycheck.lints.successors import iter_successors
 from retrycheck.model.expressions import Fresh
 from retrycheck.model.steps import Publish, get_step_target
 from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import RouteFinder, Send
 from retrycheck.slices.values import Hazard
 
 
-def iter_late_copies(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
+def iter_late_copies(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    finder = RouteFinder(relations.profiles, relations.sending_services)
     return guard_fan_out(_iter_hazards(relations, finder, name), name, "shares_job_key")
 
 

@@ -13,6 +13,7 @@ from retrycheck.analysis.footprints import get_output_channel, is_send
 from retrycheck.analysis.reachability import KnownValues, collect_reached_steps
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.chains import Chains, Stage
+from retrycheck.lints.declarations import settle_by_flow
 from retrycheck.lints.effects import admits_claims, is_irreversible, map_claims
 from retrycheck.lints.exclusions import CriticalSection, check_section
 from retrycheck.lints.handoffs import list_writers
@@ -49,7 +50,11 @@ class _Effect(NamedTuple):
     step: Step
 
 
-class LateTransitions:
+def iter_late_transitions(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    return _LateTransitions(chains).iter_hazards(profile, name)
+
+
+class _LateTransitions:
     def __init__(self, chains: Chains) -> None:
         self._chains, self._relations = chains, chains.relations
         self._list_conflicts = functools.cache(functools.partial(list_status_conflicts, chains))
@@ -247,9 +252,16 @@ class LateTransitions:
         if is_own and (reader := _find_test(first, work, cell)):
             section = CriticalSection(first.analysis, reader, cell, transition.step)
             rival = change.stage.name
-            yield check_section(self._relations, section, rival, [change.write], reason, target)
+            hazard = check_section(self._relations, section, rival, [change.write], reason, target)
         else:
-            yield Hazard(first.name, "repeats_test", target, reason)
+            hazard = Hazard(first.name, "repeats_test", target, reason)
+        steps = [(item.stage.name, item.step.index) for item in (effect, transition)]
+        # A transition that overwrites the status of the rival counts all the same.
+        if not admits_status(
+            transition.stage, transition.step, transition.write.cell, change.value
+        ):
+            hazard = settle_by_flow(self._relations, hazard, steps, is_owed=True)
+        yield hazard
 
     def _reports_result(self, rival: str, first: Stage, work: Step, effect: _Effect) -> bool:
         """Tell whether only the operations that know the result of `effect` send to `rival`.

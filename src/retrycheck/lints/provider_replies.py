@@ -20,7 +20,6 @@ from retrycheck.lints.status_conflicts import admits_status
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Call, Publish, Step, get_expressions, get_step_target
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 
@@ -33,8 +32,7 @@ class _Charge(NamedTuple):
     call: Call
 
 
-def iter_provider_replies(chains: Chains, name: str) -> Iterator[Hazard]:
-    profile = chains.relations.profiles[get_service_name(name)]
+def iter_provider_replies(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
     footprint = profile.footprints[name]
     can_call = footprint.externals or footprint.sends
     tables = footprint.tested_tables - footprint.written_tables if can_call else set()

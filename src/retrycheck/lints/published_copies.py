@@ -10,7 +10,6 @@ from typing import Any, NamedTuple
 from retrycheck.analysis.cell_accesses import Cell, Key, can_overlap, can_share_row
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.reachability import collect_reached_steps, decide_condition
-from retrycheck.lints.analyses import OperationAnalyses
 from retrycheck.lints.chains import Chains, Stage, StageWrite
 from retrycheck.lints.delivery_order import check_delivery_order
 from retrycheck.lints.effects import admits_claims
@@ -244,7 +243,7 @@ def _summarize_publishes(relations: Relations, field: _TopicField) -> Mapping[st
 
     `relays` maps each such field to its subscribers that test no column.
     """
-    chains = Chains(relations, OperationAnalyses(relations).get_preconditions)
+    chains = Chains(relations)
     publishes = _list_publishes(chains, field.topic, field.key)
     origins, relays = list[_Origin](), dict[_TopicField, list[str]]()
     for stage, publish, key in publishes:

@@ -3,7 +3,8 @@
 from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
-from retrycheck.lints.collection import ANALYSES, create_fault_hazard
+from retrycheck.lints.collection import create_fault_hazard
+from retrycheck.lints.registry import ANALYSES
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import DerivedRelations, Subject, create_view, intern_subjects
 from retrycheck.relations.work_limit import (

@@ -14,11 +14,14 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.steps import Call, Fail, Insert, Lock, Step, Write, get_expressions
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.values import Hazard
 
 
-def iter_recreated_counters(profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+def iter_recreated_counters(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
     flow = profile.get_data_flow(name)
     for insert in (step for step in flow.steps if isinstance(step, Insert)):
         if not any(flow.get_sources(part)[1] for part in insert.key):

@@ -7,12 +7,15 @@ from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import is_send
 from retrycheck.model.steps import Call, Publish, Return, Step, TableStatement
 from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import CalledStep, RouteFinder
 from retrycheck.slices.values import Hazard
 
 
-def iter_rejected_jobs(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
-    profile = finder.get_profile(name)
+def iter_rejected_jobs(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    finder = RouteFinder(relations.profiles, relations.sending_services)
     steps = profile.footprints[name].steps
     sends = [step for step in steps if isinstance(step, Publish) and step.bookkeeping]
     rejections = [step for step in steps if sends and isinstance(step, Return) and step.rejected]

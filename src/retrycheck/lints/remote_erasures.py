@@ -5,6 +5,7 @@ from collections.abc import Iterator, Mapping
 from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell
 from retrycheck.analysis.continuations import map_effect_times
 from retrycheck.analysis.data_flows import Use
+from retrycheck.lints.chains import Chains
 from retrycheck.model.declarations import External
 from retrycheck.model.expressions import Expression
 from retrycheck.model.steps import Call, Publish, Return, Step, Write, get_expressions
@@ -17,7 +18,17 @@ from retrycheck.slices.values import Hazard
 _REMEDY = "or store the value under the input's identity and read it back."
 
 
-def iter_erased_cells(
+def iter_erasures(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    profiles, externals = chains.relations.profiles, chains.relations.externals
+    if profile.footprints[name].callee_values:
+        yield from _iter_erased_results(
+            profiles, externals, chains.get_preconditions(name).analysis
+        )
+    if chains.has_remote_read(name):
+        yield from _iter_erased_cells(externals, chains.get_preconditions(name).analysis)
+
+
+def _iter_erased_cells(
     externals: Mapping[str, External], analysis: AccessAnalysis
 ) -> Iterator[Hazard]:
     """The serial runs of the operation's slice cover the cases in which neither step is a call."""
@@ -41,7 +52,7 @@ def iter_erased_cells(
                 yield Hazard(analysis.operation.name, "keeps_values", target, reason)
 
 
-def iter_erased_results(
+def _iter_erased_results(
     profiles: Mapping[str, ServiceProfile],
     externals: Mapping[str, External],
     analysis: AccessAnalysis,

@@ -36,6 +36,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.model.targets import get_qualified_target
 from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import CalledStep, Route, RouteFinder
 from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.relations.views import derive_relation
@@ -48,10 +49,14 @@ _Work = Write | Publish | Call
 _Row = tuple[str, str, tuple[Term, ...]]
 
 
-class RemoteMarks:
-    def __init__(self, relations: Relations, finder: RouteFinder) -> None:
+def iter_remote_marks(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    return _RemoteMarks(relations).iter_hazards(name)
+
+
+class _RemoteMarks:
+    def __init__(self, relations: Relations) -> None:
         self._relations = relations
-        self._finder = finder
+        self._finder = RouteFinder(relations.profiles, relations.sending_services)
 
     def iter_hazards(self, name: str) -> Iterator[Hazard]:
         profile = self._finder.get_profile(name)
@@ -268,7 +273,7 @@ def _create_shared_hazard(name: str, peer: str, table: str, work: _Work) -> Haza
 def _list_written_rows(relations: Relations, name: str) -> Mapping[None, set[_Row]]:
     finder = RouteFinder(relations.profiles, relations.sending_services)
     writes = (e for e in finder.iter_called_steps(name) if isinstance(e.step, Insert | Update))
-    return {None: set(map(RemoteMarks(relations, finder)._get_row, writes))}
+    return {None: set(map(_RemoteMarks(relations)._get_row, writes))}
 
 
 @derive_relation(level=1)

@@ -6,7 +6,7 @@ search follows only what a `read` has seen.
 
 import functools
 import itertools
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -23,41 +23,17 @@ from retrycheck.analysis.cell_accesses import (
 from retrycheck.analysis.data_flows import EXISTENCE, DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import Channel, Footprint
 from retrycheck.analysis.locks import describe_lock
-from retrycheck.lints.aliased_rows import iter_aliased_rows
-from retrycheck.lints.analyses import OperationAnalyses
 from retrycheck.lints.call_cycles import list_transitive_callees
 from retrycheck.lints.chains import Chains
-from retrycheck.lints.consumed_values import iter_drawn_numbers, iter_late_resets
-from retrycheck.lints.crossed_copies import iter_crossed_copies
-from retrycheck.lints.crossed_settings import iter_crossed_settings
-from retrycheck.lints.deferred_writes import iter_deferred_writes
-from retrycheck.lints.early_invalidations import iter_early_invalidations
 from retrycheck.lints.exclusions import CriticalSection, check_section
 from retrycheck.lints.handoffs import list_writers
-from retrycheck.lints.ignored_misses import iter_ignored_misses
-from retrycheck.lints.late_closures import iter_late_closures
-from retrycheck.lints.late_transitions import LateTransitions
-from retrycheck.lints.outdated_replies import iter_late_releases, iter_outdated_replies
-from retrycheck.lints.pending_statuses import iter_delegated_statuses, iter_pending_statuses
 from retrycheck.lints.projections import (
     Projection,
     can_project,
     iter_projections,
     iter_sent_projections,
 )
-from retrycheck.lints.provider_replies import iter_provider_replies
-from retrycheck.lints.published_copies import iter_reordered_copies, iter_unraised_versions
-from retrycheck.lints.remote_erasures import iter_erased_cells, iter_erased_results
-from retrycheck.lints.reversed_amounts import iter_reversed_amounts
-from retrycheck.lints.separated_draws import iter_separated_draws
-from retrycheck.lints.shared_arguments import iter_shared_arguments
-from retrycheck.lints.shared_flags import iter_shared_flags
-from retrycheck.lints.skews import iter_missed_inserts, iter_read_skews
-from retrycheck.lints.split_handlers import iter_split_handlers
-from retrycheck.lints.stored_values import can_store_read, iter_stored_values
-from retrycheck.lints.unclaimed_calls import iter_unclaimed_calls
 from retrycheck.lints.unjudged_reads import ReadBack, iter_read_backs, iter_unjudged_reads
-from retrycheck.lints.unrecorded_work import iter_unrecorded_work
 from retrycheck.lints.version_checks import find_version_check
 from retrycheck.model.expressions import Expression, InputField
 from retrycheck.model.steps import (
@@ -73,7 +49,6 @@ from retrycheck.model.steps import (
     get_expressions,
     get_step_target,
 )
-from retrycheck.relations.index import Relations
 from retrycheck.relations.missed_writes import (
     can_end_match,
     can_end_miss,
@@ -82,32 +57,9 @@ from retrycheck.relations.missed_writes import (
     iter_miss_work,
     iter_replacements,
 )
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
-
-_ANALYSES = (
-    iter_read_skews,
-    iter_missed_inserts,
-    iter_ignored_misses,
-    iter_outdated_replies,
-    iter_shared_arguments,
-    iter_reordered_copies,
-    iter_unraised_versions,
-    iter_crossed_copies,
-    iter_unclaimed_calls,
-    iter_shared_flags,
-    iter_pending_statuses,
-    iter_delegated_statuses,
-    iter_crossed_settings,
-    iter_reversed_amounts,
-    iter_drawn_numbers,
-    iter_separated_draws,
-    iter_late_closures,
-    iter_late_resets,
-    iter_split_handlers,
-    iter_late_releases,
-    iter_unrecorded_work,
-)
 
 
 class _DependentWrite(NamedTuple):
@@ -143,80 +95,73 @@ class _DependentWrite(NamedTuple):
         return self.reader if isinstance(self.reader, Write) and self.needs_match else None
 
 
-class RemoteReads:
-    def __init__(self, relations: Relations) -> None:
-        self._relations = relations
-        analyses = OperationAnalyses(relations)
-        self._get_preconditions, self._get_accesses = (
-            analyses.get_preconditions,
-            analyses.get_accesses,
-        )
-        self._chains = Chains(relations, self._get_preconditions)
-        self._late_transitions = LateTransitions(self._chains)
+def iter_stale_reads(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find a write that depends on a read, where one of the two is a callee's."""
+    if chains.has_remote_read(name):
+        checker = _RivalChecker(chains, name)
+        yield from checker.check_writes(_iter_dependent_writes(checker.analysis, checker.can_fail))
 
-    def iter_hazards(self, operation: str) -> Iterator[Hazard]:
-        callees = list_transitive_callees(self._relations, operation)[:-1]
-        service = get_service_name(operation)
-        profile = self._relations.profiles[service]
-        profiles, externals = self._relations.profiles, self._relations.externals
-        if profile.footprints[operation].callee_values:
-            analysis = self._get_preconditions(operation).analysis
-            yield from iter_erased_results(profiles, externals, analysis)
-        misses = list(iter_miss_work(profile, operation))
-        has_remote_read = any(
-            get_service_name(name) == service or self._can_report(name) for name in callees
-        )
-        reporters = list(filter(self._can_report, callees))
-        yield from iter_deferred_writes(self._chains, operation, reporters)
-        yield from iter_provider_replies(self._chains, operation)
-        yield from iter_aliased_rows(self._chains, profile, operation)
-        yield from iter_early_invalidations(self._chains, profile, operation)
-        for delete, insert in iter_replacements(profile, operation):
-            yield from self._check_replacement(operation, delete, insert)
-        yield from self._late_transitions.iter_hazards(profile, operation)
-        for iter_races in _ANALYSES:
-            yield from iter_races(self._chains, profile, operation)
-        for reader, cell, work, write in iter_unjudged_reads(self._chains, profile, operation):
-            dependent = _DependentWrite(reader, cell, True, work, write, False)
-            analysis = self._get_preconditions(operation).analysis
-            for rival in self._list_rivals(cell):
-                yield from self._check_rival(analysis, dependent, rival)
-        for read_back in iter_read_backs(self._chains, profile, operation):
-            yield self._check_read_back(read_back)
-        can_copy = _can_store_copy(profile.footprints[operation])
-        matches = list(iter_match_work(profile, operation))
-        can_store = can_store_read(profile.footprints[operation])
-        hidden_writes = list(iter_hidden_writes(profile, operation))
-        has_projection = can_project(profile.footprints[operation])
-        if not any(
-            (misses, matches, hidden_writes, has_remote_read, can_copy, can_store, has_projection)
-        ):
-            return
-        analysis = self._get_preconditions(operation).analysis
-        if has_remote_read:
-            yield from iter_erased_cells(externals, analysis)
-        if can_store:
-            yield from iter_stored_values(self._relations.profiles, analysis)
+
+def iter_unjudged_writes(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    for reader, cell, work, write in iter_unjudged_reads(chains, profile, name):
+        dependent = _DependentWrite(reader, cell, True, work, write, False)
+        yield from _RivalChecker(chains, name).check_writes([dependent])
+
+
+def iter_second_copies(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    if _can_store_copy(profile.footprints[name]):
+        checker = _RivalChecker(chains, name)
+        yield from checker.check_writes(_iter_copies(checker.analysis))
+
+
+def iter_stale_decisions(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    """Find a write that depends on whether another has matched, after that test is unlocked."""
+    misses, matches, hidden_writes = (
+        list(iter_miss_work(profile, name)),
+        list(iter_match_work(profile, name)),
+        list(iter_hidden_writes(profile, name)),
+    )
+    if misses or matches or hidden_writes:
+        checker = _RivalChecker(chains, name)
+        hidden = (d._replace(is_hidden=True) for d in _iter_misses(checker.analysis, hidden_writes))
+        yield from checker.check_writes(_iter_misses(checker.analysis, misses))
+        yield from checker.check_writes(hidden)
+        yield from checker.check_writes(_iter_matches(checker.analysis, matches))
+
+
+def iter_stale_projections(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    if can_project(profile.footprints[name]):
+        checker = _RivalChecker(chains, name)
         for projection in (
-            *(iter_projections(analysis, externals) if has_projection else ()),
-            *(iter_sent_projections(self._chains, operation) if has_projection else ()),
+            *iter_projections(checker.analysis, chains.relations.externals),
+            *iter_sent_projections(chains, name),
         ):
-            yield from self._check_projection(analysis, projection)
-        for dependent in (
-            *(_iter_dependent_writes(analysis, self._can_fail) if has_remote_read else ()),
-            *(_iter_copies(analysis) if can_copy else ()),
-            *_iter_misses(analysis, misses),
-            *(each._replace(is_hidden=True) for each in _iter_misses(analysis, hidden_writes)),
-            *_iter_matches(analysis, matches),
-        ):
+            yield from checker.check_projection(projection)
+
+
+def iter_replaced_rows(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    for delete, insert in iter_replacements(profile, name):
+        yield from _RivalChecker(chains, name).check_replacement(delete, insert)
+
+
+def iter_read_back_fields(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    for read_back in iter_read_backs(chains, profile, name):
+        yield _RivalChecker(chains, name).check_read_back(read_back)
+
+
+class _RivalChecker:
+    """Compares the steps of the operation `name` with the inputs that can change their cells."""
+
+    def __init__(self, chains: Chains, name: str) -> None:
+        self._chains, self._relations = chains, chains.relations
+        self.analysis = chains.get_preconditions(name).analysis
+
+    def check_writes(self, writes: Iterable[_DependentWrite]) -> Iterator[Hazard]:
+        for dependent in writes:
             for rival in self._list_rivals(dependent.cell):
-                yield from self._check_rival(analysis, dependent, rival)
+                yield from self._check_rival(dependent, rival)
 
-    def _can_report(self, operation: str) -> bool:
-        profile = self._relations.profiles[get_service_name(operation)]
-        return profile.can_report_cells(operation)
-
-    def _can_fail(self, operation: str) -> bool:
+    def can_fail(self, operation: str) -> bool:
         steps = self._relations.profiles[get_service_name(operation)].footprints[operation].steps
         return any(isinstance(step, Fail) for step in steps)
 
@@ -237,13 +182,12 @@ class RemoteReads:
                 roots.append(name)
         return roots
 
-    def _check_rival(
-        self, analysis: AccessAnalysis, dependent: _DependentWrite, rival: str
-    ) -> Iterator[Hazard]:
+    def _check_rival(self, dependent: _DependentWrite, rival: str) -> Iterator[Hazard]:
+        analysis = self.analysis
         operation, cell, write = analysis.operation, dependent.cell, dependent.write
         identity = operation.input.identity if rival == operation.name else None
         can_overlap = functools.partial(can_share_row, identity)
-        accesses = self._get_accesses(rival)
+        accesses = self._chains.get_accesses(rival)
         changes = [
             other
             for other in accesses.writes
@@ -298,10 +242,9 @@ class RemoteReads:
         )
         yield replace(hazard, reason=reason)
 
-    def _check_projection(
-        self, analysis: AccessAnalysis, projection: Projection
-    ) -> Iterator[Hazard]:
+    def check_projection(self, projection: Projection) -> Iterator[Hazard]:
         """An input that changes the source and also writes the copy is seen by the other checks."""
+        analysis = self.analysis
         operation, (reader, cell, work, write) = analysis.operation, projection
         dependent = _DependentWrite(reader, cell, True, work, write, False)
         check = find_version_check(self._chains, analysis, reader, cell.column, work)
@@ -312,7 +255,7 @@ class RemoteReads:
             identity = operation.input.identity if name == operation.name else None
             return [
                 each
-                for each in self._get_accesses(name).writes
+                for each in self._chains.get_accesses(name).writes
                 if each.cell.column == written.column
                 and can_share_row(identity, each.cell, written)
             ]
@@ -339,7 +282,7 @@ class RemoteReads:
             has_second_input = can_share_row(operation.input.identity, write.cell, write.cell)
             copies = [write] * has_second_input if is_sent else list_writes(copier, write.cell)
             copies = [_remove_absent_lock(analysis.flow, work, each) for each in copies]
-            relied = self._get_accesses(copier).relied
+            relied = self._chains.get_accesses(copier).relied
             is_reader = any((c.table, c.column) == (cell.table, cell.column) for c in relied)
             if copies and (is_reader or copier == operation.name):
                 target = dependent._replace(cell=cell._replace(key=write.cell.key))
@@ -358,9 +301,9 @@ class RemoteReads:
                     )
                 yield replace(hazard, reason=reason) if hazard.reason else hazard
 
-    def _check_replacement(self, name: str, delete: Delete, insert: Insert) -> Iterator[Hazard]:
+    def check_replacement(self, delete: Delete, insert: Insert) -> Iterator[Hazard]:
         """No row lock of the table stops an insert, so only other locks exclude a rival."""
-        analysis = self._get_preconditions(name).analysis
+        analysis, name = self.analysis, self.analysis.operation.name
         write = next(each for each in analysis.iter_writes(insert) if each.kind == "append")
         dependent = _DependentWrite(delete, write.cell, False, insert, write, False)
         profile = self._relations.profiles[get_service_name(name)]
@@ -369,7 +312,7 @@ class RemoteReads:
             changes = [
                 _remove_row_lock(step, each)
                 for _, step in iter_replacements(profile, rival)
-                for each in self._get_preconditions(rival).get_writes(step)
+                for each in self._chains.get_preconditions(rival).get_writes(step)
                 if can_share_row(identity, each.cell, write.cell)
             ]
             if changes:
@@ -381,7 +324,7 @@ class RemoteReads:
                 )
                 yield replace(hazard, reason=reason) if hazard.reason else hazard
 
-    def _check_read_back(self, read_back: ReadBack) -> Hazard:
+    def check_read_back(self, read_back: ReadBack) -> Hazard:
         (stage, step, write, _), read, work = read_back
         dependent = _DependentWrite(read, write.cell, True, step, write, False)
         hazard = self._create_hazard(stage.analysis, dependent, stage.name, [write])

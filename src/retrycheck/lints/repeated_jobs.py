@@ -14,17 +14,20 @@ from retrycheck.model.expressions import BindingMember, Constant, Fresh, InputFi
 from retrycheck.model.steps import Call, Insert, Publish, Update, Write
 from retrycheck.relations.collisions import is_key_stored
 from retrycheck.relations.index import Relations
+from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import CalledStep, RouteFinder
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 
-def iter_repeated_jobs(relations: Relations, finder: RouteFinder, name: str) -> Iterator[Hazard]:
+def iter_repeated_jobs(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
     """Find work between the write that makes a row match and the one that ends the match.
 
     After a crash there, the poller does its own work with that label, which must be a repeat.
     """
-    profile = finder.get_profile(name)
+    finder = RouteFinder(relations.profiles, relations.sending_services)
     operations = profile.service.operations
     if not profile.footprints[name].callees and not profile.pollers:
         return

@@ -4,6 +4,8 @@ from collections import defaultdict
 from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import get_output_channel, is_send
@@ -18,6 +20,7 @@ from retrycheck.lints.attempts import (
     list_tests,
     map_literals,
 )
+from retrycheck.lints.declarations import settle_by_effect, settle_by_flow
 from retrycheck.lints.remote_marks import bind_marked_row, is_guarded_by
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
 from retrycheck.model.expressions import (
@@ -32,6 +35,7 @@ from retrycheck.model.intent import NO_EFFECT
 from retrycheck.model.steps import Call, Insert, Lookup, Read, Step, Write, get_step_target
 from retrycheck.relations.collisions import is_key_stored
 from retrycheck.schema.values import Scalar
+from retrycheck.slices.values import Hazard
 
 # Names of the arguments of an increment, which no key column can have.
 AMOUNT, _OPERATOR = "the amount", "the operator"
@@ -296,7 +300,7 @@ def _collect_renumbered_names(original: Work, repeat: Work) -> set[str]:
     return {n for n, value in arguments.items() if is_renumbered(value, repeat.arguments.get(n))}
 
 
-def can_differ(repeat: Repeat, is_ambiguous: bool = False) -> bool:
+def _can_differ(repeat: Repeat, is_ambiguous: bool = False) -> bool:
     """Tell whether only the names of `once_per` can say if `repeat` is one effect or two.
 
     That holds for two calls of one external that differ in the literals of their keys or in a
@@ -315,12 +319,17 @@ def can_differ(repeat: Repeat, is_ambiguous: bool = False) -> bool:
     )
 
 
-def is_declared_apart(repeat: Repeat, is_ambiguous: bool = False) -> bool:
-    """Names have an obligation that decides. `once_per: step` has none, so it settles nothing."""
+def settle_repeat(hazard: Hazard, repeat: Repeat, is_ambiguous: bool = False) -> Hazard:
+    """Names and flows have an obligation. `once_per: step` has none, so it settles nothing."""
     attempt, step = repeat.first.site
-    return can_differ(repeat, is_ambiguous) and isinstance(
-        attempt.relations.effects.get(get_step_target(step), NO_EFFECT).once_per, tuple
-    )
+    relations, target = attempt.relations, get_step_target(step)
+    if not repeat.shared_keys and _can_differ(repeat, is_ambiguous):
+        if isinstance(relations.effects.get(target, NO_EFFECT).once_per, tuple):
+            return settle_by_effect(relations, hazard, target)
+        advice = f"Or give {target} a `once_per` with the names of what is one effect."
+        hazard = replace(hazard, reason=f"{hazard.reason} {advice}")
+    sites = (repeat.first.site, repeat.second.site)
+    return settle_by_flow(relations, hazard, [(s.attempt.name, s.step.index) for s in sites])
 
 
 def _is_same_value(first: TracedValue, second: TracedValue) -> bool:

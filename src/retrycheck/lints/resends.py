@@ -1,4 +1,4 @@
-"""Work that is sent again under another key: see "Resends" in docs/dependencies.md."""
+"""Work that is sent again under another key: see "_Resends" in docs/dependencies.md."""
 
 import functools
 from collections.abc import Iterator
@@ -26,15 +26,14 @@ from retrycheck.lints.repeated_work import (
     Repeat,
     Work,
     can_be_same_work,
-    can_differ,
     collect_payload,
     have_different_literals,
-    is_declared_apart,
     is_generated,
     is_renumbered,
     is_same_work,
     iter_repeats,
     map_work,
+    settle_repeat,
 )
 from retrycheck.lints.successors import (
     Successor,
@@ -63,7 +62,11 @@ from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard, HazardKind
 
 
-class Resends:
+def iter_resends(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+    return _Resends(relations, profile).iter_hazards(name)
+
+
+class _Resends:
     """Finds the resends for the operations of `profile`."""
 
     def __init__(self, relations: Relations, profile: ServiceProfile) -> None:
@@ -372,13 +375,18 @@ def iter_repeat_hazards(
     is_ambiguous: bool = False,
 ) -> Iterator[Hazard]:
     """Yield a hazard of `name` unless a key that the two works share is kept for ever."""
+    for hazard in _iter_unsettled_hazards(name, cause, repeat, successors):
+        yield settle_repeat(hazard, repeat, is_ambiguous)
+
+
+def _iter_unsettled_hazards(
+    name: str, cause: str, repeat: Repeat, successors: tuple[Attempt, ...]
+) -> Iterator[Hazard]:
     site, keys = repeat.second.site, repeat.shared_keys
     target = get_step_target(site.step)
     start = f"{cause}, and {site.attempt.name} repeats the work on {target}"
     # The writer of the row can be a callee without work, on which only its caller depends.
     kind: HazardKind = "shares_job_key" if successors else "works_once"
-    if not keys and is_declared_apart(repeat, is_ambiguous):
-        return
     if not keys and (first_target := get_step_target(repeat.first.site.step)) != target:
         reason = (
             f"{start}, which does not know the key of {first_target}. Send it to {first_target} "
@@ -392,8 +400,6 @@ def iter_repeat_hazards(
             "an inbox. If the two are different work, give them different literals in `values`, "
             "which the receiver passes on in the `values` of its call or the key of its inbox."
         )
-        if can_differ(repeat, is_ambiguous):
-            reason += f" Or give {target} a `once_per` with the names of what is one effect."
         yield Hazard(name, kind, target, reason)
     elif all(key.retention for key in keys):
         retention, holder = max((key.retention or 0, key.holder[-1]) for key in keys)

@@ -12,10 +12,10 @@ from retrycheck.lints.payments import is_payment, is_same_payment
 from retrycheck.lints.repeated_jobs import group_subscribers, list_subscribers, sort_subscribers
 from retrycheck.lints.repeated_work import (
     Work,
-    is_declared_apart,
     is_same_work,
     iter_repeats,
     map_work,
+    settle_repeat,
 )
 from retrycheck.model.expressions import Binary, Constant, Expression, InputField
 from retrycheck.model.steps import Call, Publish, get_step_target
@@ -30,7 +30,13 @@ from retrycheck.slices.values import Hazard
 _MAX_VALUATION_COUNT = 256
 
 
-class SiblingPayments:
+def iter_sibling_payments(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
+    return _SiblingPayments(relations).iter_hazards(profile, name)
+
+
+class _SiblingPayments:
     def __init__(self, relations: Relations) -> None:
         self._relations = relations
         self._get_payments = functools.cache(self._map_payments)
@@ -47,15 +53,14 @@ class SiblingPayments:
         for sibling in sort_subscribers(self._relations, topic, siblings - {name}):
             originals, repeats = map(self._get_payments, (sibling, name))
             for repeat in iter_repeats(originals, repeats, _is_same_call):
-                is_settled = repeat.shared_keys or is_declared_apart(repeat)
-                if not is_settled and _can_both_run(repeat.first.site, repeat.second.site):
+                if not repeat.shared_keys and can_both_run(repeat.first.site, repeat.second.site):
                     target = get_step_target(repeat.second.site.step)
                     reason = (
                         f"It and {sibling} each send the values of one message of {topic} to "
                         f"{target}, under different keys. Let only one of them do that. If the two "
                         "are different work, give them different literals in `values`."
                     )
-                    yield Hazard(name, "works_once", target, reason)
+                    yield settle_repeat(Hazard(name, "works_once", target, reason), repeat)
 
     def _map_payments(self, name: str) -> dict[Hashable, list[Work]]:
         profile = self._relations.profiles[get_service_name(name)]
@@ -79,7 +84,7 @@ def _has_siblings(relations: Relations, topic: str) -> Mapping[None, bool]:
 
 @derive_relation(level=WORK_LEVEL)
 def _list_payment_labels(relations: Relations, name: str) -> Mapping[None, list[Hashable]]:
-    return {None: list(SiblingPayments(relations)._map_payments(name))}
+    return {None: list(_SiblingPayments(relations)._map_payments(name))}
 
 
 @derive_relation(level=WORK_LEVEL + 1)
@@ -110,7 +115,7 @@ def _is_requested(work: Work) -> bool:
     return attempt.source is None or sum(map(len, map_work(attempt.list_sites()).values())) == 1
 
 
-def _can_both_run(first: Site, second: Site) -> bool:
+def can_both_run(first: Site, second: Site) -> bool:
     """Tell whether some values of the message's fields admit the paths to both steps."""
     path = [*first.list_path(), *second.list_path()]
     domains: dict[Hashable, dict[Scalar, None]] = {}

@@ -1,9 +1,10 @@
 """Lost updates in which another operation writes back a value that was computed from a cell."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell, get_assignments
 from retrycheck.analysis.footprints import Footprint
+from retrycheck.lints.chains import Chains
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
@@ -22,7 +23,7 @@ from retrycheck.slices.values import Hazard
 _Carrier = Insert | Update | Publish
 
 
-def can_store_read(footprint: Footprint) -> bool:
+def _can_store_read(footprint: Footprint) -> bool:
     """Tell whether a row or a message gets a value from a binding, or from another column."""
     return any(
         isinstance(node, Binding | BindingMember) or (type(node) is RowColumn and node.name != name)
@@ -32,10 +33,11 @@ def can_store_read(footprint: Footprint) -> bool:
     )
 
 
-def iter_stored_values(
-    profiles: Mapping[str, ServiceProfile], analysis: AccessAnalysis
-) -> Iterator[Hazard]:
+def iter_stored_values(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
     """No lock or member spans the read and the later write, so nothing excludes this race."""
+    if not _can_store_read(profile.footprints[name]):
+        return
+    profiles, analysis = chains.relations.profiles, chains.get_preconditions(name).analysis
     operation = analysis.operation
     identity = set(map(InputField, operation.input.identity))
     for step in (step for step in analysis.flow.steps if isinstance(step, _Carrier)):

@@ -1,17 +1,19 @@
 """Tombstones that expire while the input which they must stop can still be retried."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 
 from retrycheck.lints.remote_marks import is_guarded_by
 from retrycheck.model.steps import Delete, Insert, Update
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.schema.facts import Fact, FactPath, FactValue
+from retrycheck.schema.facts import Fact
 from retrycheck.slices.values import Hazard
 
 
 def iter_expiring_tombstones(
-    facts: Mapping[FactPath, FactValue], profile: ServiceProfile, name: str
+    relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
+    facts = relations.facts
     for table, retention, peer in _iter_tombstones(profile, name):
         early_path, window_path = (
             ("operations", name, "early_inputs"),

@@ -24,6 +24,8 @@ from retrycheck.analysis.reachability import (
     decide_condition,
 )
 from retrycheck.analysis.terms import Term
+from retrycheck.lints.call_cycles import list_transitive_callees
+from retrycheck.lints.overtaken_messages import check_early_inputs
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -48,9 +50,9 @@ from retrycheck.model.steps import (
     Write,
     get_step_target,
 )
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import CalledStep, Route, RouteFinder
-from retrycheck.schema.facts import Fact, FactValue
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
 
@@ -86,13 +88,13 @@ class _Reaction(NamedTuple):
 
 
 class UncommittedRows:
-    def __init__(self, finder: RouteFinder) -> None:
-        self._finder = finder
+    def __init__(self, relations: Relations) -> None:
+        self._relations = relations
+        self._finder = finder = RouteFinder(relations.profiles, relations.sending_services)
         self._reactions: dict[tuple[str, _Change], list[_Reaction]] = {}
         self._list_routes_from = functools.cache(finder.list_routes_from)
 
-    def iter_hazards(self, name: str) -> Iterator[Hazard]:
-        profile = self._finder.get_profile(name)
+    def iter_early_sends(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         footprint, operation = profile.footprints[name], profile.service.operations[name]
         polled = {each.poll.table for each in profile.pollers.values() if each.poll}
         if not footprint.sends and polled.isdisjoint(footprint.written_tables):
@@ -202,26 +204,27 @@ class UncommittedRows:
                     pending.append(send.operation)
         return bool(own_indexes) and own_indexes <= indexes
 
-    def iter_early_queries(self, name: str, early_inputs: FactValue | None) -> Iterator[Hazard]:
+    def iter_early_queries(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         """Yield each query of the subscriber `name` that can precede the write which it asks for.
 
         A callee that does work has its own test for early inputs.
         """
-        finder, path = self._finder, ("operations", name, "early_inputs")
+        footprint = profile.footprints[name]
+        if not (footprint.callees and footprint.input_channel.is_topic):
+            return
+        finder = self._finder
         called_steps = list(finder.iter_called_steps(name))
         own_operations = {called.operation for called in called_steps}
         flow = finder.get_profile(name).get_data_flow(name)
 
         def create_hazard(read: CalledStep, writer: str, loss: str) -> Hazard:
-            hazard = functools.partial(Hazard, name, "asks_in_order", get_step_target(read.entry))
-            if early_inputs == "excluded":
-                return hazard("", consumed_facts=(Fact(path, "excluded"),))
             reason = (
                 f"It can ask {read.operation} before {writer} has written "
                 f"{get_step_target(read.step)}, and then {loss}. Let it `fail` until the write "
                 "shows, or declare `early_inputs: excluded`."
             )
-            return hazard(reason, () if early_inputs else (path,))
+            hazard = Hazard(name, "asks_in_order", get_step_target(read.entry), reason)
+            return check_early_inputs(self._relations, name, hazard)
 
         for read in (c for c in called_steps if c.operation != name):
             for writer, change in self._list_awaited_changes(read, own_operations):
@@ -256,9 +259,8 @@ class UncommittedRows:
                 ):
                     yield create_hazard(read, write.operation, "uses a value that is still unset")
 
-    def iter_early_jobs(self, name: str) -> Iterator[Hazard]:
+    def iter_early_jobs(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         """Yield each poller that can end a job of the subscriber `name` before an awaited write."""
-        profile = self._finder.get_profile(name)
         own = profile.footprints[name]
         for poller, operation in profile.pollers.items():
             poll = operation.poll
@@ -278,7 +280,8 @@ class UncommittedRows:
                         f"{write.table}, and then skips its work. Let the poller `fail` until that "
                         "write shows, or declare `early_inputs: excluded`."
                     )
-                    yield Hazard(name, "asks_in_order", write.table, reason)
+                    hazard = Hazard(name, "asks_in_order", write.table, reason)
+                    yield check_early_inputs(self._relations, name, hazard)
 
     def _loses_early_job(self, name: str, write: Write, reaction: _Reaction) -> bool:
         """Tell whether `reaction` follows a job of `name`, and does nothing about being early."""
@@ -351,13 +354,16 @@ class UncommittedRows:
             for earlier in filter(None, (self._finder.extend_route(route, s) for s in sends))
         )
 
-    def iter_lagging_reads(self, name: str) -> Iterator[Hazard]:
+    def iter_lagging_reads(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
         """Yield each replica's answer that `name` acts on, though the write has preceded.
 
         The write is its own or a callee's, or that of a sender on the way to its input.
         """
         finder = self._finder
-        for called in finder.iter_called_steps(name):
+        names = list_transitive_callees(self._relations, name)
+        steps = (step for n in names for step in finder.get_profile(n).footprints[n].steps)
+        can_lag = any(getattr(step, "lagging", False) for step in steps)
+        for called in finder.iter_called_steps(name) if can_lag else ():
             read = called.step
             if not (isinstance(read, Read | PrefixRead) and read.lagging):
                 continue

@@ -28,12 +28,15 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.values import Hazard
 
 
-def iter_unwritten_rows(profile: ServiceProfile, name: str) -> Iterator[Hazard]:
+def iter_unwritten_rows(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
     """An operation that writes a second table can insert its row only to ensure that it exists."""
     steps = list(filter(is_marked_as_work, profile.footprints[name].steps))
     writes = [step for step in steps if isinstance(step, Write)]

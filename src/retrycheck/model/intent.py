@@ -82,13 +82,15 @@ class OperationCounts(Value, frozen=True, omit_defaults=True):
 class Intent(Value, frozen=True, omit_defaults=True):
     """The declarations outside the services. `effects` omits the externals that have none.
 
-    All are sorted by name. `fault_bound` is the model's `bounds.faults`.
+    All are sorted by name. `fault_bound` is the model's `bounds.faults`. `unproven` is no
+    declaration: a run sets it to the obligations that would settle a hazard, but are not proven.
     """
 
     effects: dict[str, Effect] = {}
     flows: dict[str, Flow] = {}
     open_topics: tuple[str, ...] = ()
     fault_bound: int = DEFAULT_FAULT_BOUND
+    unproven: tuple[str, ...] = ()
 
 
 NO_COUNTS = OperationCounts()

@@ -61,11 +61,12 @@ class StaticPremises:
     def collect_goal_premises(self, goal: Goal) -> frozenset[Premise]:
         """Return the premises of `goal` that follow from more than its slice."""
         channel = self._profile.footprints[goal.operation].input_channel
-        premises = {
-            get_premise(hazard.kind, channel, hazard.target, goal.operation)
-            for hazard in self._context.hazards
-            if hazard.operation == goal.operation and hazard.concerns_property(goal.property)
-        }
+        premises = set[Premise]()
+        for hazard in self._context.hazards:
+            if hazard.operation == goal.operation and hazard.concerns_property(goal.property):
+                premises.add(get_premise(hazard.kind, channel, hazard.target, goal.operation))
+                for name in () if hazard.reason else hazard.obligations:
+                    premises.add(get_premise("meets_intent", channel, name, goal.operation))
         if goal.property == "recoverability":
             premises.update(p for p in self._context.merged_sends if p.subject == goal.operation)
         for name in (goal.operation, *goal.joined) if self._uses_callee_values else ():

@@ -42,9 +42,11 @@ def can_be_early(relations: Relations, callee: str) -> bool:
     return facts is None or (bool(facts) and _get_fact_path(callee) in relations.facts)
 
 
-def iter_early_exclusions(relations: Relations, name: str) -> Iterator[Hazard]:
+def iter_early_exclusions(
+    relations: Relations, profile: ServiceProfile, name: str
+) -> Iterator[Hazard]:
     """Yield the premise by which a request that can await a row consumes its callers' facts."""
-    footprint = relations.profiles[get_service_name(name)].footprints[name]
+    footprint = profile.footprints[name]
     if not footprint.is_request or _get_fact_path(name) in relations.facts:
         return
     if any(isinstance(step, _AwaitingStep) for step in footprint.steps) and (

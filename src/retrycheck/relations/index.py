@@ -6,7 +6,7 @@ from typing import NamedTuple, TypeVar
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.republished_fields import Republication
 from retrycheck.model.declarations import External, Message, Model, Service
-from retrycheck.model.intent import Effect
+from retrycheck.model.intent import Effect, Flow
 from retrycheck.model.linking.indexes import update_entries
 from retrycheck.relations.collision_index import (
     Comparison,
@@ -49,6 +49,8 @@ class Relations(NamedTuple):
     bounds: Mapping[None, Bounds]
     externals: Mapping[str, External]
     effects: Mapping[str, Effect]
+    flows: Mapping[str, Flow]
+    unproven_intents: Mapping[str, bool]
     facts: Mapping[FactPath, FactValue]
     topics: Mapping[str, Message]
     profiles: Mapping[str, ServiceProfile]
@@ -143,6 +145,8 @@ class ModelIndex:
             bounds={None: model.bounds},
             externals=model.externals,
             effects=model.intent.effects,
+            flows=model.intent.flows,
+            unproven_intents=dict.fromkeys(model.intent.unproven, True),
             facts=model.facts,
             topics=model.topics,
             profiles=normal_profiles,

@@ -72,7 +72,8 @@ _REQUIREMENTS: dict[HazardKind, tuple[str, ...] | None] = {
 class Hazard(Value, frozen=True):
     """A premise of `operation` on `target`, which fails for `reason` unless that is empty.
 
-    Declaring `missing_facts` can make it hold. If it holds, that rests on `consumed_facts`.
+    Declaring `missing_facts` can make it hold. If it holds, that rests on `consumed_facts`, and on
+    `obligations` of flows and externals. It fails while one of those is not proven.
     """
 
     operation: str
@@ -82,6 +83,7 @@ class Hazard(Value, frozen=True):
     missing_facts: tuple[FactPath, ...] = ()
     consumed_facts: tuple[Fact, ...] = ()
     cause: Literal["dependency", "limit"] = "dependency"
+    obligations: tuple[str, ...] = ()
 
     def concerns_property(self, name: str) -> bool:
         properties = _REQUIREMENTS[self.kind]
@@ -96,5 +98,7 @@ def merge_hazards(hazards: Iterable[Hazard]) -> tuple[Hazard, ...]:
         first = merged.setdefault(key, hazard)
         if not first.reason:
             facts = sort_facts({*first.consumed_facts, *hazard.consumed_facts})
-            merged[key] = hazard if hazard.reason else replace(first, consumed_facts=facts)
+            obligations = tuple(sorted({*first.obligations, *hazard.obligations}))
+            joined = replace(first, consumed_facts=facts, obligations=obligations)
+            merged[key] = hazard if hazard.reason else joined
     return tuple(merged.values())

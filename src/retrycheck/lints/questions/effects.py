@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import is_send
+from retrycheck.lints.declarations import StepId
 from retrycheck.lints.questions.sites import (
     get_flow,
     is_applied_call,
@@ -29,8 +30,8 @@ def follows_call(flow: DataFlow, step: Step, steps: Iterable[Step], asked: Itera
 
 def iter_effects(
     relations: Relations, name: str, steps: Iterable[Step], asked: frozenset[str] = frozenset()
-) -> Iterator[tuple[str, str]]:
-    """Yield the operation and the target of each applied call and increment that `steps` lead to.
+) -> Iterator[tuple[StepId, str]]:
+    """Yield the step and the target of each applied call and increment that `steps` lead to.
 
     A call or a lookup of one of `asked` ends a path.
     """
@@ -49,6 +50,9 @@ def iter_effects(
                 visited.update(receivers)
                 queue += ((n, list(get_flow(relations, n).steps)) for n in receivers)
             elif is_applied_call(relations, step):
-                yield operation, get_step_target(step)
+                yield (operation, step.index), get_step_target(step)
             elif any(iter_increments(flow, step)):
-                yield operation, f"{get_service_name(operation)}.{get_step_target(step)}"
+                yield (
+                    (operation, step.index),
+                    f"{get_service_name(operation)}.{get_step_target(step)}",
+                )

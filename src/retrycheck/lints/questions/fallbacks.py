@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import can_reach_end
 from retrycheck.analysis.reachability import collect_reached_steps
+from retrycheck.lints.declarations import settle_by_flow
 from retrycheck.lints.questions.effects import follows_call, iter_effects
 from retrycheck.lints.questions.sites import (
     get_profile,
@@ -26,15 +27,19 @@ def iter_fallbacks(relations: Relations, profile: ServiceProfile, name: str) -> 
         asked = frozenset({call.target, *(target for _, target in effects)})
         for step in _list_fallback_steps(relations, flow, call) if effects else ():
             others = iter_effects(relations, name, [step], asked)
-            if found := next((item for item in others if item[1] not in asked), None):
+            for found, work in (item for item in others if item[1] not in asked):
                 target = get_step_target(step)
                 reason = (
                     f"After a timeout of {call.target}, which may have been applied, its step on "
-                    f"{target} leads to other work: {found[1]} in {found[0]}. "
+                    f"{target} leads to other work: {work} in {found[0]}. "
                     "Repeat the call or look it up first. If both are intended, mark that step "
                     "`compensates` or `bookkeeping`."
                 )
-                yield Hazard(name, "has_one_effect", target, reason)
+                hazard = Hazard(name, "has_one_effect", target, reason)
+                steps = [found, *(effect for effect, _ in effects)]
+                yield (hazard := settle_by_flow(relations, hazard, steps))
+                if hazard.reason:
+                    break
 
 
 def _list_fallback_steps(relations: Relations, flow: DataFlow, call: Call) -> list[Step]:

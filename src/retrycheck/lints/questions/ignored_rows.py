@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import is_send
+from retrycheck.lints.declarations import settle_by_flow
 from retrycheck.lints.questions.sites import is_applied_call, is_blind_write
 from retrycheck.model.expressions import Constant
 from retrycheck.model.steps import Call, Publish, Update, get_step_target
@@ -24,7 +25,8 @@ def iter_ignored_rows(relations: Relations, profile: ServiceProfile, name: str) 
                     "status in a `where`, and use the result. If each must, mark the send "
                     "`required`."
                 )
-                yield Hazard(name, "has_one_effect", target, reason)
+                hazard = Hazard(name, "has_one_effect", target, reason)
+                yield settle_by_flow(relations, hazard, [(name, step.index)])
             is_announcement = isinstance(step, Publish) or (
                 is_send(step) and step.index > update.index
             )

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.reachability import decide_condition
+from retrycheck.lints.declarations import settle_by_flow
 from retrycheck.lints.questions.effects import iter_effects
 from retrycheck.lints.questions.sites import (
     get_assignments,
@@ -22,21 +23,26 @@ def iter_late_inputs(relations: Relations, profile: ServiceProfile, name: str) -
     flow = profile.get_data_flow(name)
     for step in filter(get_assignments, flow.steps):
         table = get_step_target(step)
-        timers = (
-            timer
+        expiries = [
+            (timer, column)
             for timer in list_other_writers(profile, table, name)
             for column, value in _iter_expiries(relations, timer, table)
             if get_assignments(step).get(column, value) != value
             and not _handles_value(flow, table, column, value)
-        )
-        if timer := next(timers, None):
+        ]
+        for timer, column in expiries:
             reason = (
                 f"{timer} can let the row of {table} expire before its input arrives, and no step "
                 "handles that case. Test the row and its holder, and undo earlier work if it has "
                 "expired. If the write is right for an expired row too, say so in its `where`; if "
                 "nothing is owed then, return `abandoned`."
             )
-            yield Hazard(name, "handles_expiry", table, reason)
+            hazard = Hazard(name, "handles_expiry", table, reason)
+            # Any other write counts also where it takes the row from another holder.
+            where = getattr(step, "where", None)
+            if where and RowColumn(column) in flow.iter_nodes([where]):
+                hazard = settle_by_flow(relations, hazard, [(name, step.index)], is_owed=True)
+            yield hazard
 
 
 def _iter_expiries(relations: Relations, name: str, table: str) -> Iterator[tuple[str, Expression]]:
@@ -45,16 +51,16 @@ def _iter_expiries(relations: Relations, name: str, table: str) -> Iterator[tupl
     flow, poll = profile.get_data_flow(name), profile.service.operations[name].poll
     conditions = [getattr(item, "where", None) for item in (poll, *flow.steps)]
     nodes = flow.tested_expressions.union(flow.iter_nodes(filter(None, conditions)))
-    if Expired() in nodes and not any(_iter_sent_effects(relations, name)):
+    if Expired() in nodes and not _has_sent_effect(relations, name):
         for step in (step for step in flow.steps if get_step_target(step) == table):
             for column, value in get_assignments(step).items():
                 if RowColumn(column) in nodes:
                     yield column, flow.resolve_binding(value)
 
 
-def _iter_sent_effects(relations: Relations, name: str) -> Iterator[tuple[str, str]]:
+def _has_sent_effect(relations: Relations, name: str) -> bool:
     steps = (step for step in get_flow(relations, name).steps if isinstance(step, Call | Publish))
-    return iter_effects(relations, name, steps)
+    return any(iter_effects(relations, name, steps))
 
 
 def _handles_value(flow: DataFlow, table: str, column: str, value: Expression) -> bool:

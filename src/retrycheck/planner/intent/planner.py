@@ -1,6 +1,7 @@
 """Decides the obligations of externals and flows, and again only those that an edit reaches."""
 
-from collections.abc import Iterator
+import glob
+from collections.abc import Collection, Iterator
 
 from msgspec.structs import replace
 
@@ -29,11 +30,14 @@ class IntentPlanner:
         self._members: dict[Subject, set[str]] = {}
         self._decisions: dict[bytes, tuple[IntentVerdict | None, set[Subject]]] = {}
 
-    def decide_obligations(self, plan: RunPlan) -> list[IntentVerdict]:
-        """Return the verdict of each selected obligation."""
+    def decide_obligations(
+        self, plan: RunPlan, further_ids: Collection[str] = ()
+    ) -> list[IntentVerdict]:
+        """Return the verdict of each selected obligation, and of `further_ids`."""
+        select = plan.options.select and (*plan.options.select, *map(glob.escape, further_ids))
         previous, self._decisions = self._decisions, {}
         changes, decisions = self._update_services(plan), {}
-        for goal in iter_goals(plan.index.model, plan.options):
+        for goal in iter_goals(plan.index.model, replace(plan.options, select=select)):
             key = compute_digest(goal)
             decision = previous.get(key)
             if decision is None or not changes.isdisjoint(decision[1]):

@@ -76,3 +76,9 @@ class IntentVerdict:
     premises: dict[Premise, PremiseStatus] = field(default_factory=dict)
     scope: Scope = Scope()  # noqa: RUF009
     check: Check | None = None
+
+    @property
+    def is_proven(self) -> bool:
+        is_blocked = any(status.blocker for status in self.premises.values())
+        has_proof = self.result is not None and self.result.verdict == "proven"
+        return has_proof and not (self.questions or is_blocked)

@@ -1,0 +1,123 @@
+"""A declaration that covers the steps of a hazard replaces it by its own obligation."""
+
+import copy
+import json
+
+import pytest
+
+from retrycheck.pipeline.run import Pipeline
+from tests.support.models import REPOSITORY_ROOT, load_document
+from tests.support.reports import edit_document
+from tests.support.rewrites import read_case
+from tests.support.runs import get_obligations, run_command, run_model
+
+BUG_DIRECTORY = REPOSITORY_ROOT / "tests" / "bugs"
+RESEND = "payouts.pay/idempotency"
+
+
+def read_document(name):
+    return read_case(BUG_DIRECTORY / f"{name}.yaml").document
+
+
+def check_obligation(document, name, **options):
+    obligations = get_obligations(run_model(load_document(document), select=(name,), **options))
+    assert list(obligations) == [name]
+    return obligations[name]
+
+
+def create_void_model(**flow):
+    """A timer voids a charge under another key, and no literal tells the two calls apart."""
+    document = read_document("races/late_reply_dropped/timeout_voids_charge_fix")
+    operations = document["services"]["billing"]["operations"]
+    operations["charge"]["steps"][0]["counts"] = {"sale.charged": "input.order_id"}
+    del operations["void"]["steps"]["values"]
+    operations["void"]["steps"]["counts"] = {"sale.voided": "input.order_id"}
+    declaration = {"key": "order_id", "counters": ["charged", "voided"], **flow}
+    return document | {"flows": {"sale": declaration}}
+
+
+BOUNDED = "row.charged <= 1 and row.voided <= 1"
+
+
+@pytest.mark.parametrize(
+    ("flow", "text"),
+    [
+        ({"invariant": BOUNDED, "final_state": "row.voided <= row.charged"}, None),
+        ({"invariant": ["row.charged <= 1", "row.voided <= 1"]}, "count that work in a flow"),
+        ({"final_state": "row.voided <= row.charged"}, "count that work in a flow"),
+        ({"invariant": "row.charged + row.voided <= 1"}, "sale/invariants settles this once"),
+    ],
+    ids=["related", "unrelated", "unbounded", "disproven"],
+)
+def test_flow_settles_two_calls_that_it_relates_and_bounds(flow, text):
+    obligation = check_obligation(create_void_model(**flow), "orders.place/idempotency")
+    assert obligation.verdict == ("unknown" if text else "proven")
+    assert text is None or text in obligation.reason
+    descriptions = [dependency.description for dependency in obligation.dependencies]
+    assert any("sale/invariants" in item for item in descriptions) == (text is None)
+
+
+def test_count_with_a_condition_covers_nothing():
+    document = create_void_model(invariant=BOUNDED, final_state="row.voided <= row.charged")
+    count = {"key": "input.order_id", "when": "input.order_id != unused"}
+    document["services"]["billing"]["operations"]["void"]["steps"]["counts"]["sale.voided"] = count
+    assert check_obligation(document, "orders.place/idempotency").verdict == "unknown"
+
+
+def test_verdict_does_not_depend_on_the_earlier_runs_of_a_pipeline():
+    documents = {
+        "proven": create_void_model(invariant=BOUNDED, final_state="row.voided <= row.charged"),
+        "unknown": create_void_model(invariant="row.charged + row.voided <= 1"),
+    }
+    pipeline = Pipeline()
+    for verdict in ("proven", "unknown", "unknown", "proven", "unknown"):
+        name = "orders.place/idempotency"
+        assert check_obligation(documents[verdict], name, pipeline=pipeline).verdict == verdict
+
+
+@pytest.mark.parametrize(("names", "verdict"), [("command_id", "proven"), ("payout_id", "unknown")])
+def test_names_of_once_per_settle_only_while_they_are_proven(names, verdict):
+    document = read_document("dependencies/resend_variants/failure_webhook_fix")
+    document["externals"]["bank"]["once_per"] = names
+    obligation = check_obligation(document, RESEND)
+    assert obligation.verdict == verdict
+    assert ("bank/once_per settles this once" in obligation.reason) == (verdict == "unknown")
+
+
+@pytest.mark.parametrize(
+    ("conditions", "text"),
+    [
+        ({"invariant": "row.honored <= 1"}, "a `final_state` fails if it is missing"),
+        ({"final_state": "row.honored == row.paid"}, "hold/invariants settles this once"),
+    ],
+)
+def test_only_a_final_state_settles_work_that_is_owed(conditions, text):
+    edits = {
+        "flows": {"hold": {"key": "hold_id", "counters": ["paid", "honored"], **conditions}},
+        "services/cashier/operations/pay/steps/0/counts": {"hold.paid": "input.hold_id"},
+        "services/space/operations/confirm/steps/counts": {"hold.honored": "input.hold_id"},
+    }
+    document = edit_document(read_document("lost_work/paid_after_expiry/deposit_bug"), edits)
+    obligation = check_obligation(document, "space.confirm/recoverability")
+    assert obligation.verdict == "unknown" and text in obligation.reason
+
+
+def test_edit_of_a_settled_operation_passes_the_gate(tmp_path):
+    base = create_void_model(invariant=BOUNDED, final_state="row.voided <= row.charged")
+    edit = copy.deepcopy(base)
+    edit["topics"]["audit"] = edit["topics"]["charged"]
+    publish = {"publish": "audit", "values": {"order_id": "input.order_id"}}
+    edit["services"]["billing"]["operations"]["charge"]["steps"].append(publish)
+    edit["services"]["orders"]["operations"]["place"]["steps"].append(publish)
+    for name, document in (("base", base), ("edit", edit)):
+        (tmp_path / f"{name}.json").write_text(json.dumps(document))
+    result = run_command(
+        "check",
+        str(tmp_path / "edit.json"),
+        "--base",
+        str(tmp_path / "base.json"),
+        "--jobs",
+        "1",
+        "--no-cache",
+    )
+    assert result.returncode == 0, result.stdout
