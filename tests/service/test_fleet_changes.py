@@ -11,6 +11,18 @@ from tests.support.api import Api
 from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.nodes import create_unique_files, get_causes
 
+DISABLE_POLLS = """
+import sys
+if "server" in sys.orig_argv:
+    from retrycheck.service import coordinator, waiting
+    coordinator._QUEUE_POLL_SECONDS = coordinator.POLL_INTERVAL_SECONDS = 3600.0
+    coordinator.OBSERVATION_INTERVAL_SECONDS = 3600.0
+"""
+DISABLE_CLAIMS = """
+    coordinator.Coordinator._build_claim = lambda _: None
+    waiting.wait_for_event = lambda event, _: event.wait()
+"""
+
 
 def wait_for_workers(server):
     wait_until(lambda: get_metric(server.url, "retrycheck_pool_workers") == 2)
@@ -43,6 +55,18 @@ def test_workers_and_a_client_outlive_the_only_server_that_they_were_given(deplo
     api = Api(third.url, deployment.token)
     for awaited_id in (run_id, client.submit_run(create_unique_files()).id):
         assert get_causes(json.dumps(api.get_report(awaited_id)[1])) == ["proven", "proven"]
+
+
+def test_servers_tell_each_other_of_queued_and_ended_runs(sqlite_deployment):
+    deployment = sqlite_deployment
+    acceptor = deployment.start_server(prelude=DISABLE_POLLS + DISABLE_CLAIMS)
+    executor = deployment.start_server(prelude=DISABLE_POLLS)
+    deployment.start_workers(acceptor, executor)
+    for server in (acceptor, executor):
+        wait_for_workers(server)
+        wait_until(lambda url=server.url: get_metric(url, "retrycheck_servers") == 2)
+    api = Api(acceptor.url, deployment.token)
+    assert api.get_report(api.submit()[1]["id"])[0] == 200
 
 
 def test_server_under_two_addresses_gets_each_worker_once(sqlite_deployment):

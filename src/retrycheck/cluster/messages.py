@@ -130,6 +130,13 @@ class ServerList(Message, frozen=True):
     addresses: dict[str, str]
 
 
+class Notice(Message, frozen=True):
+    """A hint for the other servers, which a worker forwards to them. It can be lost."""
+
+    has_queued_runs: bool
+    ended_run_ids: list[str]
+
+
 class ServerHeartbeat(Message, frozen=True):
     """The reply to a `WorkerHeartbeat`. A server that `is_starved` asks for the highest rank."""
 
@@ -199,6 +206,7 @@ ServerMessage = (
     | LeasePayload
     | ServerHeartbeat
     | ServerList
+    | Notice
 )
 WorkerReport = (
     WorkerHeartbeat
@@ -211,6 +219,7 @@ WorkerReport = (
     | LeaseRecalled
     | LeasePayload
     | Draining
+    | Notice
 )
 
 # A worker answers the first `ServerList` with its `WorkerInfo`, unless it serves that server.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import logging
 import secrets
 from collections.abc import Callable, Iterable, Iterator
@@ -22,6 +23,7 @@ from retrycheck.cluster.messages import (
     HEARTBEAT_SECONDS,
     WORKER_INFO_DECODER,
     WORKER_REPORT_DECODER,
+    Notice,
     ServerList,
     describe_error,
     encode_fault,
@@ -67,6 +69,7 @@ class WorkerPool:
         self._timer: asyncio.Task[None] | None = None
         self._is_flush_scheduled = False
         self._closing_result: msgspec.Raw | None = None
+        self.handle_notice: Callable[[Notice], None] = lambda _: None
         self._server_list = ServerList(secrets.token_hex(8), {})
 
     async def listen(self, address: str, credentials: Credentials | None) -> str:
@@ -94,6 +97,13 @@ class WorkerPool:
             self._server_list = server_list
             for connection in self._connections.values():
                 connection.send_message(server_list)
+
+    def send_notice(self, notice: Notice) -> None:
+        """Send it through one worker, an idle one if there is any."""
+        idle_workers = self._scheduler.slots.iter_recently_freed_workers()
+        worker_ids = itertools.chain((w.info.worker_id for w in idle_workers), self._connections)
+        if connection := self._connections.get(next(worker_ids, "")):
+            connection.send_message(notice)
 
     def open_stream(self, submitter: str, deliver_results: ResultCallback) -> "CheckStream":
         """Slots are shared evenly among submitters, and then among the streams of each."""
@@ -149,6 +159,8 @@ class WorkerPool:
                 message = await connection.receive_message(WORKER_REPORT_DECODER)
                 if self._connections.get(worker_id) is not connection:
                     return
+                if isinstance(message, Notice):
+                    self.handle_notice(message)
                 self._scheduler.handle_message(worker_id, message)
         except TransportError as error:
             reason = str(error)

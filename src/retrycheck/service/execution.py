@@ -24,8 +24,9 @@ from retrycheck.service.planner.messages import (
 )
 from retrycheck.service.planner.pool import PlannerCall, PlannerPool, is_large_model
 from retrycheck.service.storage.database import Database
+from retrycheck.service.storage.heads import HeadCache
 from retrycheck.service.storage.leases import Lease, Outcome
-from retrycheck.service.storage.runs import StoredModel, get_manifests, get_models
+from retrycheck.service.storage.runs import StoredModel, get_models
 from retrycheck.service.storage.transactions import Mode
 
 ISOLATION_INTERRUPTION_COUNT = 3
@@ -78,7 +79,7 @@ class RunExecution:
         self._search_state_counts: dict[bytes, int] = {}
 
     async def compute_outcome(
-        self, planners: PlannerPool, database: Database, damaged_digests: frozenset[bytes]
+        self, planners: PlannerPool, heads: HeadCache, damaged_digests: frozenset[bytes]
     ) -> Outcome:
         """Raises `CallError` if the planner fails."""
         lease = self.lease
@@ -90,7 +91,8 @@ class RunExecution:
                 message = "the stored run is damaged, or of a later release; submit the model again"
                 outcome = Outcome("failed", error=message)
             else:
-                await self._read_head_manifest(database)
+                if lease.details.base is not None:
+                    self._head_manifest = await heads.read_manifest(lease.details.base)
                 outcome = await self._execute_on_planner(planners, lease.options, damaged_digests)
         finally:
             self.is_transferable = False
@@ -134,12 +136,6 @@ class RunExecution:
             return
         if is_large_model(self.lease.manifest) and (base := await self._read_base(database)):
             await planners.rewind_planner(self._planner, base)
-
-    async def _read_head_manifest(self, database: Database) -> None:
-        details = self.lease.details
-        if details.base is not None:
-            manifests = await database.run_until_available(Mode.READ, get_manifests, [details.base])
-            self._head_manifest = manifests.get(details.base, b"")
 
     async def _read_base(self, database: Database) -> StoredModel | None:
         """Return the base if it has the options of this run, and so can share its checks."""

@@ -20,7 +20,6 @@ from retrycheck.service.errors import (
 from retrycheck.service.storage.admission import NewRun
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
-from retrycheck.service.storage.projects import get_heads, get_project_scopes
 from retrycheck.service.storage.runs import (
     Ownership,
     RunDetails,
@@ -158,13 +157,12 @@ class SubmissionService:
     async def _replace_component(
         self, run: NewRun, project: str, component: str, has_project_scope: bool
     ) -> NewRun:
-        head = (await self._database.look_up(Mode.READ, get_heads, [project])).get(project)
-        if head is None:
+        if (scoped_head := await self._coordinator.heads.read_head(project)) is None:
             raise create_unknown_project_error(project)
+        head, scopes = scoped_head
         changes = {component: run.files.list_files(get_component_prefix(component))}
         head_files = (await self._manifests.read_head(head.manifest, run.files)).list_files()
         pending = {name: each for name, each in head.pending_manifests.items() if name != component}
-        scopes = (await self._database.look_up(Mode.READ, get_project_scopes, [project]))[project]
         scopes = scopes | {component: has_project_scope or scopes.get(component, False)}
         restricted = sorted(name for name, has_scope in scopes.items() if not has_scope)
         ownership = Ownership(component, restricted) if restricted else None

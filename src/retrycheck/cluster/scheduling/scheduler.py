@@ -22,6 +22,7 @@ from retrycheck.cluster.messages import (
     Draining,
     ItemFailed,
     LongSlotOffered,
+    Notice,
     RunChecks,
     ServerHeartbeat,
     TasksProgress,
@@ -159,6 +160,8 @@ class Scheduler:
                 self.slots.send_message(worker, ServerHeartbeat(self._needs_long_slots()))
             case LongSlotOffered():
                 self.slots.record_offer(worker)
+            case Notice():
+                pass  # The adapter delivers it.
             case Draining():
                 self.slots.drain_worker(worker)
                 self.leases.recall_worker(worker)

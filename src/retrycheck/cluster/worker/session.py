@@ -6,7 +6,7 @@ import logging
 import random
 import threading
 from collections.abc import AsyncIterator, Callable, Coroutine
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from retrycheck.cluster.addresses import UNIX_PREFIX
 from retrycheck.cluster.interfaces import PartitionHost, WorkerInfo
@@ -18,6 +18,7 @@ from retrycheck.cluster.messages import (
     LeaseEnded,
     LeasePayload,
     LeaseRecalled,
+    Notice,
     RunChecks,
     SearchTasks,
     ServerHeartbeat,
@@ -52,6 +53,7 @@ class WorkerResources:
     long_slot: LongSlot
     long_runner: BatchRunner
     tasks: set[asyncio.Task[None]]
+    server_connections: set[Connection] = field(default_factory=set)
 
 
 class _LeaseChannel:
@@ -95,12 +97,14 @@ class Session:
         """Serve until the connection ends, which raises `TransportError`, and stop its work."""
         self._connection.send_message(self._resources.info)
         self._resources.long_slot.add_claimant(self._claimant)
+        self._resources.server_connections.add(self._connection)
         heartbeats = self._start_task(self._send_heartbeats())
         try:
             while True:
                 self._handle_message(await self._connection.receive_message(SERVER_MESSAGE_DECODER))
         finally:
             heartbeats.cancel()
+            self._resources.server_connections.remove(self._connection)
             self._connection.close()
             self._resources.long_slot.remove_claimant(self._claimant)
             for assignment_id in [*self._stop_events, *self._leases]:
@@ -122,6 +126,9 @@ class Session:
                 self._claimant.is_waiting = message.needs_long_slots
                 if message.is_starved:
                     self._resources.long_slot.promote_claimant(self._claimant)
+            case Notice():
+                for connection in self._resources.server_connections - {self._connection}:
+                    connection.send_message(message)
             case ServerList():
                 self._observe_servers(message)
             case StartLease(assignment_id):

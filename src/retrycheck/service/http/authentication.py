@@ -16,6 +16,7 @@ from retrycheck.service.storage.transactions import Mode
 # A revoked token works for at most this long.
 REVOCATION_DELAY_SECONDS = 1.0
 _MIN_RELOAD_INTERVAL_SECONDS = 0.05
+_EARLY_RELOAD_SECONDS = 0.25
 
 
 class Authenticator:
@@ -34,17 +35,23 @@ class Authenticator:
         while self._load_time < arrival_time - (
             REVOCATION_DELAY_SECONDS if digest in self._tokens else 0.0
         ):
-            if self._reload is None or self._reload.done():
-                self._reload = asyncio.create_task(self._reload_tokens())
-                # Every request that waits for it can end before it fails.
-                self._reload.add_done_callback(lambda task: task.cancelled() or task.exception())
-            await asyncio.shield(self._reload)
+            await asyncio.shield(self._start_reload())
+        # While requests arrive, none waits for the copy to be renewed.
+        if self._load_time < arrival_time - _EARLY_RELOAD_SECONDS:
+            self._start_reload()
         token = self._tokens.get(digest)
         if token is None or token.revoked_at is not None:
             raise _create_refusal("the token is unknown or revoked")
         if token.is_expired:
             raise _create_refusal("the token has expired; ask an operator for a new one")
         return token
+
+    def _start_reload(self) -> asyncio.Task[None]:
+        if self._reload is None or self._reload.done():
+            self._reload = asyncio.create_task(self._reload_tokens())
+            # Every request that waits for it can end before it fails.
+            self._reload.add_done_callback(lambda task: task.cancelled() or task.exception())
+        return self._reload
 
     async def _reload_tokens(self) -> None:
         await asyncio.sleep(

@@ -11,7 +11,13 @@ from retrycheck.pipeline.interfaces import CacheEntry
 from retrycheck.service.storage.batches import Operation, WriteOrder
 from retrycheck.service.storage.database import Database, retry_until_available
 from retrycheck.service.storage.migrations import migrate_schema
-from retrycheck.service.storage.transactions import Mode, RolledBackError, Transaction
+from retrycheck.service.storage.transactions import (
+    Mode,
+    RolledBackError,
+    StoreError,
+    StoreUnavailableError,
+    Transaction,
+)
 from retrycheck.service.storage.urls import SQLITE_PREFIX, open_database
 
 SECONDS_PER_DAY = 86_400
@@ -41,7 +47,7 @@ class SqlResultCache:
 
     async def get_entries(self, keys: Sequence[bytes]) -> list[CacheEntry]:
         database, today = self._database, _get_day()
-        found = await self._call(lambda: database.look_up(Mode.READ, _get_entries, set(keys)))
+        found = await self._call(lambda: self._look_up_entries(set(keys)))
         stored = [item for items in found.values() for item in items]
         if first_used := [entry.key for entry, used_day in stored if used_day < today]:
             await self._call(
@@ -56,6 +62,16 @@ class SqlResultCache:
         return await self._call(
             lambda: self._database.write_in_batch(_PUT_ENTRIES, insertion, len(entries))
         )
+
+    async def _look_up_entries(self, keys: set[bytes]) -> dict[bytes, list[_StoredEntry]]:
+        """An entry is true even on a deposed primary, and the commit of its report follows it."""
+        try:
+            return await self._database.look_up(Mode.UNCONFIRMED, _get_entries, keys)
+        except StoreUnavailableError:
+            raise
+        except StoreError:
+            # Only a confirmed transaction repairs a store that has lost its schema.
+            return await self._database.look_up(Mode.READ, _get_entries, keys)
 
     async def _call(self, call: Callable[[], Awaitable[_Result]]) -> _Result:
         return await (retry_until_available(call) if self._should_wait else call())

@@ -55,7 +55,7 @@ def index_runs(transaction: Transaction, indexed_runs: Sequence[IndexedRun]) -> 
         for run in indexed_runs
         for term in (
             _ALL_TERM,
-            _build_key_term(run.submitter, run.idempotency_key),
+            build_key_term(run.submitter, run.idempotency_key),
             *_list_filter_terms(run.project, run.component, run.labels),
         )
     ]
@@ -73,7 +73,7 @@ def find_run_ids(
     transaction: Transaction, keys: Collection[tuple[str, str]]
 ) -> dict[tuple[str, str], str]:
     """Return the run of each pair of a submitter and an idempotency key that has one."""
-    keys_by_term = {_build_key_term(*key): key for key in keys}
+    keys_by_term = {build_key_term(*key): key for key in keys}
     rows = transaction.query_keys(
         "SELECT term, run_id FROM run_index WHERE term IN {keys}", list(keys_by_term)
     )
@@ -108,7 +108,7 @@ def list_positions(
     return [row[1:] for row in rows if row[0] == term and list(map(type, row)) == [str, float, str]]
 
 
-def _build_key_term(submitter: str, idempotency_key: str) -> str:
+def build_key_term(submitter: str, idempotency_key: str) -> str:
     return f"key {submitter}{_SEPARATOR}{idempotency_key}"
 
 

@@ -58,9 +58,10 @@ class SqliteTransaction:
         self._connection = connection
         self._path = path
         self._inode = inode
+        self._cursor = connection.cursor()
 
     def query(self, sql: str, *parameters: object) -> list[Row]:
-        return self._connection.execute(sql, parameters).fetchall()
+        return self._cursor.execute(sql, parameters).fetchall()
 
     def query_keys(self, sql: str, keys: Sequence[object], *parameters: object) -> list[Row]:
         rows: list[Row] = []
@@ -88,6 +89,9 @@ class SqliteTransaction:
 
     def list_columns(self, table: str) -> list[str]:
         return [name for (name,) in self.query("SELECT name FROM pragma_table_info(?)", table)]
+
+    def list_result_columns(self) -> list[str]:
+        return [column[0] for column in self._cursor.description]
 
     def find_copy(self, table: str) -> str | None:
         return None

@@ -86,6 +86,9 @@ class Transaction(Protocol):
 
     def list_columns(self, table: str) -> list[str]: ...
 
+    def list_result_columns(self) -> list[str]:
+        """Return the names of the columns of the last `query`."""
+
     def find_copy(self, table: str) -> str | None:
         """Return the name of the copy of `table`, if the store has one with all its columns."""
 

@@ -102,6 +102,10 @@ class MemoryVerifier:
         ]
         _refuse_lost_rows(table, lost)
 
+    def is_latest_version(self, project: str, version: int) -> bool:
+        entries = self._memory.list_entries("projects", [project])
+        return all(rows.get_rank("projects", row) <= (version,) for row, _ in entries)
+
     def verify_unfinished_runs(self) -> None:
         """Another server would execute a run again that a stale page shows as unfinished."""
         stored = self._transaction.query("SELECT id FROM runs WHERE finished_at IS NULL")

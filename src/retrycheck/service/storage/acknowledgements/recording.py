@@ -17,6 +17,8 @@ class Verifier(Protocol):
 
     def verify_keys(self, table: str, keys: Collection[object] | None) -> None: ...
 
+    def is_latest_version(self, project: str, version: int) -> bool: ...
+
     def verify_unused_keys(self, keys: Collection[tuple[str, str]]) -> None: ...
 
     def verify_listing(self, is_omitted: Callable[[Columns], bool]) -> None: ...
@@ -59,6 +61,12 @@ def verify_keys(table: str, keys: Collection[object] | None = None) -> None:
     """Verify that the store has the latest rows of `keys`, or of all of `table`."""
     if changes := _CHANGES.get():
         changes.verifier.verify_keys(table, keys)
+
+
+def is_latest_version(project: str, version: int) -> bool:
+    """Return false if this process knows of a later version of `project`. It costs no query."""
+    changes = _CHANGES.get()
+    return changes is None or changes.verifier.is_latest_version(project, version)
 
 
 def verify_unused_keys(keys: Collection[tuple[str, str]]) -> None:

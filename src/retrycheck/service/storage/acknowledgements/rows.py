@@ -203,10 +203,10 @@ def _select_rows(
     transaction: Transaction, table: str, key: Sequence[str], keys: Collection[object] | None
 ) -> list[Columns]:
     if keys is None:
-        sql = f"SELECT * FROM {table}"
-        return _name_columns(transaction.list_columns(table), transaction.query(sql))
-    rows = _query_by_keys(transaction, "SELECT *", table, key, keys)
-    return _name_columns(transaction.list_columns(table), rows) if rows else []
+        rows = transaction.query(f"SELECT * FROM {table}")
+    else:
+        rows = _query_by_keys(transaction, "SELECT *", table, key, keys)
+    return _name_columns(transaction.list_result_columns(), rows) if rows else []
 
 
 def _delete_rows(
