@@ -91,8 +91,10 @@ def trace_engine(engine: Any) -> None:
         if (level := level or connection.default_isolation_level) != "AUTOCOMMIT":
             get_recorder(connection).record_control(f"BEGIN ISOLATION LEVEL {level}")
 
-    def record_query(connection: Any, cursor: Any, text: str, parameters: Any, *_: Any) -> None:
-        with get_recorder(connection).record_query(text, parameters, cursor):
+    def record_query(
+        connection: Any, cursor: Any, text: str, parameters: Any, _: Any, is_many: bool
+    ) -> None:
+        with get_recorder(connection).record_query(text, None if is_many else parameters, cursor):
             pass
 
     def record_error(context: Any) -> None:
@@ -121,9 +123,9 @@ class _Recorder:
 
     @contextlib.contextmanager
     def record_query(self, text: str, parameters: Any = None, cursor: Any = None) -> Iterator[Span]:
-        items = (
-            parameters.items() if isinstance(parameters, Mapping) else enumerate(parameters or ())
-        )
+        if not isinstance(parameters, Mapping):
+            parameters = dict(enumerate(parameters)) if isinstance(parameters, list | tuple) else {}
+        items = parameters.items()
         attributes = {f"db.query.parameter.{name}": compute_digest(value) for name, value in items}
         attributes |= self._attributes | {"db.query.text": text}
         with _start_span(" ".join(text.split()[:1]), SpanKind.CLIENT, attributes) as span:

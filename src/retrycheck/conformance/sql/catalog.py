@@ -115,6 +115,7 @@ class Catalog:
     is_mysql: bool
     tables: dict[tuple[str, str], SqlTable] = field(default_factory=dict)
     enumerations: dict[str, tuple[str, ...]] = field(default_factory=dict)
+    view_names: set[str] = field(default_factory=set)
     domains: dict[str, Column] = field(default_factory=dict)
     findings: list[Finding] = field(default_factory=list)
     statement_count: int = 0

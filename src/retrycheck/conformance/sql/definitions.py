@@ -21,7 +21,7 @@ _NEUTRAL_ACTIONS = (
     *("SET (", "RESET (", "VALIDATE CONSTRAINT", "ENABLE", "DISABLE", "FORCE", "NO FORCE"),
     *("ATTACH PARTITION", "DETACH PARTITION", "ADD PARTITION", "DROP PARTITION", "PARTITION BY"),
     *("ALGORITHM", "LOCK", "AUTO_INCREMENT", "COMMENT", "CONVERT TO", "DEFAULT", "CHARACTER SET"),
-    *("CHARSET", "COLLATE", "ROW_FORMAT", "ALTER INDEX", "ALTER CHECK", "ALTER CONSTRAINT"),
+    *("CHARSET", "COLLATE", "ROW_FORMAT", "ALTER CHECK", "ALTER CONSTRAINT"),
     *("DROP FOREIGN KEY", "DROP CHECK", "REORGANIZE PARTITION", "TRUNCATE PARTITION"),
 )
 _TRANSACTIONAL_ENGINES = ("innodb", "ndb", "ndbcluster", "rocksdb")
@@ -32,6 +32,8 @@ class TableEditor:
     def __init__(self, catalog: Catalog, table: SqlTable) -> None:
         self._catalog = catalog
         self._table = table
+        # In PostgreSQL, these can be the names of columns.
+        self._index_nouns = ("INDEX", "KEY") if catalog.is_mysql else ()
 
     def add_element(self, cursor: Cursor) -> None:
         is_index = self._catalog.is_mysql and cursor.find_phrase(*_MYSQL_INDEX_STARTS)
@@ -61,7 +63,7 @@ class TableEditor:
         self._table.add_constraint(index, suffix, self._catalog.is_mysql)
 
     def apply_action(self, cursor: Cursor) -> None:
-        if cursor.find_phrase(*_NEUTRAL_ACTIONS):
+        if cursor.find_phrase(*_NEUTRAL_ACTIONS, *["ALTER INDEX"] * self._catalog.is_mysql):
             return
         if cursor.take_phrase("SET LOGGED"):
             self._table.durability_defect = ""
@@ -111,7 +113,7 @@ class TableEditor:
             kept = [item for item in self._table.constraints if item.kind != "primary"]
             self._table.constraints = kept
             return
-        noun = cursor.take_phrase("COLUMN", "CONSTRAINT", "INDEX", *["KEY"] * is_mysql)
+        noun = cursor.take_phrase("COLUMN", "CONSTRAINT", *self._index_nouns)
         is_optional = bool(cursor.take_phrase("IF EXISTS"))
         name = cursor.take_name()
         if noun not in ("", "COLUMN"):
@@ -120,7 +122,7 @@ class TableEditor:
             self._table.drop_column(name, is_mysql)
 
     def _rename(self, cursor: Cursor) -> None:
-        noun = cursor.take_phrase("COLUMN", "CONSTRAINT", "INDEX", "KEY")
+        noun = cursor.take_phrase("COLUMN", "CONSTRAINT", *self._index_nouns)
         old_name = cursor.take_name()
         cursor.expect_phrase("TO")
         if noun in ("", "COLUMN"):

@@ -55,6 +55,8 @@ def read_catalog(paths: Sequence[Path], dialect: str | None) -> Catalog:
             catalog.statement_count += 1
             try:
                 replay.apply_statement(Cursor(tokens))
+            except _NoEffectError:
+                continue
             except StatementError as error:
                 catalog.findings.append(_create_finding(tokens, error))
     return catalog
@@ -70,6 +72,10 @@ def _create_finding(tokens: list[Token], error: StatementError) -> Finding:
         source_location=tokens[0].get_location(),
         hint="Compare with a dump of the migrated database, or `accept` this in the bindings.",
     )
+
+
+class _NoEffectError(Exception):
+    """Ends a statement whose object is a view."""
 
 
 class _Replay:
@@ -109,7 +115,9 @@ class _Replay:
         while not (noun := cursor.take_phrase(*_OBJECTS)):
             modifiers.add(cursor.get_token().keyword)
             cursor.skip_item()
-        if {"TEMP", "TEMPORARY"} & modifiers:
+        # A dump can begin by dropping all that it then creates.
+        is_cleanup = not self._catalog.tables and Cursor(cursor.tokens).seek_phrase("DROP")
+        if {"TEMP", "TEMPORARY"} & modifiers or (is_cleanup and verb != "CREATE"):
             return
         cursor.take_phrase("CONCURRENTLY")
         is_optional = bool(cursor.take_phrase("IF EXISTS", "IF NOT EXISTS"))
@@ -122,6 +130,8 @@ class _Replay:
                 for item in cursor.iter_items():
                     if table := self._find_table(item.take_qualified_name()):
                         del self._catalog.tables[table.schema, table.name]
+            case "CREATE", "VIEW":
+                self._catalog.view_names.add(cursor.take_qualified_name()[-1])
             case "CREATE", "INDEX":
                 self._create_index(cursor, is_optional, "UNIQUE" in modifiers)
             case "CREATE", "TRIGGER" | "RULE":
@@ -158,9 +168,11 @@ class _Replay:
     def _take_table(self, cursor: Cursor) -> SqlTable:
         cursor.take_phrase("ONLY")
         parts = cursor.take_qualified_name()
-        if (table := self._find_table(parts)) is None:
-            raise StatementError(f"no earlier statement creates the table {'.'.join(parts)}")
-        return table
+        if table := self._find_table(parts):
+            return table
+        if parts[-1] in self._catalog.view_names:
+            raise _NoEffectError
+        raise StatementError(f"no earlier statement creates the table {'.'.join(parts)}")
 
     def _move_table(self, table: SqlTable, parts: list[str]) -> None:
         del self._catalog.tables[table.schema, table.name]
@@ -228,12 +240,7 @@ class _Replay:
         location = cursor.tokens[0].get_location()
         name = "" if cursor.find_phrase("ON") else cursor.take_qualified_name()[-1]
         cursor.seek_phrase("ON")
-        try:
-            table = self._take_table(cursor)
-        except StatementError:
-            if is_unique:
-                raise
-            return  # It can be an index of a materialized view.
+        table = self._take_table(cursor)
         if cursor.take_phrase("USING"):
             cursor.skip_item()
         if not (is_optional and table.find_constraint(name)):

@@ -1,0 +1,108 @@
+"""Spans that real instrumentation records for a handler on PostgreSQL."""
+
+import subprocess
+import sys
+
+import pytest
+
+from tests.conformance.support import get_service_environment
+
+MODEL = """\
+topics:
+  orders: {fields: {id: string}, identity: id}
+services:
+  shop:
+    tables:
+      inbox: {key: id}
+      stock: {key: sku, columns: {count: int}}
+    operations:
+      handle:
+        subscribe: orders
+        steps:
+          - isolation: serializable
+            transaction:
+              - {insert: inbox, key: input.id}
+              - {read: stock, key: "'a'", for_update: true, as: item}
+              - {update: stock, key: "'a'", set: {count: item.count - 1}}
+            on_error: {return: duplicate}
+"""
+SCHEMA = """\
+CREATE TABLE inbox (id text PRIMARY KEY);
+CREATE TABLE stock (id serial PRIMARY KEY, sku text NOT NULL UNIQUE, count int NOT NULL);
+INSERT INTO stock (sku, count) VALUES ('a', 5);
+"""
+PROGRAM = """\
+import sys
+import psycopg
+import retrycheck_otel as otel
+from opentelemetry import trace
+from opentelemetry.exporter.otlp.json.file import FileSpanExporter
+from opentelemetry.instrumentation.psycopg import PsycopgInstrumentor
+from opentelemetry.sdk.trace import TracerProvider
+from opentelemetry.sdk.trace.export import SimpleSpanProcessor
+
+url, schema = sys.argv[1:]
+with psycopg.connect(url) as connection:
+    connection.execute(schema)
+provider = TracerProvider()
+provider.add_span_processor(SimpleSpanProcessor(FileSpanExporter()))
+trace.set_tracer_provider(provider)
+{handler}
+for message_id in ("1", "2", "1"):
+    with otel.record_delivery("orders", message_id):
+        handle_order(message_id)
+"""
+DRIVER_HANDLER = """\
+def handle_order(order_id):
+    connection = wrap_connection(psycopg.connect(url, autocommit=True))
+    connection.isolation_level = psycopg.IsolationLevel.SERIALIZABLE
+    try:
+        with connection.transaction(), connection.cursor() as cursor:
+            cursor.execute("INSERT INTO inbox (id) VALUES (%s)", [order_id])
+            cursor.execute("SELECT count FROM stock WHERE sku = %s FOR UPDATE", ["a"])
+            cursor.execute("UPDATE stock SET count = %s WHERE sku = 'a'", [cursor.fetchone()[0] - 1])
+    except psycopg.errors.UniqueViolation:
+        pass
+"""
+ORM_HANDLER = """\
+import sqlalchemy as sa
+from sqlalchemy import orm
+
+class Base(orm.DeclarativeBase): ...
+class Inbox(Base):
+    __tablename__ = "inbox"
+    id = sa.Column(sa.Text, primary_key=True)
+class Stock(Base):
+    __tablename__ = "stock"
+    id, sku, count = sa.Column(sa.Integer, primary_key=True), sa.Column(sa.Text), sa.Column(sa.Integer)
+
+engine = sa.create_engine(url.replace(":", "+psycopg:", 1), isolation_level="SERIALIZABLE")
+otel.trace_engine(engine)
+
+def handle_order(order_id):
+    try:
+        with orm.Session(engine) as session, session.begin():
+            session.add(Inbox(id=order_id))
+            session.scalars(sa.select(Stock).filter_by(sku="a").with_for_update()).one().count -= 1
+    except sa.exc.IntegrityError:
+        pass
+"""
+STOCK = "PsycopgInstrumentor().instrument(enable_commenter=True)\n"
+WRAPPER = 'wrap_connection = lambda connection: otel.TracedConnection(connection, "postgresql")\n'
+HANDLERS = {
+    "helper": (WRAPPER + DRIVER_HANDLER, []),
+    "helper_and_stock": (STOCK + WRAPPER + DRIVER_HANDLER, []),
+    "orm": (ORM_HANDLER, []),
+    "stock": (STOCK + "wrap_connection = lambda c: c\n" + DRIVER_HANDLER, ["transactions: shop"]),
+}
+
+
+@pytest.mark.parametrize("name", HANDLERS)
+def test_handler_conforms(conform, database_server, name):
+    handler, expected = HANDLERS[name]
+    url = database_server.get_url(database_server.create_database())
+    command = [sys.executable, "-c", PROGRAM.format(handler=handler), url, SCHEMA]
+    traces = subprocess.check_output(command, env=get_service_environment(), text=True)
+    result = conform(MODEL, sql=SCHEMA, traces=traces)
+    assert result.list_codes() == expected, result.output
+    assert "3 attempts" in result.output
