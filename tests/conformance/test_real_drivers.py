@@ -60,7 +60,8 @@ def handle_order(order_id):
         with connection.transaction(), connection.cursor() as cursor:
             cursor.execute("INSERT INTO inbox (id) VALUES (%s)", [order_id])
             cursor.execute("SELECT count FROM stock WHERE sku = %s FOR UPDATE", ["a"])
-            cursor.execute("UPDATE stock SET count = %s WHERE sku = 'a'", [cursor.fetchone()[0] - 1])
+            (count,) = cursor.fetchone()
+            cursor.execute("UPDATE stock SET count = %s WHERE sku = 'a'", [count - 1])
     except psycopg.errors.UniqueViolation:
         pass
 """
@@ -74,7 +75,8 @@ class Inbox(Base):
     id = sa.Column(sa.Text, primary_key=True)
 class Stock(Base):
     __tablename__ = "stock"
-    id, sku, count = sa.Column(sa.Integer, primary_key=True), sa.Column(sa.Text), sa.Column(sa.Integer)
+    id = sa.Column(sa.Integer, primary_key=True)
+    sku, count = sa.Column(sa.Text), sa.Column(sa.Integer)
 
 engine = sa.create_engine(url.replace(":", "+psycopg:", 1), isolation_level="SERIALIZABLE")
 otel.trace_engine(engine)

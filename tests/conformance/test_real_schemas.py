@@ -40,7 +40,8 @@ def upgrade():
     op.drop_constraint("by_state", "charges", type_="unique")
     op.rename_table("charges", "payments")
     op.alter_column(
-        "payments", "reference", new_column_name="order_id", nullable=False, existing_type=sa.String(40)
+        "payments", "reference", new_column_name="order_id", nullable=False,
+        existing_type=sa.String(40)
     )
     op.add_column("payments", sa.Column("amount", sa.BigInteger))
     op.create_index("by_order", "payments", ["order_id"], unique=True)

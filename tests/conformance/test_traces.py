@@ -7,6 +7,7 @@ import zstandard
 
 from tests.conformance.support import (
     CLIENT,
+    CONSUMER,
     INTERNAL,
     SERVER,
     Span,
@@ -267,7 +268,15 @@ def test_random_key_of_an_inbox_row_is_a_mismatch(compare):
 
 
 @pytest.mark.parametrize(
-    "query", ["CALL pay($1)", "SELECT pay($1)", "ROLLBACK TO a", "MERGE INTO", "INSERT INTO ..."]
+    "query",
+    [
+        "CALL pay($1)",
+        "SELECT pay($1)",
+        "ROLLBACK TO a",
+        "MERGE INTO",
+        "INSERT INTO ...",
+        "DELETE a",
+    ],
 )
 def test_statement_that_is_not_understood_is_unverified(compare, query):
     result = compare(INSERT_STEP, (INSERT,), (query, INSERT))
@@ -343,3 +352,56 @@ def test_line_that_is_not_otlp_is_bad_input(conform, line):
     result = conform(create_model(INSERT_STEP), traces=encode_traces(create_query(READ)) + line)
     assert result.exit_code == 2
     assert result.error.startswith("t.jsonl:2:1: error: this is not OTLP JSON")
+
+
+def test_spans_of_a_framework_around_an_attempt_are_not_attempts(compare):
+    attempt = create_delivery(INSERT)
+    poll = Span("receive", CONSUMER, attempt.attributes | {"messaging.operation.type": "receive"})
+    handler = Span("handler", INTERNAL, {"retrycheck.operation": "handle"}, (INSERT, "COMMIT"))
+    roots = [
+        poll,
+        create_delivery(attempt),
+        create_delivery(attempt, attempt),
+        Span("POST /events", SERVER, {}, ("BEGIN", handler)),
+    ]
+    result = compare(INSERT_STEP, *roots)
+    assert (result.list_codes(), "4 attempts" in result.output) == ([], True)
+    swallowed = create_delivery(create_delivery(FAILED_INSERT, is_error=True))
+    assert "can only fail" in compare(INSERT_STEP, swallowed).get_mismatch()
+
+
+def test_topic_of_an_outbox_row_is_compared_or_unverified(compare):
+    steps = "{transaction: {publish: paid, outbox: outbox, values: {id: input.id}}}"
+    insert = "INSERT INTO outbox (topic) VALUES ('paid')"
+    assert compare(steps, (insert,)).list_codes() == ["topic: shop.handle: publish paid"]
+    bindings = "services: {shop: {outboxes: {outbox: {table: outbox, topic_column: topic}}}}"
+    assert compare(steps, (insert,), bindings=bindings).exit_code == 0
+    result = compare(steps, (insert.replace("paid", "orders"),), bindings=bindings)
+    assert "Its topic is orders" in result.get_mismatch()
+
+
+def test_key_of_an_advisory_lock_is_compared(compare):
+    steps = LOCK_STEP.replace("lifetime", "key: input.user, lifetime")
+    attempts = [
+        create_delivery(create_query(LOCK, parameters=[key]), *BOTH, UNLOCK, id=key, user="u")
+        for key in ("1", "2")
+    ]
+    assert "equal (user) used different keys" in compare(steps, *attempts).get_mismatch()
+
+
+def test_snapshot_must_not_precede_a_step_that_the_model_takes_it_after(compare):
+    def create_attempt(*queries):
+        return [create_query(text, system="mysql") for text in ("BEGIN", *queries, "COMMIT")]
+
+    body = f"[{{read: inbox, key: input.id, for_update: true}}, {READ_STEP}]"
+    steps = f"{{isolation: mysql_repeatable_read, transaction: {body}}}"
+    lock, other = "SELECT * FROM inbox WHERE id = ? FOR UPDATE", "SELECT * FROM settings"
+    assert compare(steps, create_attempt(lock, other, READ)).exit_code == 0
+    assert "uses a snapshot" in compare(steps, create_attempt(other, lock, READ)).get_mismatch()
+    transaction = f"{{isolation: snapshot, transaction: {INSERT_STEP}}}"
+    steps = f"{{lock: l, lifetime: session, steps: {transaction}}}"
+    begin = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+    assert compare(steps, (LOCK, begin, other, INSERT, "COMMIT", UNLOCK)).exit_code == 0
+    assert (
+        "uses a snapshot" in compare(steps, (begin, LOCK, INSERT, "COMMIT", UNLOCK)).get_mismatch()
+    )

@@ -6,6 +6,7 @@ from retrycheck.conformance.findings import InputError
 from retrycheck.model.errors import InvalidModelError
 from retrycheck.model.syntax.composer import Composer
 from retrycheck.model.syntax.nodes import (
+    MappingNode,
     Node,
     ScalarNode,
     decode_fragment,
@@ -45,9 +46,9 @@ def compose_documents(name: str, content: bytes) -> list[Node]:
 def read_document(path: Path) -> Node:
     name = format_path(path)
     roots = [root for root in compose_documents(name, read_bytes(path)) if not is_null(root)]
-    if len(roots) != 1:
+    if len(roots) > 1:
         raise InputError(f"expected one document, but found {len(roots)}", Location(name, 1, 1))
-    return roots[0]
+    return roots[0] if roots else MappingNode(name, 1, 1, 0, 0, {})
 
 
 def get_member(node: Node | None, *path: str) -> Node | None:

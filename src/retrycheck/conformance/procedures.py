@@ -50,7 +50,7 @@ class Inliner:
         converted = []
         for step in steps:
             if not (name := get_text(step, "use")):
-                converted.append(self._convert_step(step, scope))
+                converted += _expand_row_loop(self._convert_step(step, scope))
             elif name in scope.steps:
                 converted += scope.steps[name]
             else:
@@ -100,6 +100,16 @@ class Inliner:
                 values[name + suffix] = _rename_bindings(argument, caller)
         definitions = _create_mapping(step, {"let": _create_mapping(step, values)})
         return [definitions, *self._convert_steps(body, scope)]
+
+
+def _expand_row_loop(step: Node) -> list[Node]:
+    """A loop over rows begins with the read that selects them."""
+    selection = get_mapping(step, "for_each")
+    if not selection:
+        return [step]
+    no_prefix = SequenceNode(step.file, step.line, step.column, 0, 0, [])
+    entries = {"read": selection.pop("table"), "prefix": no_prefix}
+    return [_create_mapping(step, entries | selection), step]
 
 
 def _create_mapping(origin: Node, entries: dict[str, Node]) -> Node:

@@ -147,6 +147,7 @@ class Declarations:
                 question = f"the index on {format_names(index.columns)} {index.restriction}"
                 names = unwrap_single(tuple(map(create_identifier, index.columns)))
                 value = Todo(question) if index.restriction else names
+                record["initial"] = Todo("absent, which `unique_indexes` needs")
                 record.setdefault("unique_indexes", Inline())[index.name] = value
         return record
 

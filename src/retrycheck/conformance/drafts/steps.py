@@ -6,7 +6,7 @@ from retrycheck.conformance.drafts.declarations import Declarations, Record
 from retrycheck.conformance.drafts.paths import Block, Choice
 from retrycheck.conformance.drafts.values import Inline, Todo, create_identifier, unwrap_single
 from retrycheck.conformance.findings import format_names
-from retrycheck.conformance.traces.events import TABLE_KINDS, Event
+from retrycheck.conformance.traces.events import TABLE_KINDS, Event, read_outbox_row
 
 _BINDING_SUFFIXES = {"read": "row", "insert": "inserted", "update": "updated", "delete": "deleted"}
 
@@ -82,11 +82,8 @@ class StepWriter:
     def _create_statement(self, event: Event) -> Record:
         declarations, statement = self._declarations, event.statement
         if event.kind == "insert" and (outbox := declarations.find_outbox(event.target)):
-            binding, bindings = declarations.service_binding.outboxes[outbox], declarations.bindings
-            address = event.get_literal("values", binding.topic_column.lower())
-            topic = bindings.find_topic(address) if address else binding.topic
-            message = event.get_literal("values", binding.message_column.lower())
-            step = self._create_publish(topic, bindings.find_message(topic, message))
+            binding = declarations.service_binding.outboxes[outbox]
+            step = self._create_publish(*read_outbox_row(event, binding, declarations.bindings))
             return {"publish": step["publish"], "outbox": outbox} | step
         name = declarations.add_table(event.target)
         step = {event.kind: name}

@@ -117,7 +117,7 @@ class _TableComparison:
         columns, actual_indexes = self._get_columns(index), self._actual.list_unique_indexes()
         if any(set(item.columns) == columns and not item.restriction for item in actual_indexes):
             return
-        message = f"The model relies on a unique {format_names(index.columns)}, and no index is."
+        message = f"The table has no unique index on exactly {format_names(index.columns)}."
         location = self._actual.location
         if similar := [item for item in actual_indexes if columns <= set(item.columns)]:
             location = similar[0].location

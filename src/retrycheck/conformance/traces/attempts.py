@@ -28,10 +28,15 @@ from retrycheck.conformance.traces.queries import Statement
 from retrycheck.schema.locations import Location
 
 _KIND_NAMES = ("UNSPECIFIED", "INTERNAL", "SERVER", "CLIENT", "PRODUCER", "CONSUMER")
-_KINDS: dict[int | str, int] = {f"SPAN_KIND_{name}": n for n, name in enumerate(_KIND_NAMES)}
-_ERROR_CODES = (2, "STATUS_CODE_ERROR")
+_KINDS: dict[int | str, int] = {
+    form: number
+    for number, name in enumerate(_KIND_NAMES)
+    for form in (number, str(number), f"SPAN_KIND_{name}")
+}
+_ERROR_CODES = (2, "2", "STATUS_CODE_ERROR")
 _RETRYABLE_STATUS_CODES = ("408", "409", "429")
 _INPUT_PREFIX = "retrycheck.input."
+_STATEMENT_KINDS = (*TABLE_KINDS, "lock", "transaction_lock")
 _WRITE_KINDS = ("insert", "update", "delete")
 
 
@@ -39,14 +44,15 @@ class Entry(NamedTuple):
     """What the span of an attempt says. `fields` has the recorded values of the input.
 
     `ending` is a `return` or a `fail`. `input_id` is shared by the attempts of one input.
-    With `can_be_idle`, the handler need not have run, as for a request that is refused with 4xx.
+    With `is_refused`, the response is a 4xx, which a framework can give without the handler.
     """
 
     name: str
     operation: str
     topic: str
     ending: Event
-    can_be_idle: bool
+    is_refused: bool
+    is_receive: bool
     input_id: str
     fields: dict[str, str]
 
@@ -114,9 +120,19 @@ class SpanStore:
                 children[span.parent_id if span.parent_id in spans else ""].append(span)
             roots = children[""]
             for root in roots:
-                members = _collect_members(root, children, roots)
+                members, nested = _collect_members(root, children, roots)
+                while root.entry and len(nested) == 1 and (inner := nested[0].entry):
+                    if root.entry.operation or not (
+                        inner.operation or inner.topic == root.entry.topic
+                    ):
+                        break
+                    root.entry = _merge_entries(root.entry, inner)
+                    inner_members, nested = _collect_members(nested[0], children, roots)
+                    members += inner_members
+                roots += nested
                 members.sort(key=lambda span: (span.start, span.end))
-                if root.entry is not None or members:
+                # A span that only polls the broker, or only holds attempts, is not one itself.
+                if members or (root.entry and not root.entry.is_receive and not nested):
                     yield _Sequencer().build_attempt(root, _remove_duplicates(members))
 
     def _create_record(self, span: Span, batch: Batch) -> SpanRecord:
@@ -134,7 +150,7 @@ class SpanStore:
         if record.is_ignored:
             return record
         attributes = convert_attributes(span.attributes)
-        kind = span.kind if type(span.kind) is int else _KINDS.get(span.kind, 0)
+        kind = _KINDS.get(span.kind, 0)
         is_error = span.status.code in _ERROR_CODES or "error.type" in attributes
         operation = get_attribute(attributes, "messaging.operation.type", "messaging.operation")
         is_entry = kind == SERVER or (kind == CONSUMER and operation not in ("settle", "ack"))
@@ -152,7 +168,7 @@ class SpanStore:
         return record
 
     def _read_entry(
-        self, name: str, attributes: Attributes, is_error: bool, is_poll: bool
+        self, name: str, attributes: Attributes, is_error: bool, is_receive: bool
     ) -> Entry:
         code, status = get_status_code(attributes), attributes.get("retrycheck.status", "")
         has_failed = is_error or code in _RETRYABLE_STATUS_CODES or code.startswith("5")
@@ -174,7 +190,8 @@ class SpanStore:
             attributes.get("retrycheck.operation", ""),
             topic,
             Event("fail") if has_failed and not status else Event("return", outcome=status),
-            (code.startswith("4") and not status) or is_poll,
+            code.startswith("4") and not status,
+            is_receive,
             get_key(attributes) or message_id,
             fields,
         )
@@ -197,20 +214,18 @@ def _read_keys(statement: Statement, attributes: Attributes) -> dict[str, str]:
 
 def _collect_members(
     root: SpanRecord, children: dict[str, list[SpanRecord]], roots: list[SpanRecord]
-) -> list[SpanRecord]:
-    """Return the spans with events from `root` down, and append each nested entry to `roots`.
+) -> tuple[list[SpanRecord], list[SpanRecord]]:
+    """Return the spans with events from `root` down, and the entries that are nested in it.
 
     A call, publish or lock hides the spans of the client library below it, but not its queries.
+    An entry below one of those is its receiver, and is appended to `roots`.
     """
-    members, pending = [], [(root, False)]
+    members, nested, pending = list[SpanRecord](), list[SpanRecord](), [(root, False)]
     while pending:
         span, is_hidden = pending.pop()
         if span.entry is not None and span is not root:
-            if root.entry is not None and _is_wrapper(root.entry, span.entry):
-                root.entry = _merge_entries(root.entry, span.entry)
-            else:
-                roots.append(span)
-                continue
+            (roots if is_hidden else nested).append(span)
+            continue
         if span.is_ignored:
             continue
         if span.events:
@@ -220,20 +235,19 @@ def _collect_members(
             is_hidden |= not is_query
         if span.span_id in children:
             pending += ((child, is_hidden) for child in children[span.span_id])
-    return members
-
-
-def _is_wrapper(outer: Entry, inner: Entry) -> bool:
-    """Tell whether `outer` is a framework's span around the handler that `inner` names."""
-    return bool(inner.operation) and not outer.operation and not outer.topic
+    return members, nested
 
 
 def _merge_entries(outer: Entry, inner: Entry) -> Entry:
-    """The client sees the response of `outer`, which can hide the failure of `inner`."""
+    """`outer` is a framework's span. The sender sees its result, whatever that of `inner` was."""
     is_returned = outer.ending.kind == inner.ending.kind == "return"
-    ending = inner.ending if is_returned or inner.ending.outcome else outer.ending
-    input_id = inner.input_id or outer.input_id
-    return inner._replace(ending=ending, input_id=input_id, can_be_idle=outer.can_be_idle)
+    return inner._replace(
+        topic=inner.topic or outer.topic,
+        ending=inner.ending if is_returned or inner.ending.outcome else outer.ending,
+        is_refused=outer.is_refused and not inner.ending.outcome,
+        input_id=inner.input_id or outer.input_id,
+        fields=outer.fields | inner.fields,
+    )
 
 
 def _remove_duplicates(spans: list[SpanRecord]) -> list[SpanRecord]:
@@ -277,11 +291,9 @@ class _Sequencer:
         is_inside = index is not None and (
             span.connection == self._connection or not (span.connection and self._connection)
         )
-        if kind in TABLE_KINDS:
-            if is_inside and index is not None:
-                event = _set_isolation(event, self._events[index].isolation)
-            self._append_event(event, span)
-        elif kind == "begin" and index is not None:
+        if is_inside and index is not None and event.statement.kind in _STATEMENT_KINDS:
+            event = _set_isolation(event, self._events[index].isolation)
+        if kind == "begin" and index is not None:
             self._append_event(Event("unknown", mode="a transaction during another"), span)
         elif kind == "begin":
             level = event.mode or self._next_level or self._session_level or event.isolation

@@ -22,7 +22,7 @@ from retrycheck.conformance.traces.events import (
     EventReader,
     normalize_literal,
 )
-from retrycheck.conformance.traces.expectations import ServiceContext
+from retrycheck.conformance.traces.expectations import Gap, ServiceContext
 from retrycheck.conformance.traces.graph import Goal, Graph, UnsupportedStepError, Vertex
 from retrycheck.conformance.traces.keys import KeyChecker
 from retrycheck.conformance.traces.matching import Match, Matcher, Mismatch, StateLimitError
@@ -98,6 +98,7 @@ class _OperationComparison:
         self.keys = keys
         self.attempt_count = 0
         self.goals = set[Goal]()
+        self.gaps: dict[Vertex, Gap | None] = {}
         self.has_mismatch = False
         self.match_events = functools.cache(self._match_events)
         self._matcher = Matcher(graph, has_boundaries)
@@ -107,6 +108,11 @@ class _OperationComparison:
         if isinstance(match, Mismatch):
             return _Result(match, [])
         self.goals |= match.goals
+        for event, vertices in zip(events, match.steps, strict=True):
+            for vertex in vertices:
+                # One span that shows it is enough.
+                if vertex.expectation is not None and self.gaps.get(vertex, True):
+                    self.gaps[vertex] = vertex.expectation.find_gap(event)
         return _Result(match, self.keys.list_keyed_events(match))
 
     def iter_unobserved_goals(self) -> Iterator[Goal]:
@@ -200,7 +206,7 @@ class _ServiceComparison:
         )
         operation = comparison.graph.operation
         is_filtered = operation.messages and "message" not in entry.fields
-        can_be_idle = entry.can_be_idle or is_filtered or get_member(operation.node, "poll")
+        can_be_idle = entry.is_refused or is_filtered or get_member(operation.node, "poll")
         if isinstance(match, Mismatch) and can_be_idle and not _has_work(attempt.events):
             return
         comparison.attempt_count += 1
@@ -282,13 +288,22 @@ class _ServiceComparison:
         operation, unobserved = comparison.graph.operation, list(comparison.iter_unobserved_goals())
         self._counts["goal"] += len(comparison.goals) + len(unobserved)
         self._counts["observed"] += len(comparison.goals)
-        executed = {item for item in comparison.graph.vertices if item.goal in comparison.goals}
-        key_findings = comparison.keys.iter_findings(executed)
+        key_findings = comparison.keys.iter_findings()
         # The attempts that a mismatch ended may be those that reach the remaining steps.
         if comparison.has_mismatch:
             yield from (finding for finding in key_findings if finding.label == "mismatch")
             return
         yield from key_findings
+        for vertex, gap in sorted(comparison.gaps.items(), key=lambda item: item[0].location):
+            if gap is not None and vertex.goal is not None:
+                subject = f"{operation.name}: {vertex.goal.description}"
+                message = f"No span of this step shows its {gap.code}."
+                yield Finding(
+                    "unverified", gap.code, subject, message, vertex.location, hint=gap.hint
+                )
+        if get_flag(operation.node, "subscribe", "transactional"):
+            message, location = "No span shows a Kafka transaction.", operation.node.get_location()
+            yield Finding("unverified", "transactions", operation.name, message, location)
         if not comparison.attempt_count:
             message, location = "No trace has an attempt of it.", operation.node.get_key_location()
             hint = "Record one. If there is one, list its span in `operations` of the bindings."

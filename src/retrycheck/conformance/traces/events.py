@@ -6,7 +6,7 @@ import re
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from retrycheck.conformance.bindings import Bindings, matches_any
+from retrycheck.conformance.bindings import Bindings, OutboxBinding, matches_any
 from retrycheck.conformance.findings import format_names
 from retrycheck.conformance.traces.queries import Statement, parse_query
 
@@ -78,6 +78,14 @@ class Event(NamedTuple):
         elif self.outcome:
             words.append(f"=> {self.outcome}")
         return " ".join(filter(None, (*words, "=> error" * self.is_error)))
+
+
+def read_outbox_row(event: Event, outbox: OutboxBinding, bindings: Bindings) -> tuple[str, str]:
+    """Return the topic and the message type of the row that `event` inserts, or empty strings."""
+    address = event.get_literal("values", outbox.topic_column.lower())
+    topic = bindings.find_topic(address) if address else outbox.topic
+    message = event.get_literal("values", outbox.message_column.lower())
+    return topic, bindings.find_message(topic, message)
 
 
 def normalize_literal(text: str) -> str:

@@ -9,7 +9,12 @@ from retrycheck.conformance.declarations import Service
 from retrycheck.conformance.documents import get_flag, get_mapping, get_text, list_texts
 from retrycheck.conformance.findings import format_names
 from retrycheck.conformance.traces.conditions import Expressions, get_literal, list_members
-from retrycheck.conformance.traces.events import TABLE_KINDS, Event, normalize_literal
+from retrycheck.conformance.traces.events import (
+    TABLE_KINDS,
+    Event,
+    normalize_literal,
+    read_outbox_row,
+)
 from retrycheck.model.syntax.nodes import Node
 
 STEP_KINDS = (*TABLE_KINDS, "publish", "call", "lookup", "lock")
@@ -28,6 +33,11 @@ class ServiceContext(NamedTuple):
 
     def get_outbox(self, name: str) -> OutboxBinding:
         return self.binding.outboxes.get(name, OutboxBinding(name))
+
+
+class Gap(NamedTuple):
+    code: str
+    hint: str
 
 
 class Expectation:
@@ -63,6 +73,22 @@ class Expectation:
             self._differences[event] = self._compare_event(event)
         return self._differences[event]
 
+    def find_gap(self, event: Event) -> Gap | None:
+        """Return what `event`, which matches, does not show."""
+        if self.kind == "call" and self._has_option("key") and event.has_key is None:
+            return Gap("key", "Record the Idempotency-Key header, or set `retrycheck.key`.")
+        if self.kind != "publish":
+            return None
+        topic, message = self._read_destination(event)
+        is_direct = event.kind == "publish"
+        if not topic:
+            source = "`messaging.destination.name`" if is_direct else "the outbox's `topic_column`"
+            return Gap("topic", f"Supply {source}, whose value must be in the trace.")
+        if not message and self._has_option("message"):
+            source = "`retrycheck.message`" if is_direct else "the outbox's `message_column`"
+            return Gap("message", f"Supply {source}, whose value must be in the trace.")
+        return None
+
     def _compare_event(self, event: Event) -> str | None:
         if event.kind == self.kind == "publish" != self._event_kind and event.target == self.target:
             return "It publishes directly, and the model through an outbox."
@@ -80,14 +106,15 @@ class Expectation:
             return f"It sends {'a key' if event.has_key else 'no key'}, unlike the model."
         return ""
 
+    def _read_destination(self, event: Event) -> tuple[str, str]:
+        """Return the topic and the message type of a publish, where they are known."""
+        if event.kind == "publish":
+            return event.target, event.mode
+        outbox = self._context.get_outbox(get_text(self.step, "outbox"))
+        return read_outbox_row(event, outbox, self._context.bindings)
+
     def _compare_publish(self, event: Event) -> str:
-        bindings, topic, message = self._context.bindings, event.target, event.mode
-        if event.kind == "insert":
-            outbox = self._context.get_outbox(get_text(self.step, "outbox"))
-            address = event.get_literal("values", outbox.topic_column.lower())
-            topic = bindings.find_topic(address) if address else outbox.topic
-            name = event.get_literal("values", outbox.message_column.lower())
-            message = bindings.find_message(self.target, name)
+        topic, message = self._read_destination(event)
         if topic and topic != self.target:
             return f"Its topic is {topic}, and {self.target} in the model."
         expected = get_text(self.step, "message")

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from retrycheck.conformance.declarations import Operation
-from retrycheck.conformance.documents import get_flag, get_mapping, get_text, list_items
+from retrycheck.conformance.documents import get_flag, get_mapping, get_text, list_items, list_texts
 from retrycheck.conformance.procedures import collect_binding_names
 from retrycheck.conformance.traces.conditions import Expressions, collect_terms
 from retrycheck.conformance.traces.expectations import STEP_KINDS, Expectation, ServiceContext
@@ -68,11 +68,13 @@ class Graph:
         self.operation = operation
         self.parser = Expressions(collect_binding_names(operation.steps))
         self.vertices: list[Vertex] = []
+        table = get_text(operation.node, "poll", "table")
+        self.polled_table = table and service.binding.get_table(table).name.rpartition(".")[2]
         self._service = service
         location = operation.node.get_key_location()
         self.failure = self._add_vertex(Vertex("fail", location))
-        end = self._add_vertex(Vertex("return", location, name="ok"))
-        self.start = self._add_steps(operation.steps, end, _Context(self.failure))
+        self.end = self._add_vertex(Vertex("return", location, name="ok"))
+        self.start = self._add_steps(operation.steps, self.end, _Context(self.failure))
         self._compute_live_terms()
 
     def list_successors(self, vertex: Vertex) -> list[Vertex]:
@@ -104,7 +106,7 @@ class Graph:
             return self._add_branches(step, successor, context)
         if "let" in entries:
             for name, value in reversed(get_mapping(step, "let").items()):
-                expression = self.parser.parse_expression(get_text(value))
+                expression = self.parser.parse_expression(", ".join(list_texts(value)))
                 vertex = Vertex("let", location, successor, name=name, expression=expression)
                 successor = self._add_vertex(vertex)
             return successor
@@ -114,7 +116,7 @@ class Graph:
             return self._add_vertex(loop)
         if "return" in entries or "fail" in entries:
             return self._add_ending(step, "return" if "return" in entries else "fail", context)
-        raise UnsupportedStepError(next(iter(entries)))
+        raise UnsupportedStepError("signal" if "signal" in entries else next(iter(entries)))
 
     def _add_effect(self, kind: str, step: Node, successor: Vertex, context: _Context) -> Vertex:
         entries, location = get_mapping(step), step.get_location()

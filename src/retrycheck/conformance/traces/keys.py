@@ -75,25 +75,18 @@ class KeyChecker:
                 self._compare_values(vertex, "fields", values, key, span)
                 self._compare_values(vertex, "key", key, values, span)
 
-    def iter_findings(self, executed: set[Vertex]) -> Iterator[Finding]:
+    def iter_findings(self) -> Iterator[Finding]:
         yield from self._findings.values()
-        for vertex in reversed(self._sources):
-            step = vertex.expectation
-            if (
-                vertex not in executed
-                or vertex in self._compared
-                or not step
-                or step.kind != "call"
-            ):
-                continue
-            if vertex in self._recorded:
-                message = "No two attempts of one input made this call, so its key can be random."
-                hint = "Record a retry after a failure, with the identifier or fields of the input."
-            else:
-                message = "The span of the call does not say whether it has a key."
-                hint = "Record the Idempotency-Key header, or set `retrycheck.key`."
-            subject = f"{self._operation.name}: {step.format_step()}"
-            yield Finding("unverified", "key", subject, message, vertex.location, hint=hint)
+        for vertex in sorted(self._recorded - self._compared, key=lambda item: item.location):
+            if vertex.expectation is not None and vertex.expectation.kind == "call":
+                yield Finding(
+                    "unverified",
+                    "key",
+                    f"{self._operation.name}: {vertex.expectation.format_step()}",
+                    "No two attempts of one input made this call, so its key can be random.",
+                    vertex.location,
+                    hint="Record a retry after a failure, with the identifier of its input.",
+                )
 
     def _compare_values(
         self, vertex: Vertex, relation: str, argument: _Key, value: _Key, span: SpanRecord
@@ -144,6 +137,8 @@ class KeyChecker:
                     pending += self._definitions[name]
                 case ast.Call(function, arguments) if format_term(function) == "derive":
                     pending += arguments
+                case ast.Tuple(items):
+                    pending += items
                 case ast.Constant():
                     pass
                 case _:

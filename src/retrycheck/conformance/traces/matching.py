@@ -82,6 +82,17 @@ _PHASE_REASONS = {
 }
 
 
+class Snapshot(Enum):
+    """The snapshot of the code's transaction, which a read that is no step can take."""
+
+    NONE = auto()
+    # Taken before the model takes its own. That is harmless until another step intervenes.
+    EARLY = auto()
+    STALE = auto()
+    # Taken together with that of the model's transaction.
+    MODELLED = auto()
+
+
 class StateLimitError(Exception):
     pass
 
@@ -90,6 +101,7 @@ class _State(NamedTuple):
     vertex: Vertex
     phase: Phase
     facts: Facts
+    snapshot: Snapshot = Snapshot.NONE
 
 
 class _Edge(NamedTuple):
@@ -125,7 +137,7 @@ class Matcher:
         self._graph = graph
         self._has_boundaries = has_boundaries
         operation = graph.operation
-        self._polled_table = get_text(operation.node, "poll", "table")
+        self._dead_letter_topic = get_text(operation.node, "subscribe", "dead_letters") or None
         facts = operation.facts
         self._can_acknowledge_early = get_text(facts, "delivery") in (
             "at_most_once",
@@ -142,7 +154,8 @@ class Matcher:
             layer: _Layer = defaultdict(list)
             for state in layers[-1]:
                 for vertex, successor in self._consume_event(state, event):
-                    layer[successor].append(_Edge(state, vertex, True))
+                    snapshot = _update_snapshot(state.snapshot, event, vertex)
+                    layer[successor._replace(snapshot=snapshot)].append(_Edge(state, vertex, True))
             if not layer:
                 return self._explain_mismatch(events, layers)
             layers.append(layer)
@@ -153,6 +166,7 @@ class Matcher:
         while pending:
             state = pending.pop()
             for successor in _iter_silent_successors(state):
+                successor = successor._replace(snapshot=state.snapshot)
                 if successor not in layer:
                     layer[successor] = []
                     pending.append(successor)
@@ -161,7 +175,7 @@ class Matcher:
                 raise StateLimitError(f"an attempt has more than {_MAX_STATE_COUNT:,} readings")
 
     def _consume_event(self, state: _State, event: Event) -> Iterator[tuple[Vertex | None, _State]]:
-        vertex, phase, facts = state
+        vertex, phase, facts, _ = state
         failure = _State(self._graph.failure, Phase.IDLE, frozenset())
         if vertex.kind == event.kind == "commit" and event.is_error:
             yield None, _create_state(vertex.handler, Phase.IDLE, facts)
@@ -181,6 +195,8 @@ class Matcher:
             # An attempt can fail anywhere, but not with a part of a transaction committed.
             if phase is not Phase.COMMITTED and (event.kind == "fail" or phase is Phase.IDLE):
                 yield None, failure
+        elif event.kind == "publish" and event.target == self._dead_letter_topic:
+            yield from [(None, _State(self._graph.end, phase, frozenset()))] * (phase is Phase.IDLE)
         elif event.kind == "acknowledge":
             if self._can_acknowledge_early or (phase is Phase.IDLE and _is_final(vertex)):
                 yield None, state
@@ -189,10 +205,12 @@ class Matcher:
 
     def _is_tolerated_read(self, event: Event) -> bool:
         """An ORM reads freely, and a poller may lock the rows that it selects."""
-        return event.is_plain_read or (event.kind == "read" and event.target == self._polled_table)
+        return event.is_plain_read or (
+            event.kind == "read" and event.target == self._graph.polled_table
+        )
 
     def _end_transaction(self, state: _State, event: Event) -> Iterator[_State]:
-        vertex, phase, facts = state
+        vertex, phase, facts, _ = state
         if not event.is_error and (changed := _PHASES_AFTER_CODE[event.kind].get(phase, phase)):
             yield _State(vertex, changed, facts)
         if event.is_error or event.kind == "rollback":
@@ -200,12 +218,14 @@ class Matcher:
 
     def _find_obstacle(self, state: _State, event: Event) -> str | None:
         """Return why `event` is not the step of `state`, as `Expectation.find_difference` does."""
-        vertex, phase, _ = state
+        vertex, phase, *_ = state
         assert vertex.expectation is not None
         if (difference := vertex.expectation.find_difference(event)) != "":
             return difference
         if phase not in _OPEN_PHASES:
             return _PHASE_REASONS[phase]
+        if state.snapshot is Snapshot.STALE and _uses_snapshot(event):
+            return "It uses a snapshot that the code took before an earlier step, unlike the model."
         if not self._has_boundaries or event.kind not in TABLE_KINDS or not vertex.isolation:
             return ""
         if event.isolation and event.isolation != vertex.isolation:
@@ -217,7 +237,7 @@ class Matcher:
         return ""
 
     def _execute_step(self, state: _State, event: Event) -> Iterator[_State]:
-        vertex, phase, facts = state
+        vertex, phase, facts, _ = state
         expectation = vertex.expectation
         assert expectation is not None
         if event.is_error:
@@ -274,7 +294,7 @@ def _create_state(vertex: Vertex | None, phase: Phase, facts: Facts) -> _State:
 
 
 def _iter_silent_successors(state: _State) -> Iterator[_State]:
-    vertex, phase, facts = state
+    vertex, phase, facts, _ = state
     if vertex.kind == "branch" and vertex.expression is not None:
         for is_true, successor in ((True, vertex.successor), (False, vertex.alternative)):
             for extended in assume_condition(vertex.expression, is_true, facts):
@@ -290,7 +310,7 @@ def _iter_silent_successors(state: _State) -> Iterator[_State]:
 
 
 def _get_phase_after_statement(state: _State, event: Event) -> Phase:
-    vertex, phase, _ = state
+    vertex, phase, *_ = state
     if event.is_plain_read and vertex.isolation in ("", "read_committed"):
         return phase
     has_written = phase is Phase.WRITTEN or (event.kind != "read" and event.outcome != "false")
@@ -301,6 +321,25 @@ def _get_phase_after_statement(state: _State, event: Event) -> Phase:
     return Phase.COMMIT_DUE if has_written else Phase.END_DUE
 
 
+def _uses_snapshot(event: Event) -> bool:
+    if event.isolation == "mysql_repeatable_read":
+        return event.is_plain_read
+    return event.isolation in ("snapshot", "serializable") and event.kind in TABLE_KINDS
+
+
+def _update_snapshot(snapshot: Snapshot, event: Event, vertex: Vertex | None) -> Snapshot:
+    """`vertex` is the step that `event` executes, if any."""
+    if event.kind in ("commit", "rollback"):
+        return Snapshot.NONE
+    if snapshot in (Snapshot.STALE, Snapshot.MODELLED):
+        return snapshot
+    if _uses_snapshot(event):
+        return Snapshot.MODELLED if vertex and vertex.isolation else Snapshot.EARLY
+    # PostgreSQL takes the snapshot before the query that asks for an advisory lock waits.
+    is_taken = snapshot is Snapshot.EARLY or event.isolation in ("snapshot", "serializable")
+    return Snapshot.STALE if vertex and is_taken else snapshot
+
+
 def _is_final(vertex: Vertex) -> bool:
     while vertex.kind == "unlock" and vertex.successor is not None:
         vertex = vertex.successor
@@ -308,7 +347,7 @@ def _is_final(vertex: Vertex) -> bool:
 
 
 def _format_expected_event(state: _State) -> str:
-    vertex, phase, _ = state
+    vertex, phase, *_ = state
     if phase in (Phase.END_DUE, Phase.COMMIT_DUE, Phase.ROLLBACK_DUE):
         return "roll back" if phase is Phase.ROLLBACK_DUE else "commit"
     if vertex.expectation is not None:

@@ -45,7 +45,6 @@ class Span(_Message, frozen=True):
     name: str = ""
     kind: int | str = 0
     attributes: list[_Attribute] = []
-    dropped_attributes_count: int = 0
     status: _Status = _Status()
 
 

@@ -167,10 +167,14 @@ def _iter_statements(tree: Any, derived_names: set[str]) -> Iterator[Statement]:
         elif isinstance(node, exp.Anonymous):
             name = node.name.lower()
             if name in _LOCK_FUNCTIONS:
-                yield Statement(_LOCK_FUNCTIONS[name][0], mode=_LOCK_FUNCTIONS[name][1])
+                kind, mode = _LOCK_FUNCTIONS[name]
+                keys = list(map(_read_operand, node.find_all(exp.Placeholder)))
+                yield Statement(kind, mode=mode, values={"": keys[0]} if len(keys) == 1 else {})
             elif type(tree) is exp.Select and not tables and not _NEUTRAL_FUNCTION.fullmatch(name):
                 yield Statement("unknown", name, f"SELECT {name}(...)")
-    target = tree.this.find(exp.Table) if isinstance(tree, queries[1:]) else None
+    target = tree.this and tree.this.find(exp.Table) if isinstance(tree, queries[1:]) else None
+    if isinstance(tree, queries[1:]) and not target:
+        raise _UnsupportedError
     for table in tables:
         if table.db.lower() not in _SYSTEM_SCHEMAS and not table.name.lower().startswith("pg_"):
             yield _read_write(tree, table) if table is target else _read_select(tree, table)
@@ -237,6 +241,10 @@ def _read_conditions(
         node = pending.pop().unnest()
         if isinstance(node, exp.And):
             pending += (node.this, node.expression)
+            continue
+        if isinstance(node, exp.EQ) and type(node.this) is type(node.expression) is exp.Tuple:
+            pairs = zip(node.this.expressions, node.expression.expressions, strict=False)
+            pending += (exp.EQ(this=left, expression=right) for left, right in pairs)
             continue
         nodes = node.walk(prune=lambda item: isinstance(item, exp.Subquery))
         columns |= {item.name.lower() for item in nodes if is_own_column(item)}
