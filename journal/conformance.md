@@ -50,7 +50,7 @@ and with recorded fields, different ones different keys. That works on digests, 
 
 **A TODO is a YAML tag.** The bare word `TODO` is a valid literal, so a draft with `values: {amount: TODO}` could load. The composer rejects `!TODO` wherever it stands.
 
-**Merging at a shared step.** Paths are joined at the first step that all of them have, and transactions by their first statement. The example's draft has each of its 12 effects once, with 31 TODOs.
+**Merging at a shared step.** Paths are joined at the first step that all of them have, and transactions by their first statement. The example's draft has each of its 11 effects once, with 31 TODOs.
 For 25 random sets of attempts, each attempt is a path of its own draft.
 
 ## Results
