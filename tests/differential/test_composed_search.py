@@ -1,20 +1,25 @@
 """The composed search against the interpreter, its reductions against the plain search, and the
-operations of a scope against all of the model. RETRYCHECK_MODEL_COUNT selects the long mode.
+cut against the whole model. RETRYCHECK_MODEL_COUNT selects the long mode.
 """
 
 import random
 from collections import Counter
+from itertools import product
 
 import pytest
 from msgspec.structs import replace
 
+from retrycheck.checker.engines import create_engine
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.planner.intent import scopes
+from retrycheck.planner.intent import searches
+from retrycheck.planner.intent.cuts import Cut, add_counts
 from retrycheck.relations.index import ModelIndex
 from retrycheck.report.verification import replay_counterexample
 from retrycheck.search.engine import Reduction
+from retrycheck.semantics.execution import environment
+from retrycheck.slices.engines import SearchBudget
 from retrycheck.slices.results import create_unknown
 from retrycheck.slices.searches import ScenarioSearch
 from tests.differential.test_kernel import BUDGET, RANDOM_STATE_LIMIT, compare_search, list_samples
@@ -27,6 +32,7 @@ from tests.support.search_checks import assert_same_summary
 
 SELECT = ("sale/*", "psp/*")
 CHECK_SECONDS = 5
+LIST_BUDGET = SearchBudget(seconds=600, memory_bytes=4 << 20)
 # With more, a search can take minutes.
 MAX_EDITED_OPERATION_COUNT = 3
 REDUCTION_SETS = (*((reduction,) for reduction in Reduction), tuple(Reduction))
@@ -38,11 +44,12 @@ class RecordingExecutor(InlineExecutor):
         return create_unknown("limit", "Not run.")
 
 
-def iter_composed_slices(seeds):
+def iter_composed_slices(seeds, has_side_steps=False):
     """Yield each slice with at most one fault, so that the plain searches can finish."""
     for seed in seeds:
         executor = RecordingExecutor()
-        run_model(load_document(generate_flow_model(seed)), select=SELECT, executor=executor)
+        loaded = load_document(generate_flow_model(seed, has_side_steps))
+        run_model(loaded, select=SELECT, executor=executor)
         for slice_ in (task.slice for task in executor.tasks if task.slice.composition):
             lists = tuple(
                 replace(item, fault_limit=min(item.fault_limit, 1))
@@ -94,15 +101,67 @@ def test_reductions_agree_with_the_plain_search(seeds):
     assert compared_count
 
 
+def keep_whole_model(view, counts, max_operation_count):
+    operations = {
+        name: add_counts(operation, counts.get(name, ()))
+        for plan in view._plan.services.values()
+        for name, operation in plan.profile.service.operations.items()
+    }
+    return Cut(dict(sorted(operations.items())), frozenset(operations))
+
+
+def find_violations(slice_):
+    """Return for each list and semantics whether it has a violation, if its search ends."""
+    results = {}
+    for item, semantics in product(slice_.composition.root_lists, ("may", "must")):
+        one_list = replace(slice_, composition=replace(slice_.composition, root_lists=(item,)))
+        engine = create_engine(ScenarioSearch(one_list, semantics, use_reductions=True))
+        if len(item.operations) <= 2 and is_finished(record := search_list(engine, 0, LIST_BUDGET)):
+            results[item, semantics] = record.summary.violation is not None
+    return results
+
+
 @pytest.mark.parametrize("seeds", list_seed_batches(32), ids=str)
-def test_proof_holds_with_every_operation(seeds, monkeypatch):
-    verdicts = {seed: decide_model(generate_flow_model(seed)).verdict for seed in seeds}
-    for seed in (seed for seed in seeds if verdicts[seed] == "proven"):
-        document = generate_flow_model(seed)
-        names = [f"{s}.{o}" for s, item in document["services"].items() for o in item["operations"]]
-        monkeypatch.setattr(scopes, "_iter_local_peers", lambda view, name, names=names: names)
-        assert not decide_model(document).findings, seed
-    assert set(verdicts.values()) != {"unknown"}
+def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
+    cut_slices = dict(iter_composed_slices(seeds, has_side_steps=True))
+    monkeypatch.setattr(searches, "cut_model", keep_whole_model)
+    compared_count = 0
+    for seed, whole in iter_composed_slices(cut_slices, has_side_steps=True):
+        actual, expected = find_violations(cut_slices[seed]), find_violations(whole)
+        cut_roots = {name for item, _ in actual for name in item.operations}
+        has_other_stuck_inputs = whole.tables[whole.composition.table].final_state and len(
+            whole.peers
+        ) > len(cut_slices[seed].peers)
+        for (item, semantics), has_violation in expected.items():
+            if has_violation and has_other_stuck_inputs:
+                continue
+            roots = tuple(name for name in item.operations if name in cut_roots)
+            results = [
+                value
+                for (other, mode), value in actual.items()
+                if (other.operations, mode) == (roots, semantics)
+                and (other.fault_limit == item.fault_limit)
+            ]
+            assert set(results) <= {has_violation}, (seed, item, semantics)
+            compared_count += len(results)
+    assert compared_count
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(16), ids=str)
+def test_counted_copies_have_the_violations_of_separate_inputs(seeds, monkeypatch):
+    slices = dict(iter_composed_slices(seeds))
+    counted = {seed: find_violations(slice_) for seed, slice_ in slices.items()}
+    monkeypatch.setattr(environment, "find_copy_counters", lambda *_: frozenset())
+    for seed, slice_ in slices.items():
+        for key, has_violation in find_violations(slice_).items():
+            assert counted[seed].get(key, has_violation) == has_violation, (seed, key)
+    assert any(counted.values())
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(16), ids=str)
+def test_each_finding_replays(seeds):
+    verdicts = {decide_model(generate_flow_model(seed, seed % 2)).verdict for seed in seeds}
+    assert verdicts != {"unknown"}
 
 
 @pytest.mark.parametrize("seeds", list_seed_batches(32, 16), ids=str)

@@ -3,6 +3,7 @@
 import random
 
 _FIELDS = {"id": "string", "order": "string", "kind": ["a", "b"]}
+_NOTE_COLUMNS = {"text": "string", "is_set": "bool", "total": "int"}
 _CONDITIONS = {
     "invariant": ["row.x <= 1", "row.x <= 2", "row.y <= row.x", "row.x + row.y <= 3", "row.x >= 0"],
     "final_state": ["row.x == row.y", "row.x >= row.y", "row.x <= 1", "row.x + row.y >= 1"],
@@ -10,15 +11,15 @@ _CONDITIONS = {
 _SUBSCRIBER_FACTS = {
     "delivery": ["at_least_once", "at_least_once", "at_least_once", "best_effort", None],
     "routing": ["round_robin", None],
-    "retry_window": ["1h", "1h", "48h", None],
+    "retry_window": ["1h", "1h", "20h", "48h", None],
 }
 
 
 class _FlowGenerator:
     """An operation publishes only to topics after its own, so that messages form no cycle."""
 
-    def __init__(self, seed):
-        self._rng = random.Random(seed)
+    def __init__(self, seed, has_side_steps):
+        self._rng, self._has_side_steps = random.Random(seed), has_side_steps
         self._is_flow = self._rng.random() < 0.7
         self._topic_count = self._rng.randint(1, 3)
         self._binding_count = 0
@@ -82,12 +83,46 @@ class _FlowGenerator:
         request = {"fields": _FIELDS, "identity": self._choose("id", "order")}
         return {"request": request | self._choose({}, {}, {}, {"open": True}), "steps": steps}
 
+    def _create_side_steps(self, level):
+        """Return steps without a count, which may or may not influence one."""
+        binding, key = self._create_binding(), self._choose("input.order", "input.id", "'one key'")
+        row, read = {"key": key}, {"read": "notes", "key": key, "as": binding}
+        update = {"update": "notes", "set": self._choose({"text": "input.id"}, {"is_set": True})}
+        exit_step = self._choose({"return": "ok"}, {"fail": "noted"})
+        value = self._choose("input.order", "input.id")
+        steps = self._choose(
+            [{"insert": "notes", "on_conflict": self._choose("ignore", "ignore", "fail")} | row],
+            [update | row],
+            [{"delete": "notes"} | row],
+            [
+                read,
+                {
+                    "if": self._choose(f"{binding}.is_set", f"exists({binding})"),
+                    "then": [exit_step],
+                },
+            ],
+            [read, {"update": "notes", "set": {"total": f"{binding}.total + 1"}} | row],
+            [{"call": "mail", "key": key, "values": {"to": value}}],
+            [{"publish": "log", "values": {"id": value}}],
+        )
+        lock = {"lock": "order", "key": key, "lifetime": self._choose("ttl", "unlimited")}
+        if self._rng.random() < 0.25:
+            return [{"transaction": [*steps, *self._create_plain_steps(level, "guard")]}]
+        return self._choose(steps, steps, steps, steps, [lock | {"steps": steps}])
+
     def _create_steps(self, level):
+        if self._has_side_steps and self._rng.random() < 0.6:
+            parts = [self._create_side_steps(level), self._choose([], self._create_steps(level))]
+            return [step for part in self._rng.sample(parts, 2) for step in part]
         callees = [name for name, first_level in self._callees if level <= first_level]
         if callees and self._rng.random() < 0.5:
             return self._create_request(level, self._choose(*callees))
+        kind = self._choose("effect", "effect", "guard", "outbox", "outbox", "read", "outcome")
+        return self._create_plain_steps(level, kind)
+
+    def _create_plain_steps(self, level, kind):
         binding = self._create_binding()
-        match self._choose("effect", "effect", "guard", "outbox", "outbox", "read", "outcome"):
+        match kind:
             case "guard":
                 guarded = {"if": binding, "then": [self._create_effect(level)]}
                 return [self._create_write(binding), guarded]
@@ -141,7 +176,13 @@ class _FlowGenerator:
             "columns": {"status": ["new", "sent", "done"]},
             "initial": "absent",
         }
-        services = {name: {"tables": {"rows": table}, "operations": {}} for name in "abc"}
+        notes = {
+            "key": "id",
+            "columns": _NOTE_COLUMNS,
+            "initial": self._choose("absent", "present"),
+        }
+        tables = {"rows": table} | ({"notes": notes} if self._has_side_steps else {})
+        services = {name: {"tables": tables, "operations": {}} for name in "abc"}
         levels = [*range(self._choose(0, 0, 1), self._topic_count + 1)]
         levels += self._choose([], [], [self._choose(*levels)])
         facts = {}
@@ -167,15 +208,22 @@ class _FlowGenerator:
             {"idempotency": "by_key"},
             {"idempotency": "by_key", "retention": "24h"},
         )
-        return self._create_intent(external) | {
-            "topics": {
+        unordered_indexes = range(self._choose(0, self._topic_count))
+        intent = self._create_intent(external)
+        intent["externals"]["mail"] = {"idempotency": "by_key", "once_per": "step"}
+        return intent | {
+            "topics": {"log": {"fields": {"id": "string"}, "identity": "id"}}
+            | {
                 f"t{index}": {"fields": _FIELDS, "identity": self._choose("id", "id", "order")}
                 for index in range(self._topic_count)
             },
             "services": {name: item for name, item in services.items() if item["operations"]},
-            "runtime": {"operations": facts},
+            "runtime": {
+                "operations": facts,
+                "topics": {f"t{index}": {"ordering": "none"} for index in unordered_indexes},
+            },
         }
 
 
-def generate_flow_model(seed):
-    return _FlowGenerator(seed).generate_document()
+def generate_flow_model(seed, has_side_steps=False):
+    return _FlowGenerator(seed, has_side_steps).generate_document()

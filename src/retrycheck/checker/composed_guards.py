@@ -5,12 +5,13 @@ from graphlib import CycleError, TopologicalSorter
 
 from retrycheck.analysis.call_graphs import map_callers
 from retrycheck.analysis.footprints import Channel, get_input_channel, get_output_channel, is_send
-from retrycheck.checker.generated_values import find_returned_value
 from retrycheck.checker.guards import check_unsearched_behaviors
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.steps import (
     Call,
     If,
+    Lock,
+    PrefixRead,
     Publish,
     Step,
     Transaction,
@@ -20,13 +21,14 @@ from retrycheck.model.steps import (
 )
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.bounds.outside_results import admit_outside_results
 from retrycheck.semantics.execution.environment import has_nested_wait
 from retrycheck.semantics.execution.runtime import resolve_facts
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.semantics.traces.phrases import format_expression
 from retrycheck.slices.results import LocalResult, create_unknown
-from retrycheck.slices.searches import REACH_KINDS, SearchResult, number_composed_marks
+from retrycheck.slices.searches import SearchResult, number_composed_marks
 from retrycheck.slices.slices import Slice
 
 
@@ -54,8 +56,6 @@ def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
             yield f"{operation.topic} is ordered, and has both roots and a publisher"
         if any(len(item.elements) < DEFAULT_ITEM_COUNT for item in operation.input.lists.values()):
             yield f"`bounds.items` is below {DEFAULT_ITEM_COUNT}"
-    if clause := find_returned_value(slice_):
-        yield clause
     if admit_outside_results(slice_, has_lookups=False) is not None:
         yield "its steps can tell a result that is `null`, an integer or equal to another"
     if not slice_.tables[composition.table].final_state:
@@ -74,11 +74,13 @@ def _iter_waits_for_callers(slice_: Slice) -> Iterator[str]:
     callers = map_callers(operations)
     for operation in operations:
         service, steps = get_service_name(operation.name), iter_steps(operation.steps)
-        enclosed = (s for t in steps if isinstance(t, Transaction) for s in iter_steps(t.steps))
+        enclosed = (
+            s for t in steps if isinstance(t, Transaction | Lock) for s in iter_steps(t.steps)
+        )
         targets = {step.target for step in enclosed if isinstance(step, Call)}
         for name, names in callers.items():
             if get_service_name(name) == service and not targets.isdisjoint({name, *names}):
-                yield f"{name} can wait for a transaction of {operation.name}, which waits for it"
+                yield f"{name} can wait for a lock of {operation.name}, which waits for it"
 
 
 def _has_message_cycle(slice_: Slice) -> bool:
@@ -95,18 +97,20 @@ def _has_message_cycle(slice_: Slice) -> bool:
 
 
 def _iter_unreached_steps(slice_: Slice, may: SearchResult) -> Iterator[str]:
+    """A side of an `if` that only ends the attempt matters if a higher count could reach it."""
     reached, marks = may.collect_reached_steps(), number_composed_marks(slice_)
-    for name, step in ((o.name, s) for o in list_operations(slice_) for s in iter_steps(o.steps)):
-        for kind in REACH_KINDS:
-            is_reached = marks[name, step.index, kind] in reached
-            if not is_reached and (subject := _describe_needed_step(step, kind)):
-                yield f"is `{subject}` {kind} in {name}"
+    has_limits = any(use.is_limited_counter for use in collect_column_uses(slice_).values())
+    for operation in list_operations(slice_):
+        name, steps = operation.name, list(iter_steps(operation.steps))
+        has_limit = has_limits or any(isinstance(step, PrefixRead) for step in steps)
+        for step in steps:
+            kinds = ("true", "false") if isinstance(step, If) and has_limit else ()
+            for kind in ("performed",) if isinstance(step, Write | Publish | Call) else kinds:
+                if marks[name, step.index, kind] not in reached:
+                    yield f"is `{_describe_step(step)}` {kind} in {name}"
 
 
-def _describe_needed_step(step: Step, kind: str) -> str | None:
-    """Return the text of `step`, if a proof needs an execution in which it is `kind`."""
-    if isinstance(step, If) and kind != "performed":
+def _describe_step(step: Step) -> str:
+    if isinstance(step, If):
         return format_expression(step.condition)
-    if isinstance(step, Write | Publish | Call) and kind == "performed":
-        return f"{type(step).__name__.lower()}: {get_step_target(step)}"
-    return None
+    return f"{type(step).__name__.lower()}: {get_step_target(step)}"

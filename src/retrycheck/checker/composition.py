@@ -10,24 +10,39 @@ from retrycheck.checker.flow_assumptions import check_flow_assumptions
 from retrycheck.checker.layers import LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.missing_facts import MissingFactFinder
 from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
+from retrycheck.semantics.bounds.initial_rows import create_table_domains
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.slices.assumptions import ASSUMPTIONS
+from retrycheck.slices.closed_kinds import close_kinds, has_open_kind
 from retrycheck.slices.initial_rows import list_inserted_tables, remove_inserted_rows
-from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.results import Finding, LocalResult, create_unknown
 from retrycheck.slices.searches import SearchResult
 from retrycheck.slices.slices import Slice
 
 _FIRST_FINDING_ONLY = create_unknown(
     "unconfirmed", "The search of several services ends at its first violation."
 )
+_NO_FURTHER_FINDING = LocalResult("proven", "search", "It has no other condition.")
 
 
 def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
+    """Search on after a finding only while `accept` covers it."""
+    assert slice_.composition is not None
+    findings, accepted_kinds = list[Finding](), slice_.composition.accepted_kinds
     try:
-        return _search_composition(slice_, search)
+        result = _search_composition(slice_, search)
+        while result.findings and result.findings[0].key.kind in accepted_kinds:
+            findings += result.findings
+            kinds = {finding.key.kind for finding in findings}
+            if not has_open_kind(slice_, kinds):
+                return add_findings(_NO_FURTHER_FINDING, findings)
+            result = _search_composition(close_kinds(slice_, kinds), search)
     except UnsupportedFeaturesError as error:
         reason = f"No search implements these features together: {error}. Model it without them."
         return create_unknown("unsupported_feature", reason)
+    if findings and result.findings:
+        return add_findings(_FIRST_FINDING_ONLY, [*findings, *result.findings])
+    return add_findings(result, findings)
 
 
 def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
@@ -40,8 +55,7 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     widest, narrowest = replace(slice_, tables=tables), remove_inserted_rows(slice_)
     may = search.run_search(widest, "may")
     if is_exhaustive(may):
-        obstacle = find_proof_obstacle(widest, may) or check_flow_assumptions(widest, search)
-        return obstacle or _create_proof(widest, may)
+        return _prove_composition(widest, may, search)
     builder = FindingBuilder(MissingFactFinder(search))
     if (trace := may.find_violation()) and builder.is_violation(narrowest, trace):
         finding = builder.confirm_in_must(narrowest, trace)
@@ -60,6 +74,21 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
         result = add_findings(_FIRST_FINDING_ONLY, [finding])
         return replace(result, cause="absent_facts") if finding.missing_facts else result
     return _describe_initial_rows(slice_) if is_exhaustive(may) else describe_early_end(may)
+
+
+def _prove_composition(slice_: Slice, may: SearchResult, search: LayeredSearch) -> LocalResult:
+    """The later values of stored counters may reach the steps that `may` does not."""
+    obstacle, composition = find_proof_obstacle(slice_, may), slice_.composition
+    assert composition is not None
+    later = replace(slice_, composition=replace(composition, has_later_rows=True))
+    if (
+        obstacle is not None
+        and obstacle.cause == "low_bounds"
+        and create_table_domains(later, "may") != create_table_domains(slice_, "may")
+        and is_exhaustive(later_may := search.run_search(later, "may"))
+    ):
+        slice_, may, obstacle = later, later_may, find_proof_obstacle(later, later_may)
+    return obstacle or check_flow_assumptions(slice_, search) or _create_proof(slice_, may)
 
 
 def _describe_initial_rows(slice_: Slice) -> LocalResult:

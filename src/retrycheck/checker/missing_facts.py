@@ -102,7 +102,7 @@ def _find_needed_groups(
     names = {item.operation for item in trace.scenario.inputs}
     groups: list[_Group] = []
     for operation in (*slice_.peers, slice_.operation):
-        if operation.name in names:
+        if operation.name in names or slice_.composition is not None:
             groups += [g for g in _group_absent_facts(slice_, operation) if g not in groups]
     if not is_counterexample(groups):
         return None

@@ -2,12 +2,14 @@
 
 import glob
 from collections.abc import Callable
+from itertools import takewhile
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import get_input_channel, get_output_channel
 from retrycheck.checker.version import get_checker_version
 from retrycheck.model.declarations import Model
+from retrycheck.planner.intent.composition import restore_step_indexes
 from retrycheck.planner.intent.planner import IntentPlanner
 from retrycheck.planner.planner import Planner
 from retrycheck.planner.segments import get_sent_literals
@@ -18,10 +20,10 @@ from retrycheck.report.reading import list_findings
 from retrycheck.schema.findings import CHAIN_KIND, FindingReport
 from retrycheck.schema.goals import FindingKey, Goal
 from retrycheck.schema.intent import is_intent_id
-from retrycheck.schema.options import RunOptions
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.traces import Segment, Semantics
 from retrycheck.semantics.traces.replay import ReplayError, replay_trace
+from retrycheck.slices.closed_kinds import COMPOSED_KINDS, close_kinds
 from retrycheck.slices.initial_rows import remove_inserted_rows
 from retrycheck.slices.normalization import normalize_slice
 from retrycheck.slices.reduction import reduce_slice
@@ -99,12 +101,16 @@ def replay_finding(
 def _replay_composed_finding(
     model: Model, report: Report, obligation_id: str, finding: FindingReport
 ) -> None:
-    options = RunOptions((glob.escape(obligation_id),), report.options.bounds)
+    options = replace(report.options, select=(glob.escape(obligation_id),))
     verdicts = IntentPlanner().decide_obligations(Planner("").plan_run(model, options))
     if not (verdicts and (check := verdicts[0].check)) or len(finding.segments) != 1:
         raise ReplayError("the model has no such search")
     segment = finding.segments[0]
-    replayed = replay_trace(remove_inserted_rows(check.source), finding.semantics, segment.trace)
+    earlier_kinds = set(takewhile(finding.kind.__ne__, COMPOSED_KINDS))
+    slice_ = close_kinds(remove_inserted_rows(check.source), earlier_kinds)
+    replayed = replay_trace(slice_, finding.semantics, segment.trace)
+    assert verdicts[0].cut is not None
+    replayed = restore_step_indexes(replayed, verdicts[0].cut)
     is_comparable = finding.semantics == "must" and report.checker_version == get_checker_version()
     if replayed.violation.code != finding.kind or (is_comparable and replayed != segment):
         raise ReplayError(f"the description of {obligation_id} differs from its trace")

@@ -86,6 +86,7 @@ CORE_FEATURES = parse_features(
 COMPOSITION_FEATURES = parse_features(
     """
     Slice.composition Composition RootList Count Count.amount Count.when
+    Composition.has_later_rows Composition.accepted_kinds Composition.admits_stuck_inputs
     Insert.counts Update.counts Delete.counts Publish.counts Call.counts
     """
 )

@@ -12,6 +12,8 @@ from retrycheck.schema.values import Value
 
 # No model can declare these, as they have no service.
 UNNAMED_OUTBOXES = ("first", "second")
+# In a composed slice, the external that generates the values which a root can name later.
+GENERATOR = "fresh()"
 
 
 class Callee(Value, frozen=True):
@@ -55,6 +57,8 @@ class Composition(Value, frozen=True):
     `table` is that of the counters, which no statement names. Its `invariant` and `final_state` are
     the checked conditions, and the members for `before` and `assume` are as in a `Flow`.
     `start_counts` has the counts of the operations themselves. `external` is set for `once_per`.
+    With `has_later_rows`, may also starts from the later values of stored counters. The search goes
+    on after a finding of `accepted_kinds`.
     """
 
     table: str
@@ -64,6 +68,9 @@ class Composition(Value, frozen=True):
     assumed_invariant: tuple[Expression, ...]
     assumed_final_state: tuple[Expression, ...]
     external: str | None
+    has_later_rows: bool = False
+    accepted_kinds: tuple[str, ...] = ()
+    admits_stuck_inputs: bool = False
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
         """Return `None` if no list has the roots `operations`."""

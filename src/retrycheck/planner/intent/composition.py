@@ -2,11 +2,15 @@
 
 from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
+from itertools import chain
+from typing import TypeVar
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.call_graphs import count_call_depth
 from retrycheck.analysis.footprints import (
+    Channel,
+    compute_footprint,
     get_input_channel,
     get_output_channel,
     is_send,
@@ -22,6 +26,7 @@ from retrycheck.model.expressions import (
     iter_nodes,
 )
 from retrycheck.model.intent import Count, Flow
+from retrycheck.model.rewriting import renumber_steps
 from retrycheck.model.steps import (
     Call,
     Lock,
@@ -31,22 +36,23 @@ from retrycheck.model.steps import (
     Step,
     TableStatement,
     Write,
-    get_step_target,
     iter_count_expressions,
     iter_steps,
     map_steps,
 )
-from retrycheck.planner.intent.verdicts import IntentGoal, Scope
+from retrycheck.planner.intent.cuts import Counts, Cut
+from retrycheck.planner.intent.verdicts import IntentGoal
 from retrycheck.planner.intent.views import RunView
 from retrycheck.premises.slicing import admit_tested_nulls
 from retrycheck.schema.facts import Fact
-from retrycheck.schema.goals import Goal
+from retrycheck.schema.goals import Goal, StepReference
 from retrycheck.schema.requirements import Bounds, get_service_name
+from retrycheck.schema.traces import Event, Segment, Violation
+from retrycheck.slices.closed_kinds import COMPOSED_KINDS
 from retrycheck.slices.facts import sort_facts
-from retrycheck.slices.slices import Callee, Composition, RootList, Slice
+from retrycheck.slices.slices import GENERATOR, Callee, Composition, RootList, Slice
 
-# The counts of a goal, by operation.
-Counts = Mapping[str, Sequence[Count]]
+_Located = TypeVar("_Located", Event, Violation)
 
 EFFECT_COUNTER = "applied"
 # A search in which this many attempts run at once ends at a limit. Each level of calls adds some.
@@ -54,32 +60,35 @@ _SLOT_COUNT = 8
 _SLOTS_PER_CALL = 3
 
 
-def find_unsupported_use(
-    view: RunView, goal: IntentGoal, scope: Scope, counts: Counts
-) -> str | None:
-    """Return a clause on the first construct in `scope` that no composed search covers."""
-    operations = [_get_operation(view, name) for name in scope.operations]
+def find_unsupported_use(view: RunView, goal: IntentGoal, cut: Cut, counts: Counts) -> str | None:
+    """Return a clause on the first construct in `cut` that no composed search covers."""
+    receivers = defaultdict[Channel, list[Operation]](list)
+    for operation in cut.operations.values():
+        receivers[get_input_channel(operation)].append(operation)
     clauses = (
         clause
-        for operation in operations
-        for clause in _iter_unsupported_uses(
-            operation, operations, counts.get(operation.name, ()), goal.flow is None
+        for name, operation in cut.operations.items()
+        for clause in chain(
+            _iter_unsupported_sends(operation, receivers),
+            _iter_unsupported_counts(view, name, counts.get(name, ()), goal.flow is None),
         )
     )
     return next(clauses, None)
 
 
-def _iter_unsupported_uses(
-    operation: Operation, operations: Sequence[Operation], counts: Sequence[Count], is_effect: bool
+def _iter_unsupported_sends(
+    operation: Operation, receivers: Mapping[Channel, Sequence[Operation]]
 ) -> Iterator[str]:
-    name, steps = operation.name, list(iter_steps(operation.steps))
-    for step in steps:
-        if is_send(step) and any(
-            get_input_channel(other) == get_output_channel(step)
-            and other.input.fields.keys() != step.values.keys()
-            for other in operations
-        ):
-            yield f"{name} and a receiver of {get_step_target(step)} have different fields for it"
+    for step in filter(is_send, iter_steps(operation.steps)):
+        channel = get_output_channel(step)
+        if any(other.input.fields.keys() != step.values.keys() for other in receivers[channel]):
+            yield f"{operation.name} and a receiver of {channel.name} have different fields for it"
+
+
+def _iter_unsupported_counts(
+    view: RunView, name: str, counts: Sequence[Count], is_effect: bool
+) -> Iterator[str]:
+    steps = view.get_profile(name).footprints[name].steps
     undone = {index for step in steps for index in getattr(step, "compensates", ())}
     for count in counts:
         binding = None if count.index is None else getattr(steps[count.index], "binding", None)
@@ -92,23 +101,9 @@ def _iter_unsupported_uses(
             yield f"a step of {name} compensates a counted call"
 
 
-def lower_operations(view: RunView, scope: Scope, counts: Counts) -> dict[str, Operation]:
-    return {
-        name: _lower_operation(_get_operation(view, name), counts.get(name, ()))
-        for name in scope.operations
-    }
-
-
-def _get_operation(view: RunView, name: str) -> Operation:
-    return view.get_profile(name).service.operations[name]
-
-
-def _lower_operation(operation: Operation, counts: Sequence[Count]) -> Operation:
+def lower_operation(operation: Operation) -> Operation:
     """No mark has a meaning here, since only the counts say what matters."""
     service = get_service_name(operation.name)
-    by_index = defaultdict[int | None, tuple[Count, ...]](tuple)
-    for count in counts:
-        by_index[count.index] += (replace(count, index=None),)
 
     def lower_step(step: Step) -> Step:
         if isinstance(step, TableStatement | PrefixRead):
@@ -121,14 +116,27 @@ def _lower_operation(operation: Operation, counts: Sequence[Count]) -> Operation
             step = replace(step, retry=True)  # A proxy can repeat any request.
         if not isinstance(step, Write | Publish | Call):
             return step
-        own = by_index[step.index]
-        return replace(step, bookkeeping=False, required=False, compensates=(), counts=own)
+        return replace(step, bookkeeping=False, required=False, compensates=())
 
     poll = operation.poll and replace(
         operation.poll, table=f"{service}.{operation.poll.table}", abandoned=None
     )
-    steps = map_steps(operation.steps, lower_step)
+    steps, _ = renumber_steps(map_steps(operation.steps, lower_step))
     return Operation(operation.name, operation.topic, operation.input, steps, poll=poll)
+
+
+def restore_step_indexes(segment: Segment, cut: Cut) -> Segment:
+    """Return `segment`, which describes the lowered operations, with the indexes of the model."""
+    steps = {name: list(iter_steps(item.steps)) for name, item in cut.operations.items()}
+
+    def restore_step(item: _Located) -> _Located:
+        if item.step is None or item.step.index < 0:
+            return item
+        index = steps[item.step.operation][item.step.index].index
+        return replace(item, step=StepReference(item.step.operation, index))
+
+    events = tuple(map(restore_step, segment.events))
+    return replace(segment, events=events, violation=restore_step(segment.violation))
 
 
 def build_composed_slice(
@@ -151,15 +159,17 @@ def build_composed_slice(
     topic_sources, callees = {}, dict[str, Callee]()
     for name, operation in operations.items():
         plan, service = view.get_plan(name), get_service_name(name)
-        context, footprint = plan.context, plan.profile.footprints[name]
+        context, footprint = plan.context, compute_footprint(operation)
+        accessed = [table.removeprefix(f"{service}.") for table in footprint.accessed_tables]
         # The operations of the scope need not include the one that tests a column for `null`.
-        for table_name, table in admit_tested_nulls(
-            plan.profile, (), footprint.accessed_tables
-        ).items():
+        for table_name, table in admit_tested_nulls(plan.profile, (), accessed).items():
             tables[f"{service}.{table_name}"] = replace(
                 table, bookkeeping=False, transitions={}, final_state=()
             )
-        externals |= {target: context.externals[target] for target in footprint.externals}
+        externals |= {
+            target: External("none") if target == GENERATOR else context.externals[target]
+            for target in footprint.externals
+        }
         topics |= {
             channel.name: context.topics[channel.name]
             for channel in footprint.sends
@@ -171,7 +181,11 @@ def build_composed_slice(
         }
         if (topic := operation.topic) is not None:
             topic_sources[topic] = replace(context.topic_sources[topic], has_other_publisher=False)
-        facts.update(context.operation_facts[name])
+        facts.update(
+            fact
+            for fact in context.operation_facts[name]
+            if fact.path[0] != "externals" or fact.path[1] in footprint.externals
+        )
     first, *peers = operations.values()
     start_counts = {
         name: own
@@ -202,5 +216,10 @@ def build_composed_slice(
             flow.assumed_invariant,
             flow.assumed_final_state,
             None if goal.flow else goal.name,
+            accepted_kinds=tuple(
+                kind
+                for kind in COMPOSED_KINDS
+                if any(a.target == goal.name and a.kind in (None, kind) for a in goal.acceptances)
+            ),
         ),
     )

@@ -14,7 +14,7 @@ from retrycheck.model.lists import get_scalar_fields
 from retrycheck.model.steps import Call
 from retrycheck.planner.intent.composition import EFFECT_COUNTER
 from retrycheck.planner.intent.key_rule import NamedCall, prove_by_one_key
-from retrycheck.planner.intent.searches import decide_by_search
+from retrycheck.planner.intent.searches import decide_by_search, try_search
 from retrycheck.planner.intent.static_premises import collect_value_premises
 from retrycheck.planner.intent.steps import ExternalCall, digest_expressions
 from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict, OpenQuestion
@@ -60,12 +60,17 @@ def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
             questions.append(OpenQuestion("unnamed-effect", call.description, reason, lines))
     verdict = IntentVerdict(goal, tuple(steps), tuple(questions))
     proof = prove_by_one_key(view, verdict, named_calls)
-    if isinstance(proof, IntentVerdict):
+    is_blocked = isinstance(proof, IntentVerdict) and any(
+        s.blocker for s in proof.premises.values()
+    )
+    if isinstance(proof, IntentVerdict) and (questions or (goal.use_rules and not is_blocked)):
         return proof
     step_counts = defaultdict[str, list[Count]](list)
     for call, parts, _ in named_calls:
         step_counts[call.operation].append(Count(call.step.index, goal.name, EFFECT_COUNTER, parts))
-    return decide_by_search(view, verdict, step_counts, proof)
+    if isinstance(proof, str):
+        return decide_by_search(view, verdict, step_counts, proof)
+    return try_search(view, verdict, step_counts) or proof
 
 
 def _name_call(

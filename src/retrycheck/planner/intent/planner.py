@@ -91,7 +91,9 @@ def iter_goals(model: Model, options: RunOptions) -> Iterator[IntentGoal]:
         needs_answer = external.idempotency in ("none", "by_key") and name not in covered
         if effect.once_per != ONCE_PER_STEP and (effect.once_per or needs_answer):
             goal = create_goal(name, EFFECT_REQUIREMENT, effect.bounds)
-            goals.append(replace(goal, external=external, effect=effect))
+            goals.append(
+                replace(goal, external=external, effect=effect, use_rules=options.use_rules)
+            )
     return (goal for goal in goals if is_selected(goal.id, options.select))
 
 

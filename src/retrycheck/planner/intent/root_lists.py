@@ -1,18 +1,20 @@
 """Lists the roots and the faults of a composed search (docs/flows.md, "The bound")."""
 
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from itertools import combinations, combinations_with_replacement, permutations
 from typing import NamedTuple
 
 from retrycheck.analysis.footprints import get_key
-from retrycheck.model.declarations import Operation
+from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.steps import (
     Call,
+    Delete,
     Insert,
     Lookup,
     PrefixRead,
     Publish,
+    Step,
     TableStatement,
     Write,
     get_step_target,
@@ -20,14 +22,17 @@ from retrycheck.model.steps import (
 )
 from retrycheck.slices.slices import RootList
 
-MAX_SETUP_ROOT_COUNT = 2
+# A list has more than the usual setup roots only if its rows need them.
+_USUAL_SETUP_ROOT_COUNT = 2
+MAX_SETUP_ROOT_COUNT = 4
 MAX_ROOT_LIST_COUNT = 200
 
 
 class _Source(NamedTuple):
     """The operations that receive one root, and the tables and externals of all that it reaches.
 
-    `inserted` has only tables that start empty. With `names_two_rows`, one of those operations
+    `inserted` has only tables that start empty, and `enabled` those of `written` that it can leave
+    in a state which is not initial. With `names_two_rows`, one of those operations
     names a table by two different keys.
     """
 
@@ -35,6 +40,7 @@ class _Source(NamedTuple):
     written: frozenset[str]
     accessed: frozenset[str]
     inserted: frozenset[str]
+    enabled: frozenset[str]
     names_two_rows: bool
     has_sequence: bool
 
@@ -46,6 +52,14 @@ class _Inserters(NamedTuple):
     root_count: int
 
 
+class RootBounds(NamedTuple):
+    """One root with the setup roots that insert its rows has `single_fault_count` faults."""
+
+    input_count: int
+    fault_count: int
+    single_fault_count: int
+
+
 class RootLists(NamedTuple):
     """Without `is_complete`, some list needs more setup roots, or there are too many lists."""
 
@@ -55,43 +69,52 @@ class RootLists(NamedTuple):
 
 def list_root_lists(
     operations: Mapping[str, Operation],
-    empty_tables: Container[str],
+    tables: Mapping[str, Table],
     roots: Sequence[str],
-    input_bound: int,
-    fault_bound: int,
+    bounds: RootBounds,
 ) -> RootLists:
     receivers = defaultdict[tuple[str | None, str], list[str]](list)
     for name in roots:
         topic = operations[name].topic
         receivers[topic, "" if topic else name].append(name)
-    sources = [
-        _describe_source(operations, empty_tables, tuple(names)) for names in receivers.values()
-    ]
+    sources = [_describe_source(operations, tables, tuple(names)) for names in receivers.values()]
+    lists = _combine_sources(sources, bounds, MAX_SETUP_ROOT_COUNT)
+    return (
+        lists if lists.is_complete else _combine_sources(sources, bounds, _USUAL_SETUP_ROOT_COUNT)
+    )
+
+
+def _combine_sources(
+    sources: Sequence[_Source], bounds: RootBounds, max_setup_count: int
+) -> RootLists:
     limits, is_complete = dict[tuple[_Source, ...], int](), True
-    for root_count in range(1, input_bound + 1):
-        fault_limit = max(0, fault_bound - root_count + 1)
+    for root_count in range(1, bounds.input_count + 1):
+        fault_limit = max(0, bounds.fault_count - root_count + 1)
         for chosen in combinations_with_replacement(sources, root_count):
             needs = [_list_inserting_sources(sources, source) for source in chosen]
             writers = _list_setup_sources(sources, chosen)
             inserters = Counter(other for need in needs for other in need.candidates)
             setups = list((Counter(writers) | inserters).elements())
-            setup_count = max(
-                len(set(writers) - set(chosen)), sum(need.root_count for need in needs)
+            needed_count = max(
+                _count_enabling_sources(sources, chosen), sum(need.root_count for need in needs)
             )
-            is_complete &= setup_count <= MAX_SETUP_ROOT_COUNT
-            for order in _iter_orders(chosen, setups):
-                limits[order] = max(limits.get(order, 0), fault_limit)
-            if len(limits) > MAX_ROOT_LIST_COUNT:
-                return RootLists(_sort_lists(limits)[:MAX_ROOT_LIST_COUNT], False)
+            is_complete &= needed_count <= max_setup_count
+            setup_count = min(max(needed_count, _USUAL_SETUP_ROOT_COUNT), max_setup_count)
+            for order in _iter_orders(chosen, setups, setup_count):
+                is_single = root_count == 1 and len(order) <= 1 + needs[0].root_count
+                limit = bounds.single_fault_count if is_single else fault_limit
+                limits[order] = max(limits.get(order, 0), limit)
+                if len(limits) > MAX_ROOT_LIST_COUNT:
+                    return RootLists(_sort_lists(limits)[:MAX_ROOT_LIST_COUNT], False)
     return RootLists(_sort_lists(limits), is_complete)
 
 
 def _describe_source(
-    operations: Mapping[str, Operation], empty_tables: Container[str], names: tuple[str, ...]
+    operations: Mapping[str, Operation], tables: Mapping[str, Table], names: tuple[str, ...]
 ) -> _Source:
     reached = [operations[name] for name in names]
     written, accessed, names_two_rows = set[str](), set[str](), False
-    inserted = set[str]()
+    inserted, enabled = set[str](), set[str]()
     for operation in reached:
         steps = list(iter_steps(operation.steps))
         statements = [step for step in steps if isinstance(step, TableStatement | PrefixRead)]
@@ -100,7 +123,10 @@ def _describe_source(
         accessed.update(table for table, _ in rows)
         accessed.update(step.target for step in steps if isinstance(step, Lookup))
         written.update(get_step_target(step) for step in steps if isinstance(step, Write | Call))
-        inserted.update(s.table for s in steps if isinstance(s, Insert) and s.table in empty_tables)
+        inserted.update(
+            s.table for s in steps if isinstance(s, Insert) and tables[s.table].initial == "absent"
+        )
+        enabled.update(get_step_target(s) for s in steps if _leaves_initial_state(s, tables))
         topics = {step.topic for step in steps if isinstance(step, Publish)}
         callees = {step.target for step in steps if isinstance(step, Call)}
         reached += [
@@ -112,8 +138,24 @@ def _describe_source(
             if not any(other is known for known in reached)
         ]
     has_sequence = any(type_.kind == "sequence" for type_ in reached[0].input.fields.values())
-    tables = frozenset(written), frozenset(accessed), frozenset(inserted)
-    return _Source(names, *tables, names_two_rows, has_sequence)
+    sets = frozenset(written), frozenset(accessed), frozenset(inserted), frozenset(enabled)
+    return _Source(names, *sets, names_two_rows, has_sequence)
+
+
+def _leaves_initial_state(step: Step, tables: Mapping[str, Table]) -> bool:
+    """Tell whether `step` can produce a row or a stored call that no scenario starts with."""
+    if not isinstance(step, Write):
+        return isinstance(step, Call)
+    table = tables[step.table]
+    is_restricted = isinstance(step, Delete) or bool(table.initial_values)
+    return table.initial == "absent" or (table.initial == "present" and is_restricted)
+
+
+def _count_enabling_sources(sources: Sequence[_Source], chosen: Sequence[_Source]) -> int:
+    needed = list(chosen)
+    for source in needed:
+        needed += [s for s in sources if s.enabled & source.accessed and s not in needed]
+    return len(needed) - len(chosen)
 
 
 def _list_inserting_sources(sources: Sequence[_Source], root: _Source) -> _Inserters:
@@ -147,11 +189,11 @@ def _list_setup_sources(sources: Sequence[_Source], chosen: Sequence[_Source]) -
 
 
 def _iter_orders(
-    chosen: Sequence[_Source], setups: Sequence[_Source]
+    chosen: Sequence[_Source], setups: Sequence[_Source], max_count: int
 ) -> Iterator[tuple[_Source, ...]]:
     """Only a `sequence` shows the order in which different sources produce their roots."""
-    for count in range(MAX_SETUP_ROOT_COUNT + 1):
-        for added in combinations(setups, count):
+    for count in range(max_count + 1):
+        for added in dict.fromkeys(combinations(setups, count)):
             roots = tuple(sorted((*chosen, *added), key=lambda source: source.operations))
             is_ordered = len({source for source in roots if source.has_sequence}) > 1
             yield from permutations(roots) if is_ordered else (roots,)

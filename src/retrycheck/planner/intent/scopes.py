@@ -1,51 +1,62 @@
 """Finds the operations that lead to the counted steps, and which of their inputs are roots."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterator
 
 from retrycheck.analysis.footprints import Channel
-from retrycheck.model.declarations import External
+from retrycheck.model.declarations import External, Operation
+from retrycheck.model.rewriting import renumber_steps
 from retrycheck.model.steps import Call, Lock, Lookup
-from retrycheck.planner.intent.verdicts import IntentVerdict, Scope
+from retrycheck.planner.intent.cuts import Cut
+from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict, Scope
 from retrycheck.planner.intent.views import RunView
 from retrycheck.schema.values import compute_digest
+from retrycheck.semantics.bounds.value_domains import list_tables
 
 
-def find_scope(view: RunView, verdict: IntentVerdict) -> Scope:
-    """Visit once each sender on the way to the steps, and each operation that shares its state."""
+def find_uncut_operations(view: RunView, verdict: IntentVerdict) -> Cut:
+    """Visit once each sender on the way to the steps, and each operation that shares its state.
+
+    The result has all of their steps, without counts.
+    """
     names = list(dict.fromkeys(step.operation for step in verdict.steps))
     names += sorted({*_iter_key_sharers(view, verdict)}.difference(names))
-    visited = set(names)
-    senders: dict[Channel, list[str]] = {}
+    visited, channels = set(names), set[Channel]()
+    for name in names:
+        profile = view.get_profile(name)
+        footprint = profile.footprints[name]
+        others = [*footprint.callees, *_iter_local_peers(view, name)]
+        for table in footprint.accessed_tables:
+            others += (writer for writer, _ in profile.table_writers.get(table, ()))
+        if footprint.input_channel not in channels:
+            channels.add(footprint.input_channel)
+            others += view.list_senders(footprint.input_channel)
+        names += sorted(set(others) - visited)
+        visited.update(others)
+    operations = {name: view.get_profile(name).service.operations[name] for name in sorted(names)}
+    return Cut(operations, frozenset(names))
+
+
+def describe_scope(view: RunView, goal: IntentGoal, cut: Cut) -> Scope:
     # By operation, those to which it gives an input.
     receivers = defaultdict[str, list[str]](list)
     starts, inputs = set[str](), dict[str, Channel]()
-    for name in names:
+    list_senders = functools.cache(view.list_senders)
+    for name in sorted(cut.driven):
         profile = view.get_profile(name)
-        footprint, poll = profile.footprints[name], profile.service.operations[name].poll
-        writers = {
-            table: [writer for writer, _ in profile.table_writers.get(table, ())]
-            for table in sorted(footprint.accessed_tables)
-        }
-        if poll is not None:
+        if (poll := cut.operations[name].poll) is not None:
             sources = [writer for writer, _ in profile.table_writers.get(poll.table, ())]
             is_root = profile.service.tables[poll.table].initial != "absent"
         else:
-            channel = inputs[name] = footprint.input_channel
-            if channel not in senders:
-                senders[channel] = list(_iter_senders(view, channel))
-            sources = senders[channel]
-            opened = verdict.goal.open_topics if channel.is_topic else profile.service.open_requests
+            channel = inputs[name] = profile.footprints[name].input_channel
+            sources = list_senders(channel)
+            opened = goal.open_topics if channel.is_topic else profile.service.open_requests
             is_root = not sources or channel.name in opened
         if is_root:
             starts.add(name)
         for source in sources:
             receivers[source].append(name)
-        peers = (writer for items in writers.values() for writer in items)
-        for other in (*sources, *peers, *footprint.callees, *_iter_local_peers(view, name)):
-            if other not in visited:
-                visited.add(other)
-                names.append(other)
     queue, reached = list(starts), set(starts)
     for name in queue:
         queue += set(receivers[name]) - reached
@@ -53,10 +64,10 @@ def find_scope(view: RunView, verdict: IntentVerdict) -> Scope:
     roots = {channel for name, channel in inputs.items() if name in starts or name not in reached}
     return Scope(
         tuple(sorted(map(_get_declaration_key, roots))),
-        tuple(sorted(map(_get_declaration_key, senders.keys() - roots))),
-        compute_digest([_digest_operation(view, name) for name in sorted(names)]),
-        tuple(sorted(names)),
-        tuple(sorted(name for name in names if name in starts or inputs.get(name) in roots)),
+        tuple(sorted(map(_get_declaration_key, set(inputs.values()) - roots))),
+        compute_digest([_digest_operation(view, item) for item in cut.operations.values()]),
+        tuple(cut.operations),
+        tuple(sorted(name for name in cut.driven if name in starts or inputs.get(name) in roots)),
     )
 
 
@@ -88,16 +99,11 @@ def _stores_keys(external: External | None) -> bool:
     return external is not None and external.idempotency in ("by_key", "overwrite")
 
 
-def _iter_senders(view: RunView, channel: Channel) -> Iterator[str]:
-    for service in view.list_sending_services(channel):
-        yield from view.get_profile(service).senders[channel]
-
-
 def _get_declaration_key(channel: Channel) -> str:
     return f"{'topic' if channel.is_topic else 'request'} {channel.name}"
 
 
-def _digest_operation(view: RunView, name: str) -> bytes:
-    profile = view.get_profile(name)
-    _, operation, tables = profile.get_declarations(name)
-    return compute_digest((operation.input, operation.poll, operation.steps, tables))
+def _digest_operation(view: RunView, operation: Operation) -> bytes:
+    tables, steps = view.get_profile(operation.name).service.tables, operation.steps
+    accessed = {name: tables[name] for name in list_tables([operation])}
+    return compute_digest((operation.input, operation.poll, renumber_steps(steps)[0], accessed))

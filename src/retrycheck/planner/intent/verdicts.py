@@ -6,6 +6,7 @@ from typing import NamedTuple
 from retrycheck.model.declarations import External
 from retrycheck.model.intent import Effect, Flow, IntentAcceptance
 from retrycheck.planner.fixpoint import PremiseStatus
+from retrycheck.planner.intent.cuts import Cut
 from retrycheck.premises.checks import Check
 from retrycheck.premises.premises import Premise
 from retrycheck.schema.intent import IntentStep
@@ -28,6 +29,7 @@ class IntentGoal(Value, frozen=True):
     flow: Flow | None = None
     external: External | None = None
     effect: Effect = Effect()
+    use_rules: bool = True
 
     @property
     def key(self) -> tuple[str, ...]:
@@ -66,7 +68,7 @@ class IntentVerdict:
     """Runs share this object for as long as nothing that decides it changes.
 
     `result` holds as if `premises` did, for the steps that have none of `questions`. It is `None`
-    if the questions leave nothing to check, and until `check` has given it.
+    if the questions leave nothing to check, and until `check` has given it. That searches `cut`.
     """
 
     goal: IntentGoal
@@ -76,6 +78,7 @@ class IntentVerdict:
     premises: dict[Premise, PremiseStatus] = field(default_factory=dict)
     scope: Scope = Scope()  # noqa: RUF009
     check: Check | None = None
+    cut: Cut | None = None
 
     @property
     def is_proven(self) -> bool:

@@ -46,6 +46,10 @@ class RunView:
     def get_profile(self, name: str) -> ServiceProfile:
         return self.get_plan(name).profile
 
+    def list_senders(self, channel: Channel) -> list[str]:
+        services = self.list_sending_services(channel)
+        return [name for service in services for name in self.get_profile(service).senders[channel]]
+
     def list_sending_services(self, channel: Channel) -> list[str]:
         return self._list_members(("senders", channel))
 

@@ -84,6 +84,12 @@ def is_called(machine: Machine, input_index: int) -> bool:
     return is_arisen and get_operation(machine, input_index).is_callee
 
 
+@inlined
+def counts_copies(machine: Machine, input_index: int) -> bool:
+    is_arisen = input_index >= machine.scenario.root_count
+    return is_arisen and get_operation(machine, input_index).counts_copies
+
+
 @compiled
 def pack_fields(machine: Machine, input_index: int, fields: Vector, start: int, stride: int) -> int:
     """Return the tuple of the fields of an input that every `stride`th item of `fields` names."""

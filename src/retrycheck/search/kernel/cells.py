@@ -63,6 +63,7 @@ class CellKind(IntEnum):
     )
     FAULTS = 35  # `NULL`: the number of faults that a composed search has spent.
     REPLY = 36  # Input: see `transitions.callees`.
+    COPIES = 37  # Input: the number of further copies of its message that are not acknowledged.
 
 
 class Cell(Record):

@@ -51,6 +51,7 @@ class Presence(IntEnum):
     IS_RUNNING = 2
     IS_CURRENT = 4  # It has an attempt that is not stale.
     HAS_ROOM = 8  # A slot is free, and its member has room.
+    ONE_ATTEMPT = 16  # The higher bits count its attempts, if it counts its copies.
 
 
 class Delivery(IntEnum):

@@ -87,6 +87,7 @@ class LoweringContext:
             if isinstance(step, syntax.Lock)
             and (step.lifetime != "session" or step.on_busy is not None)
         }
+        self.counted_topics = {s.topic for s in steps if isinstance(s, syntax.Publish) and s.counts}
         self.plain_leases = find_plain_leases(steps)
 
     def list_steps(self, operation: Operation) -> list[syntax.Step]:

@@ -53,6 +53,7 @@ def lower_composition(context: LoweringContext) -> Members:
     )
     return {
         "is_composed": True,
+        "admits_stuck_inputs": composition.admits_stuck_inputs,
         "counter_table": context.table_indexes[composition.table],
         "before_conditions": context.lists.add_list(list(before)),
         "assumed_invariants": expressions.lower_list(composition.assumed_invariant, reader),

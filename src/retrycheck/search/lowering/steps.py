@@ -73,6 +73,7 @@ class StepLowering:
             "is_tracked": target in context.checks.tracked_topics
             and (is_read or not is_unrepeatable),
             "is_unrepeatable": is_unrepeatable,
+            "has_counted_topic": target in context.counted_topics,
         }
 
     def _get_reference(self, step: Executable) -> StepReference:

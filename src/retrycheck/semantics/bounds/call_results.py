@@ -36,6 +36,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.semantics.bounds.memo import memoize_analysis
+from retrycheck.semantics.bounds.returned_values import find_returned_values
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.execution.providers import runs_callee
 from retrycheck.slices.slices import Slice
@@ -57,7 +58,8 @@ def list_result_members(slice_: Slice) -> dict[str, list[tuple[int, str]]]:
     A repeat binds the result that another step stored, so all calls of a target have the same.
     """
     operations = (slice_.operation, *slice_.peers)
-    members = sorted(_ResultFlows(slice_, operations).collect_inspected_members())
+    returned = find_returned_values(slice_).members if slice_.composition else ()
+    members = sorted({*_ResultFlows(slice_, operations).collect_inspected_members(), *returned})
     return {
         operation.name: [
             (step.index, name)
@@ -70,8 +72,13 @@ def list_result_members(slice_: Slice) -> dict[str, list[tuple[int, str]]]:
 
 
 def list_consumers(slice_: Slice) -> list[str]:
-    """Return the pollers and continuations. Their inputs arise, so they share their results."""
+    """Return the pollers and continuations. Their inputs arise, so they share their results.
+
+    In a composition all do, since several roots can each name a result of one input's retries.
+    """
     operations = (slice_.operation, *slice_.peers)
+    if slice_.composition is not None:
+        return [each.name for each in operations]
     return [each.name for each in operations if each.poll or each.name in slice_.continuations]
 
 

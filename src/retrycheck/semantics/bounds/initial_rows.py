@@ -32,7 +32,9 @@ def _is_compared_counter(use: ColumnUse) -> bool:
 class _DomainBuilder:
     def __init__(self, slice_: Slice, semantics: Semantics) -> None:
         operations = (slice_.operation, *slice_.peers)
-        self._is_may = semantics == "may"
+        composition = slice_.composition
+        # A later row would lack the counts of the steps that have produced it.
+        self._is_may = semantics == "may" and (composition is None or composition.has_later_rows)
         self._property = slice_.goal.property
         self._null_tested_columns = collect_null_tested_columns(operations)
         self._uses = collect_column_uses(slice_)

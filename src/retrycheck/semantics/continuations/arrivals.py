@@ -58,15 +58,22 @@ class Arrivals:
             name = consumer.operation.name
             copies = [i for i, a in arisen if (a.operation, a.fields) == (name, fields)]
             settled = [i for i in copies if transition.state.deliveries[i].is_settled]
-            if len(copies) < self._count_max_copies():
+            if copies and name in transition.environment.copy_counters and not settled:
+                copy_count = transition.state.deliveries[copies[0]].copy_count + 1
+                if copy_count < self._count_max_copies():
+                    transition.update_delivery(copies[0], copy_count=copy_count)
+            elif len(copies) < self._count_max_inputs(name):
                 self._add_input(consumer, fields, sender)
             elif settled and not is_baseline:
                 transition.update_delivery(
                     settled[-1], is_started=False, is_settled=False, is_dropped=False
                 )
 
+    def _count_max_inputs(self, name: str) -> int:
+        return 1 if name in self._transition.environment.copy_counters else self._count_max_copies()
+
     def _count_max_copies(self) -> int:
-        """In a composition, each root and each fault can give a message an input of its own."""
+        """In a composition, each root and each fault can add a copy of a message."""
         context = self._context
         return context.lineage.root_count + context.fault_limit if context.slice.composition else 1
 

@@ -199,7 +199,7 @@ def _return_result(transition: Transition, monitor: Monitor, point: Finish) -> N
         # Only its row settles the input of a poller.
         _count_failure(transition)
         return
-    transition.update_delivery(input_index, is_settled=True)
+    transition.settle_input(input_index)
     if _is_called(transition):
         index = point.step.index
         is_failure = index >= 0 and isinstance(transition.program.steps[index], Fail)

@@ -25,9 +25,10 @@ from retrycheck.semantics.execution.transition import (
     StepDisabledError,
     Transition,
 )
-from retrycheck.semantics.execution.values import Data, NamedData, convert_sample
+from retrycheck.semantics.execution.values import Data, Datum, NamedData, convert_sample
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME, create_outcome_label
 from retrycheck.semantics.properties.monitors import Monitor
+from retrycheck.slices.slices import GENERATOR
 
 
 class Request(NamedTuple):
@@ -209,7 +210,20 @@ def _store_application(
     application = Application(target, key, request.values, outcome, result, owner, input_index)
     others = state.applications - {_find_application(state, point, request)}
     transition.update_state(applications=others | {application})
+    if transition.context.slice.composition and point.storage == "first" and not is_retained:
+        _remove_late_repeats(transition, point, request)
     return True
+
+
+def _remove_late_repeats(transition: Transition, point: Send, request: Request) -> None:
+    """A late call from this step can never be applied once its key is stored for good."""
+    index = transition.attempt.input_index
+    late_calls = tuple(
+        call
+        for call in transition.state.deliveries[index].late_calls
+        if transition.program.points[call.point] is not point or call.key != request.key
+    )
+    transition.update_delivery(index, late_calls=late_calls)
 
 
 def _choose_result(transition: Transition, point: Send, is_distinct: bool) -> CallValues:
@@ -221,10 +235,18 @@ def _choose_result(transition: Transition, point: Send, is_distinct: bool) -> Ca
     values = tuple((name, convert_sample(members[name])) for name in sorted(members))
     if is_distinct:
         used = {value for _, value in values}
-        if used & transition.state.returned_values:
+        is_guessed = point.step.target == GENERATOR and used & _collect_started_fields(transition)
+        if is_guessed or used & transition.state.returned_values:
             raise StepDisabledError
         transition.update_state(returned_values=transition.state.returned_values | used)
     return CallValues(generated, values)
+
+
+def _collect_started_fields(transition: Transition) -> set[Datum]:
+    """A root can name a generated value only if it starts later."""
+    context, deliveries = transition.context, transition.state.deliveries
+    roots = (index for index in range(context.lineage.root_count) if deliveries[index].is_started)
+    return {value for index in roots for value in context.fields[index].values()}
 
 
 def _create_owner(transition: Transition, point: Send, request: Request) -> CallOwner | None:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from retrycheck.analysis.footprints import compute_footprint, get_input_channel
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import resolve_fact
 from retrycheck.model.steps import (
@@ -24,7 +25,7 @@ from retrycheck.semantics.properties.checks import (
     list_operations,
 )
 from retrycheck.slices.facts import replays_result
-from retrycheck.slices.slices import Slice
+from retrycheck.slices.slices import GENERATOR, Slice
 
 
 class Environment(Value, frozen=True):
@@ -34,7 +35,9 @@ class Environment(Value, frozen=True):
     Without it, it takes only those that all of them share. `late_targets` holds the externals
     that can apply a call late, and `varying_callees` the callees whose repeats yield any result.
     `retry_windows` has those that are shorter than some `retention`, in seconds, by operation.
-    The operations of `connected` are exempt from `loses_connections`.
+    `summed_windows` has those that a composition bounds from the start of a root.
+    The operations of `connected` are exempt from `loses_connections`. At `copy_counters`, all
+    copies of a message are one input, which counts them.
     """
 
     has_alternatives: bool = False
@@ -44,7 +47,9 @@ class Environment(Value, frozen=True):
     late_targets: frozenset[str] = frozenset()
     varying_callees: frozenset[str] = frozenset()
     retry_windows: dict[str, int] = {}
+    summed_windows: dict[str, int] = {}
     connected: frozenset[str] = frozenset()
+    copy_counters: frozenset[str] = frozenset()
 
 
 def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
@@ -67,15 +72,18 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
         each.name: resolve_fact(facts, ("operations", each.name, "retry_window"), semantics)
         for each in list_operations(slice_)
     }
+    retry_windows = {
+        name: window
+        for name, window in windows.items()
+        if isinstance(window, int) and window < max(retentions, default=0)
+    }
     return Environment(
-        retry_windows={
-            name: window
-            for name, window in windows.items()
-            if isinstance(window, int) and window < max(retentions, default=0)
-        },
+        retry_windows=retry_windows,
+        summed_windows=sum_windows(slice_, retry_windows) if slice_.composition else {},
         has_alternatives=semantics == "may",
         loses_connections=loses_connections,
         connected=connected if loses_connections else frozenset(),
+        copy_counters=find_copy_counters(slice_, semantics),
         can_deadlock=is_recoverability
         and is_possible("services", service, "lock_wait", "unbounded")
         and has_nested_wait(slice_),
@@ -90,6 +98,42 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
         varying_callees=frozenset(
             name for name in slice_.callees if not replays_result(facts, name, semantics)
         ),
+    )
+
+
+def sum_windows(slice_: Slice, windows: dict[str, int]) -> dict[str, int]:
+    """Return the largest sum of `windows` on the way to each operation, where there is one."""
+    operations, sums = list_operations(slice_), dict[str, int]()
+    senders = {
+        receiver.name: [item.name for item in operations if _can_give_input(item, receiver)]
+        for receiver in operations
+        if receiver.name in windows
+    }
+    while ready := [n for n in senders.keys() - sums.keys() if sums.keys() >= set(senders[n])]:
+        sums |= {n: windows[n] + max(map(sums.__getitem__, senders[n]), default=0) for n in ready}
+    return dict(sorted(sums.items()))
+
+
+def _can_give_input(sender: Operation, receiver: Operation) -> bool:
+    """The window of a poller includes its own updates of its row."""
+    footprint = compute_footprint(sender)
+    if receiver.poll is not None:
+        return sender is not receiver and receiver.poll.table in footprint.written_tables
+    return get_input_channel(receiver) in footprint.sends
+
+
+def find_copy_counters(slice_: Slice, semantics: Semantics) -> frozenset[str]:
+    """Return the subscribers of a composition that cannot tell two copies of a message apart."""
+    if slice_.composition is None:
+        return frozenset()
+    runtimes = resolve_facts(slice_, semantics)
+    return frozenset(
+        operation.name
+        for operation in list_operations(slice_)
+        if operation.topic in slice_.topics
+        and (runtime := runtimes[operation.name]).ordering.condition is None
+        and runtime.transitions.can_retry
+        and runtime.transitions.can_redeliver_settled
     )
 
 
@@ -161,7 +205,8 @@ def find_late_targets(slice_: Slice) -> frozenset[str]:
     Otherwise the same call, applied when it is sent, has the same consequences.
     """
     if slice_.composition is not None:
-        return frozenset(n for n, e in slice_.externals.items() if e.idempotency != "read_only")
+        names = (n for n, e in slice_.externals.items() if e.idempotency != "read_only")
+        return frozenset(names) - {GENERATOR}
     monitor, monitored = get_monitor_kind(slice_.goal), (slice_.goal.operation, *slice_.goal.joined)
     steps = [
         s

@@ -99,7 +99,7 @@ class Interpreter(Machine):
                     yield Action(kind, input_index)
         if state.have_faults_stopped:
             return
-        if not attempts and self.context.checks.has_recovery:
+        if not attempts and self.context.checks.has_recovery and self._can_stop_faults(state):
             yield Action(actions.STOP_FAULTS)
         yield from iter_expirations(self.context, state)
         for acting in running:
@@ -133,7 +133,10 @@ class Interpreter(Machine):
         self, state: State, attempts: list[Attempt], input_index: int
     ) -> str | None:
         delivery, admits = state.deliveries[input_index], self.runtime[input_index].transitions
-        if not delivery.is_started:
+        attempt_count = sum(attempt.input_index == input_index for attempt in attempts)
+        if 0 < attempt_count <= delivery.copy_count or not (delivery.is_started or attempt_count):
+            return None if delivery.is_settled else actions.DELIVER
+        if not delivery.is_started and not self._counts_copies(input_index):
             return None if delivery.is_settled else actions.DELIVER
         if self.context.lineage.is_called(input_index):
             return None
@@ -150,6 +153,20 @@ class Interpreter(Machine):
         else:
             has_budget = delivery.retries_left > 0
         return actions.RETRY if admits.can_retry and has_budget else None
+
+    def _counts_copies(self, input_index: int) -> bool:
+        return self.context.programs[input_index].operation in self.environment.copy_counters
+
+    def _can_stop_faults(self, state: State) -> bool:
+        """In a composition, an input that can start loses nothing by starting first."""
+        return (
+            self.context.slice.composition is None
+            or bool(state.orphaned_locks)
+            or all(
+                delivery.is_started or delivery.is_settled or runtime.awaited_inputs
+                for delivery, runtime in zip(state.deliveries, self.runtime, strict=True)
+            )
+        )
 
     def _can_start(self, state: State, attempts: list[Attempt], input_index: int) -> bool:
         """Return whether the member has room, and no earlier input holds this one back."""

@@ -63,13 +63,17 @@ def forget_entries(transition: Transition, input_index: int) -> None:
     context, windows = transition.context, transition.environment.retry_windows
     window = windows.get(context.programs[input_index].operation, retention)
     if window < retention:
-        _end_input(transition, input_index)
+        _end_input(transition, input_index, admits_copy=transition.counts_copies(input_index))
     if context.slice.composition is not None:
-        # The windows of a chain add up. May ends no other input, and must all that have arrived.
+        # May ends the inputs of the same root, whose windows add up. Must ends all that arrived.
+        environment, root = transition.environment, context.lineage.list_ancestors(input_index)[-1]
         for index, program in enumerate(context.programs):
             is_short = windows.get(program.operation, retention) < retention
             has_arrived = index >= context.lineage.root_count or state.deliveries[index].is_started
-            if is_short and has_arrived and not transition.environment.has_alternatives:
+            if environment.has_alternatives:
+                is_short = environment.summed_windows.get(program.operation, retention) < retention
+                has_arrived = context.lineage.list_ancestors(index)[-1] == root
+            if is_short and has_arrived:
                 _end_input(transition, index)
         return
     for index, program in enumerate(context.programs):
@@ -81,8 +85,12 @@ def forget_entries(transition: Transition, input_index: int) -> None:
             _end_input(transition, index)
 
 
-def _end_input(transition: Transition, input_index: int) -> None:
-    """The retry window of the input has passed, so it is settled for good."""
-    if not transition.state.deliveries[input_index].is_settled:
+def _end_input(transition: Transition, input_index: int, admits_copy: bool = False) -> None:
+    """The retry window of the input has passed, so it is settled for good.
+
+    A copy that has not started has a window of its own.
+    """
+    delivery = transition.state.deliveries[input_index]
+    if not (delivery.is_settled or (admits_copy and not delivery.is_started)):
         raise StepDisabledError
     transition.update_delivery(input_index, redeliveries_left=0, late_calls=())

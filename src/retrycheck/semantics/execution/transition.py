@@ -108,6 +108,20 @@ class Transition:
         deliveries[input_index] = replace(deliveries[input_index], **changes)
         self.state = replace(self.state, deliveries=tuple(deliveries))
 
+    def counts_copies(self, input_index: int) -> bool:
+        is_arisen = input_index >= self.context.lineage.root_count
+        operation = self.context.programs[input_index].operation
+        return is_arisen and operation in self.environment.copy_counters
+
+    def settle_input(self, input_index: int, is_dropped: bool | None = None) -> None:
+        """Acknowledge or drop the input, or one of its copies."""
+        delivery = self.state.deliveries[input_index]
+        if delivery.copy_count:
+            self.update_delivery(input_index, is_started=False, copy_count=delivery.copy_count - 1)
+        else:
+            is_dropped = delivery.is_dropped if is_dropped is None else is_dropped
+            self.update_delivery(input_index, is_settled=True, is_dropped=is_dropped)
+
     def restart_failure_counts(self) -> None:
         """Count failures, and the movement of counters, from now on."""
         tables = {column.table for column in self.context.checks.counter_limits}

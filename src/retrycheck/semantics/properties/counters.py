@@ -40,6 +40,8 @@ class CounterMonitor(Monitor):
             conditions = context.slice.tables[table].final_state
             if condition := find_failed_condition(context, state, row_id, conditions):
                 return MonitorViolation("unfinished-row", table, row_id=row_id, condition=condition)
+        if composition.admits_stuck_inputs:
+            return None
         for index, delivery in reversed(list(enumerate(state.deliveries))):
             if not delivery.is_settled and (self._is_may or index >= context.lineage.root_count):
                 return MonitorViolation("never-completes", table, index)

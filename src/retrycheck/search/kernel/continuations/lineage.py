@@ -11,6 +11,7 @@ from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import NONE, get_list
 from retrycheck.search.kernel.terms import (
     NULL,
+    TRUE,
     add_member,
     get_elements,
     get_payload,
@@ -18,8 +19,10 @@ from retrycheck.search.kernel.terms import (
     make_number,
 )
 from retrycheck.search.kernel.transitions.transition import (
+    find_input_cell,
     read_cell,
     read_global_cell,
+    write_cell,
     write_global_cell,
 )
 from retrycheck.search.kernel.values import are_equal
@@ -81,6 +84,26 @@ def read_inputs(machine: Machine, kind: CellKind) -> int:
 def add_acting_input(machine: Machine, kind: CellKind) -> None:
     inputs = read_inputs(machine, kind) | 1 << machine.actor.input_index
     write_global_cell(machine, kind, make_number(inputs))
+
+
+@compiled
+def has_returned(machine: Machine, input_index: int) -> bool:
+    """A composed search has a cell for each input, so that the memo of one ignores the others."""
+    if machine.model.is_composed:
+        return (
+            read_cell(machine, find_input_cell(machine, CellKind.RETURNED_INPUTS, input_index))
+            == TRUE
+        )
+    return has_bit(read_inputs(machine, CellKind.RETURNED_INPUTS), input_index)
+
+
+@compiled
+def record_returned_input(machine: Machine) -> None:
+    if machine.model.is_composed:
+        cell_index = find_input_cell(machine, CellKind.RETURNED_INPUTS, machine.actor.input_index)
+        write_cell(machine, cell_index, TRUE)
+    else:
+        add_acting_input(machine, CellKind.RETURNED_INPUTS)
 
 
 @compiled

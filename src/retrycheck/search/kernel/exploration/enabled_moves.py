@@ -1,10 +1,10 @@
 """Find the enabled moves of the actors in the current state, and apply one to unpacked codes."""
 
-from retrycheck.search.kernel.accessors import get_operation, is_relaxed
+from retrycheck.search.kernel.accessors import counts_copies, get_operation, is_relaxed
 from retrycheck.search.kernel.cells import get_item
 from retrycheck.search.kernel.enums import Presence
 from retrycheck.search.kernel.exploration.deadlocks import find_deadlock
-from retrycheck.search.kernel.exploration.inputs import bind_inputs
+from retrycheck.search.kernel.exploration.inputs import bind_inputs, list_inputs
 from retrycheck.search.kernel.exploration.layout import Layout
 from retrycheck.search.kernel.exploration.memo import (
     OBSERVER,
@@ -124,6 +124,10 @@ def _summarize_slots(machine: Machine, codes: Pointer, running_count: int) -> No
             flags &= ~Presence.HAS_ROOM
         flags |= (current_inputs >> index & 1) * Presence.IS_CURRENT
         codes[scenario.inputs[index].summary_cell] = flags
+    for slot in range(machine.dictionary.slot_count if machine.model.is_composed else 0):
+        index = attempts[codes[slot]].input_index
+        if codes[slot] != 0 and counts_copies(machine, index):
+            codes[scenario.inputs[index].summary_cell] += Presence.ONE_ATTEMPT
 
 
 @inlined
@@ -166,7 +170,9 @@ def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
         arisen = get_item(
             machine.dictionary, scenario.arisen_cell, codes[scenario.arisen_cell]
         ).value
-        if arisen != scenario.bound_arisen:
+        if arisen != scenario.bound_arisen and machine.model.binds_lazily:
+            list_inputs(machine, arisen)
+        elif arisen != scenario.bound_arisen:
             bind_inputs(machine, arisen)
         if arisen == NULL:
             return _add_moves(expander, OBSERVER, NONE, codes, nodes)

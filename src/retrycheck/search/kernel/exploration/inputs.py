@@ -161,21 +161,30 @@ def activate_inputs(scenario: Scenario) -> None:
 
 
 @compiled
-def bind_inputs(machine: Machine, arisen: int) -> None:
-    """Describe the inputs of the scenario, and then those of the tuple `arisen`."""
+def list_inputs(machine: Machine, arisen: int) -> None:
+    """Set what the tuple `arisen` holds itself. A memo that has the moves needs nothing else."""
     scenario, entries = machine.scenario, get_elements(machine.terms, arisen)
     scenario.bound_arisen, scenario.input_count = arisen, scenario.root_count + len(entries)
-    scenario.monitored_inputs = 0
+    scenario.are_inputs_related = False
     activate_inputs(scenario)
+    for position in range(len(entries)):
+        current = scenario.inputs[scenario.root_count + position]
+        entry = get_elements(machine.terms, entries[position])
+        current.operation, current.fields = (
+            get_payload(entry[Arisen.OPERATION]),
+            entry[Arisen.FIELDS],
+        )
+        current.parent = get_payload(entry[Arisen.PARENT])
+
+
+@compiled
+def bind_inputs(machine: Machine, arisen: int) -> None:
+    """Describe the inputs of the scenario, and then those of the tuple `arisen`."""
+    scenario = machine.scenario
+    list_inputs(machine, arisen)
+    scenario.monitored_inputs, scenario.are_inputs_related = 0, True
     for index in range(scenario.input_count):
         current, subject = scenario.inputs[index], make_value(Tag.INPUT, index)
-        if index >= scenario.root_count:
-            entry = get_elements(machine.terms, entries[index - scenario.root_count])
-            current.operation, current.fields = (
-                get_payload(entry[Arisen.OPERATION]),
-                entry[Arisen.FIELDS],
-            )
-            current.parent = get_payload(entry[Arisen.PARENT])
         current.class_index, current.rows = _find_class(machine, index), _list_rows(machine, index)
         scenario.monitored_inputs |= (current.class_index != NONE) << index
         if current.class_index != NONE and machine.model.monitor != Monitor.ORDERING:

@@ -92,7 +92,7 @@ def _start_next_search(run: LeafRun, is_violated: bool) -> bool:
     """Go on after a search has ended. Return whether the leaf needs another."""
     explorer, machine = run.explorer, run.explorer.expander.machine
     scenario = machine.scenario
-    if scenario.bound_arisen != NULL:
+    if scenario.bound_arisen != NULL or not scenario.are_inputs_related:
         bind_inputs(machine, NULL)
     if scenario.is_baseline and machine.model.monitor == Monitor.RECOVERABILITY:
         monitored_inputs = scenario.active_roots & scenario.monitored_inputs

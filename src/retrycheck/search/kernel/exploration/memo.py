@@ -11,6 +11,7 @@ node is its question, its number of links, and a link for each answer.
 
 from retrycheck.search.kernel.cells import encode_value
 from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, Status
+from retrycheck.search.kernel.exploration.inputs import bind_inputs
 from retrycheck.search.kernel.machine import Machine, Memo, Move
 from retrycheck.search.kernel.stacks import Stack, clear_cache, extend_stack, push_word
 from retrycheck.search.kernel.tables import MAX_INPUT_COUNT, NONE
@@ -153,6 +154,8 @@ def _compute_moves(machine: Machine, actor: int) -> int:
     transition, first_move, has_path = machine.transition, machine.memo.move_count, True
     transition.reads.count = transition.choices.count = violation_bit = 0
     transition.awaited_name = NULL
+    if not machine.scenario.are_inputs_related:
+        bind_inputs(machine, machine.scenario.bound_arisen)
     while has_path:
         transition.status = Status.RUNNING
         transition.has_attempt = transition.is_violation = False

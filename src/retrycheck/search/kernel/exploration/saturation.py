@@ -20,6 +20,8 @@ from retrycheck.search.native.records import Record
 # Of 16 choices, how many take the actor's first move, which is its step without a fault.
 _BIAS_RANGE = 16
 _MAX_STEP_FACTOR = 16
+# The retries of a composed search are free, so it can have no final state.
+_MAX_WALK_LENGTH = 4096
 
 
 class Walker(Record):
@@ -69,7 +71,7 @@ def _run_walk(expander: Expander, walker: Walker) -> int:
         _draw_number(walker, _BIAS_RANGE + 1),
         _draw_number(walker, _BIAS_RANGE),
     )
-    while True:
+    while step_count < _MAX_WALK_LENGTH:
         revision = dictionary.revision
         collect_enabled_moves(expander, False)
         if expander.actor_count == 0:
@@ -92,6 +94,7 @@ def _run_walk(expander: Expander, walker: Walker) -> int:
         next_codes = get_pointer(dictionary.next_codes, 0)
         copy_words(next_codes, get_pointer(dictionary.codes, 0), dictionary.cell_count)
         step_count += 1
+    return step_count
 
 
 @compiled

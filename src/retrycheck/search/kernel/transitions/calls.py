@@ -156,6 +156,30 @@ def _read_repeated_application(machine: Machine, call: Call, cell_index: int, va
 
 
 @compiled
+def _is_stored_for_good(machine: Machine, point: Point) -> bool:
+    """Return whether, in a composed search, no step changes a key that this call has stored."""
+    call = machine.model.calls[point.target]
+    return machine.model.is_composed and call.storage_kind == Storage.FIRST and not call.is_retained
+
+
+@compiled
+def _remove_late_repeats(machine: Machine, point: Point, name: int) -> None:
+    """A late call from this step can never be applied once its key is stored for good."""
+    store, others = machine.terms, NULL
+    cell_index = find_input_cell(machine, CellKind.LATE_CALLS, machine.actor.input_index)
+    late_calls = get_elements(store, read_cell(machine, cell_index))
+    for index in range(len(late_calls)):
+        late_call = get_elements(store, late_calls[index])
+        if get_payload(late_call[LateCall.POINT]) != machine.model.calls[
+            point.target
+        ].send_point or not are_equal(
+            machine, get_element(store, late_call[LateCall.REQUEST], 0), name
+        ):
+            others = append_element(store, others, late_calls[index])
+    write_cell(machine, cell_index, others)
+
+
+@compiled
 def _store_application(
     machine: Machine, point: Point, request: int, cell_index: int, outcome_index: int, result: int
 ) -> None:
@@ -177,6 +201,8 @@ def _store_application(
     write_cell(machine, cell_index, application)
     if is_retained:
         set_retainer(machine, machine.dictionary.cells[cell_index].name, machine.actor.input_index)
+    elif _is_stored_for_good(machine, point) and machine.model.has_late_calls:
+        _remove_late_repeats(machine, point, get_element(store, request, 0))
 
 
 @compiled
@@ -322,6 +348,8 @@ def _deliver_request(machine: Machine, point: Point, request: int) -> int:
             set_status(machine, Status.DISABLED)
         elif choose_alternative(machine, 2) == 1:
             return _answer_call(machine, point, request, NONE)
+    elif _is_stored_for_good(machine, point):
+        machine.transition.is_visible = False
     return _repeat_call(machine, point, request, application)
 
 

@@ -6,7 +6,7 @@ for the members that it takes from the scenario.
 
 from retrycheck.search.kernel.accessors import get_field, get_operation
 from retrycheck.search.kernel.cells import CellKind, find_cell
-from retrycheck.search.kernel.enums import ActionKind, Status
+from retrycheck.search.kernel.enums import ActionKind, Delivery, Status
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.points import Point
 from retrycheck.search.kernel.tables import NONE, Call, get_list
@@ -29,12 +29,13 @@ from retrycheck.search.kernel.transitions.transition import (
     choose_alternative,
     generate_value,
     read_cell,
+    read_number,
     record_action,
     record_indexed_action,
     set_status,
     write_cell,
 )
-from retrycheck.search.kernel.values import resolve_name
+from retrycheck.search.kernel.values import are_equal, resolve_name
 from retrycheck.search.native.primitives import compiled
 
 
@@ -51,6 +52,19 @@ def was_returned(machine: Machine, value: int) -> bool:
 
 
 @compiled
+def _is_guessed(machine: Machine, value: int) -> bool:
+    """A root can name a generated value only if it starts later."""
+    scenario = machine.scenario
+    for index in range(scenario.root_count):
+        flags = read_number(machine, scenario.inputs[index].delivery_cell)
+        fields = get_list(machine.model, get_operation(machine, index).string_fields)
+        for item in range(len(fields) if flags & Delivery.IS_STARTED else 0):
+            if are_equal(machine, get_field(machine, index, fields[item]), value):
+                return True
+    return False
+
+
+@compiled
 def _bind_scenario_members(machine: Machine, call: Call, owner: int, is_distinct: bool) -> int:
     """Return the members that the scenario has for the input `owner`."""
     store, fields, members = machine.terms, get_list(machine.model, call.result_fields), NULL
@@ -58,7 +72,9 @@ def _bind_scenario_members(machine: Machine, call: Call, owner: int, is_distinct
     for index in range(0, len(fields), 2):
         value = get_field(machine, owner, field_count - fields[index + 1])
         members = add_member(store, members, make_pair(store, make_number(fields[index]), value))
-        if is_distinct and was_returned(machine, value):
+        if (is_distinct and was_returned(machine, value)) or (
+            call.is_generator and _is_guessed(machine, value)
+        ):
             set_status(machine, Status.DISABLED)
     for index in range(0, len(fields) * is_distinct, 2):
         value = get_field(machine, owner, field_count - fields[index + 1])

@@ -1,9 +1,9 @@
 """Keys and rows that vanish between attempts."""
 
-from retrycheck.search.kernel.accessors import get_operation, has_alternatives
+from retrycheck.search.kernel.accessors import counts_copies, get_operation, has_alternatives
 from retrycheck.search.kernel.cells import TARGET_ELEMENT, CellKind, find_cell, find_cell_of
 from retrycheck.search.kernel.continuations.arrivals import update_consumer_inputs
-from retrycheck.search.kernel.continuations.lineage import are_linked
+from retrycheck.search.kernel.continuations.lineage import are_linked, find_root
 from retrycheck.search.kernel.enums import ActionKind, Application, Delivery, Status
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.tables import NONE, Retention, is_listed
@@ -48,10 +48,14 @@ def _forget_name(machine: Machine, name: int, kind: int) -> None:
 
 
 @compiled
-def _end_input(machine: Machine, input_index: int) -> None:
-    """The retry window of the input has passed, so it is settled for good."""
+def _end_input(machine: Machine, input_index: int, admits_copy: bool) -> None:
+    """The retry window of the input has passed, so it is settled for good.
+
+    A copy that has not started has a window of its own.
+    """
     current = machine.scenario.inputs[input_index]
-    if not read_number(machine, current.delivery_cell) & Delivery.IS_SETTLED:
+    flags = read_number(machine, current.delivery_cell)
+    if not flags & Delivery.IS_SETTLED and not (admits_copy and not flags & Delivery.IS_STARTED):
         set_status(machine, Status.DISABLED)
     write_cell(machine, current.redelivery_cell, make_number(machine.model.redelivery_limit))
     write_cell(machine, find_input_cell(machine, CellKind.LATE_CALLS, input_index), NULL)
@@ -66,19 +70,24 @@ def _end_windows(machine: Machine, retention_index: int) -> None:
     )
     window = get_operation(machine, input_index).retry_window
     if machine.model.is_composed:
-        # The windows of a chain add up. May ends no other input, and must all that have arrived.
+        if NONE < window < seconds:
+            _end_input(machine, input_index, counts_copies(machine, input_index))
+        # May ends the inputs of the same root, whose windows add up. Must ends all that arrived.
         for index in range(machine.scenario.input_count):
             delivery = read_number(machine, machine.scenario.inputs[index].delivery_cell)
             has_arrived = (
                 index >= machine.scenario.root_count or delivery & Delivery.IS_STARTED != 0
             )
-            is_ended = index == input_index or (has_arrived and not has_alternatives(machine))
-            if is_ended and NONE < get_operation(machine, index).retry_window < seconds:
-                _end_input(machine, index)
+            window = get_operation(machine, index).retry_window
+            if has_alternatives(machine):
+                window = get_operation(machine, index).summed_window
+                has_arrived = find_root(machine, index) == find_root(machine, input_index)
+            if has_arrived and NONE < window < seconds:
+                _end_input(machine, index, False)
         return
     if not NONE < window < seconds:
         return
-    _end_input(machine, input_index)
+    _end_input(machine, input_index, False)
     for index in range(machine.scenario.input_count):
         other = get_operation(machine, index)
         if (
@@ -86,7 +95,7 @@ def _end_windows(machine: Machine, retention_index: int) -> None:
             and is_listed(machine.model, other.used_retentions, retention_index)
             and are_linked(machine, input_index, index)
         ):
-            _end_input(machine, index)
+            _end_input(machine, index, False)
 
 
 @compiled

@@ -18,12 +18,13 @@ from retrycheck.search.kernel.cells import CellKind
 from retrycheck.search.kernel.continuations.arrivals import update_consumer_inputs
 from retrycheck.search.kernel.continuations.lineage import (
     add_acting_input,
+    has_returned,
     has_shared_target,
-    read_inputs,
+    record_returned_input,
 )
 from retrycheck.search.kernel.enums import ACTION_WORD_COUNT, ActionKind, Delivery, Status
 from retrycheck.search.kernel.machine import Machine, StepMark
-from retrycheck.search.kernel.points import Point, PointKind
+from retrycheck.search.kernel.points import Point, PointKind, ReplyKind
 from retrycheck.search.kernel.races.monitor import has_open_skip, judge_skips, record_race_step
 from retrycheck.search.kernel.tables import NONE, Monitor, Reduction, get_list
 from retrycheck.search.kernel.terms import FALSE, NULL, Tag, make_number, make_value
@@ -61,6 +62,7 @@ from retrycheck.search.kernel.transitions.statements import run_statement
 from retrycheck.search.kernel.transitions.transition import (
     choose_alternative,
     choose_alternative_action,
+    has_spent_faults,
     have_faults_stopped,
     is_running,
     mark_step,
@@ -69,9 +71,9 @@ from retrycheck.search.kernel.transitions.transition import (
     record_indexed_action,
     restart_failure_counts,
     set_status,
+    settle_input,
     write_cell,
 )
-from retrycheck.search.kernel.words import has_bit
 from retrycheck.search.native.primitives import compiled
 
 # A block ends once its path has made this many choices, which bounds the paths of one actor.
@@ -116,20 +118,18 @@ def _count_failure(machine: Machine) -> None:
 
 
 @compiled
-def _settle_input(machine: Machine) -> None:
+def _acknowledge_input(machine: Machine) -> None:
     """A relaxed search does not remember whether an arisen input has returned before."""
     input_index = machine.actor.input_index
     if have_faults_stopped(machine):
         is_repeat = input_index >= machine.scenario.root_count and (
             choose_alternative(machine, 2) == 1
             if has_relaxed_deliveries(machine, input_index)
-            else has_bit(read_inputs(machine, CellKind.RETURNED_INPUTS), input_index)
+            else has_returned(machine, input_index)
         )
         if not is_repeat:
             restart_failure_counts(machine)
-    cell_index = get_acting_input(machine).delivery_cell
-    flags = read_number(machine, cell_index) | Delivery.IS_SETTLED
-    write_cell(machine, cell_index, make_number(flags))
+    settle_input(machine, 0)
 
 
 @compiled
@@ -142,12 +142,12 @@ def _return_result(machine: Machine, point: Point) -> None:
     if is_poller(machine, input_index):
         _count_failure(machine)  # Only its row settles the input of a poller.
     elif machine.model.has_recovery or not is_open:
-        _settle_input(machine)
+        _acknowledge_input(machine)
     if is_called(machine, input_index):
         end_request(machine, make_reply(machine, point, values))
     is_read_later = machine.model.has_recovery and input_index >= machine.scenario.root_count
     if machine.model.has_consumers and (is_exact(machine) or (is_read_later and not is_open)):
-        add_acting_input(machine, CellKind.RETURNED_INPUTS)
+        record_returned_input(machine)
     set_status(machine, Status.ENDED)
 
 
@@ -333,6 +333,19 @@ def _is_observed_waiting(machine: Machine) -> bool:
 
 
 @compiled
+def _only_adds_inputs(machine: Machine, point: Point) -> bool:
+    """Return whether a send of a composed search enables steps of others, and changes none."""
+    model, step = machine.model, machine.model.steps[point.step]
+    if point.kind == PointKind.SEND:
+        return model.calls[point.target].callee != NONE
+    for index in range(len(model.operations)):
+        operation = model.operations[index]
+        if operation.consumed_topic == step.target and operation.ordering != NONE:
+            return False
+    return model.is_composed and not step.has_counted_topic
+
+
+@compiled
 def _is_eager(machine: Machine) -> bool:
     """Return whether a fused attempt loses nothing by taking its next step or crashing now."""
     model, attempt = machine.model, machine.actor
@@ -343,6 +356,8 @@ def _is_eager(machine: Machine) -> bool:
         return False
     if point.kind == PointKind.REPLY:
         return model.monitor != Monitor.SERIALIZATION and attempt.awaited_input == NONE
+    if point.kind in (PointKind.EMIT, PointKind.SEND):
+        return _only_adds_inputs(machine, point)
     if point.kind == PointKind.COMMIT:
         is_judged = model.monitor == Monitor.RACE_FREEDOM and not attempt.is_unjudged
         is_empty = attempt.writes == NULL and attempt.effects == NULL and attempt.named_rows == NULL
@@ -358,7 +373,12 @@ def _needs_crash(machine: Machine) -> bool:
     model, point = machine.model, machine.model.points[machine.actor.point]
     is_recorded = point.kind == PointKind.REPLY or point.is_rejected or model.can_abandon
     is_needed = not is_relaxed(machine) or (model.has_recovery and is_recorded)
-    return is_needed and not have_faults_stopped(machine)
+    is_free = point.kind == PointKind.REPLY and point.reply_kind == ReplyKind.LOST
+    return (
+        is_needed
+        and not have_faults_stopped(machine)
+        and (is_free or not has_spent_faults(machine))
+    )
 
 
 @compiled
@@ -370,6 +390,8 @@ def _run_block(machine: Machine) -> bool:
     transition = machine.transition
     _run_step(machine)
     while is_running(machine) and not transition.is_violation and not _is_observed_waiting(machine):
+        if transition.is_excluded:
+            return False
         is_open = not transition.is_visible and transition.choice_index < _MAX_BLOCK_CHOICES
         if not is_open and not _is_left_mover(machine):
             if not _is_eager(machine):

@@ -4,6 +4,7 @@ Every read of the state goes through `_record_read`, so the memo knows all that 
 """
 
 from retrycheck.search.kernel.accessors import (
+    counts_copies,
     get_acting_input,
     get_operation,
     get_table,
@@ -187,11 +188,44 @@ def find_input_cell(machine: Machine, kind: CellKind, input_index: int) -> int:
 
 
 @compiled
+def read_copy_count(machine: Machine, input_index: int) -> int:
+    return read_number(machine, find_input_cell(machine, CellKind.COPIES, input_index))
+
+
+@compiled
+def write_copy_count(machine: Machine, input_index: int, copy_count: int) -> None:
+    cell_index = find_input_cell(machine, CellKind.COPIES, input_index)
+    write_cell(machine, cell_index, make_number(copy_count))
+
+
+@compiled
+def settle_input(machine: Machine, added_flags: int) -> None:
+    """Acknowledge or drop the acting input, or one of its copies."""
+    input_index, cell_index = machine.actor.input_index, get_acting_input(machine).delivery_cell
+    flags = read_number(machine, cell_index)
+    if counts_copies(machine, input_index) and read_copy_count(machine, input_index) > 0:
+        write_copy_count(machine, input_index, read_copy_count(machine, input_index) - 1)
+        write_cell(machine, cell_index, make_number(flags & ~Delivery.IS_STARTED))
+    else:
+        write_cell(machine, cell_index, make_number(flags | Delivery.IS_SETTLED | added_flags))
+
+
+@compiled
 def have_faults_stopped(machine: Machine) -> bool:
     """Faults stop only while no attempt runs, so this is constant during an attempt."""
     if not machine.model.has_recovery or machine.scenario.is_baseline:
         return False
     return peek_cell(machine, machine.scenario.phase_cell) == TRUE
+
+
+@compiled
+def has_spent_faults(machine: Machine) -> bool:
+    """Return whether a composed search would exclude a further fault."""
+    scenario = machine.scenario
+    return (
+        machine.model.is_composed
+        and get_payload(peek_cell(machine, scenario.fault_cell)) >= scenario.fault_limit
+    )
 
 
 @compiled

@@ -1,11 +1,12 @@
 """Finds where a root of a composed slice could carry a value that the slice generates.
 
-No field of a scenario equals a `fresh()` value or, in general, a member of a result. A search
-therefore misses the executions in which a client or a webhook sends one back.
+No field of a scenario equals a generated value. So where a client or a webhook can send one back,
+the call that generates it must be able to take its result from the scenario.
 """
 
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
+from typing import NamedTuple
 
 from retrycheck.analysis.footprints import get_key, iter_assignments
 from retrycheck.model.declarations import Operation
@@ -36,7 +37,6 @@ from retrycheck.model.steps import (
     iter_count_expressions,
     iter_steps,
 )
-from retrycheck.semantics.bounds.call_results import can_repeat_values
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.slices.slices import Slice
@@ -46,8 +46,15 @@ _Node = tuple[str, str, str | int]
 _LOGICAL_OPERATORS = ("and", "or")
 
 
-def find_returned_value(slice_: Slice) -> str | None:
-    """Return a clause on a generated value that can meet a root's field or an equal result."""
+class ReturnedValues(NamedTuple):
+    """`fresh_sites` pairs operations with sites, and `members` externals with names."""
+
+    fresh_sites: frozenset[tuple[str, int]]
+    members: frozenset[tuple[str, str]]
+
+
+def find_returned_values(slice_: Slice) -> ReturnedValues:
+    """Return the values that can meet a root's field, or an equal result in the key of a count."""
     assert slice_.composition is not None
     operations = {operation.name: operation for operation in list_operations(slice_)}
     neighbors: dict[_Node, set[_Node]] = {}
@@ -58,22 +65,25 @@ def find_returned_value(slice_: Slice) -> str | None:
                 neighbors.setdefault(right, set()).add(left)
     roots = {name for item in slice_.composition.root_lists for name in item.operations}
     root_fields = {
-        _get_field_node(operations[name], field): f"{field} of {name}"
-        for name in sorted(roots)
+        _get_field_node(operations[name], field)
+        for name in roots
         for field in operations[name].input.fields
     }
-    for source in sorted((node for node in neighbors if node[0] in ("fresh", "result")), key=str):
+    fresh_sites, members = set[tuple[str, int]](), set[tuple[str, str]]()
+    for source in (node for node in neighbors if node[0] in ("fresh", "result")):
         reached = [source]
         for node in reached:
             reached += neighbors[node].difference(reached)
-        kind, owner, member = source
-        subject = f"`fresh()` in {owner}" if kind == "fresh" else f"the {member} of {owner}"
-        if fields := sorted(root_fields[node] for node in reached if node in root_fields):
-            return f"the field {fields[0]} can come from outside with the value of {subject}"
-        is_counted = any(node[0] == "counter" for node in reached)
-        if kind == "result" and is_counted and can_repeat_values(slice_, owner):
-            return f"two calls can return one value as {subject}, by which a step counts"
-    return None
+        _, owner, member = source
+        is_named = not root_fields.isdisjoint(reached)
+        if isinstance(member, int):
+            fresh_sites.update([(owner, member)] * is_named)
+        elif is_named or (
+            slice_.externals[owner].idempotency == "read_only"
+            and any(node[0] == "counter" for node in reached)
+        ):
+            members.add((owner, member))
+    return ReturnedValues(frozenset(fresh_sites), frozenset(members))
 
 
 def _get_field_node(operation: Operation, name: str) -> _Node:

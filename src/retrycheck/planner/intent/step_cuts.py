@@ -1,0 +1,354 @@
+"""Removes the steps of one operation that cannot influence a count (docs/flows.md, "The cut")."""
+
+from collections import defaultdict
+from collections.abc import Container, Iterable, Sized
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from retrycheck.analysis.footprints import (
+    Channel,
+    RowPattern,
+    create_row_pattern,
+    get_key,
+    get_output_channel,
+    is_send,
+)
+from retrycheck.model.declarations import External, Operation
+from retrycheck.model.expressions import (
+    Binding,
+    BindingMember,
+    Constant,
+    Exists,
+    Expression,
+    Fresh,
+    InputField,
+    RowColumn,
+    iter_nodes,
+)
+from retrycheck.model.steps import (
+    BLOCK_MEMBERS,
+    Call,
+    Delete,
+    Fail,
+    If,
+    Insert,
+    Let,
+    Lock,
+    Lookup,
+    PrefixRead,
+    Publish,
+    Read,
+    Return,
+    Step,
+    TableStatement,
+    Transaction,
+    Update,
+    Write,
+    get_expressions,
+    iter_steps,
+)
+from retrycheck.planner.intent.null_values import is_arithmetic
+from retrycheck.relations.profiles import ServiceProfile
+
+# In place of a column: whether a row exists, and whether a transaction has locked it.
+PRESENCE, ROW_LOCK = "(presence)", "(lock)"
+
+
+class Demands:
+    """What the kept steps of all operations observe. Each member only grows.
+
+    | Member | Holds |
+    |---|---|
+    | `cells` | by service and table, pairs of rows and a column |
+    | `fields` | by channel, the fields that a receiver uses |
+    | `channels` | those with a receiver that counts, or that changes what a kept step observes |
+    | `counted_topics` | those to which a publish counts |
+    | `replies` | by callee, the members of its result that a caller uses |
+    | `callees` | those with a kept step |
+    | `calls` | the operations and indexes of the calls that can store the key of a kept call |
+    | `locks` | pairs of a service and the name of a kept lock |
+    """
+
+    def __init__(self) -> None:
+        self.cells = defaultdict[tuple[str, str], set[tuple[RowPattern, str]]](set)
+        self.fields = defaultdict[Channel, set[str]](set)
+        self.replies = defaultdict[str, set[str]](set)
+        self.channels: set[Channel] = set()
+        self.counted_topics: set[Channel] = set()
+        self.callees: set[str] = set()
+        self.calls: set[tuple[str, int]] = set()
+        self.locks: set[tuple[str, str]] = set()
+
+    def count_items(self) -> int:
+        sizes: list[Sized] = [*self.cells.values(), *self.fields.values(), *self.replies.values()]
+        sizes += (self.channels, self.counted_topics, self.callees, self.calls, self.locks)
+        return sum(map(len, sizes))
+
+    def collect_columns(self, service: str, write: TableStatement) -> set[str]:
+        """Return what kept steps observe of the rows that `write` can name."""
+        rows = create_row_pattern(write)
+        return {name for other, name in self.cells[service, write.table] if other.overlaps(rows)}
+
+    def is_changed_by(self, service: str, write: Write) -> bool:
+        columns = self.collect_columns(service, write)
+        return bool(columns) and (
+            not isinstance(write, Update) or not columns.isdisjoint(write.assignments)
+        )
+
+
+class _Position(NamedTuple):
+    """What encloses and follows a step.
+
+    With `is_followed`, a kept step can run after it. With `holds_locks`, its transaction goes on
+    to a kept step that others can observe before the commit. With `keeps_faults`, its error
+    differs from a crash.
+    """
+
+    is_followed: bool = False
+    transaction: Transaction | None = None
+    holds_locks: bool = False
+    keeps_faults: bool = False
+
+
+class StepCut:
+    """Cuts `operation`, whose steps have their counts, and adds what it observes to `demands`.
+
+    `steps` keep their indexes. With `has_effect`, one of them counts or changes what is observed.
+    `fields` are those that they use, and `key_steps` the calls and lookups that observe a key.
+    """
+
+    def __init__(
+        self,
+        profile: ServiceProfile,
+        operation: Operation,
+        externals: dict[str, External],
+        demands: Demands,
+        failing_steps: Container[int],
+    ) -> None:
+        self._service, self._name = profile.service, operation.name
+        self._externals, self._demands, self._failing_steps = externals, demands, failing_steps
+        self._variables: set[Expression] = set()
+        self.has_effect = False
+        self.fields: set[str] = set()
+        self.key_steps: list[Call | Lookup] = []
+        self.steps = self._cut_block(operation.steps, _Position())
+
+    def _cut_block(self, steps: tuple[Step, ...], position: _Position) -> tuple[Step, ...]:
+        kept: list[Step] = []
+        for step in reversed(steps):
+            if (result := self._cut_step(step, position)) is not None:
+                kept.append(result)
+                is_observable = any(map(_acts_before_commit, iter_steps((result,))))
+                position = position._replace(
+                    is_followed=True,
+                    holds_locks=position.transaction is not None
+                    and (position.holds_locks or is_observable),
+                )
+        return tuple(reversed(kept))
+
+    def _cut_step(self, step: Step, position: _Position) -> Step | None:
+        """Return `None` if the step is removed."""
+        step = self._cut_nested_blocks(step, position)
+        match step:
+            case Let():
+                return self._cut_let(step)
+            case If():
+                is_kept = bool(step.then_steps or step.else_steps)
+            case Transaction():
+                is_kept = bool(step.steps) or _has_handler(step)
+            case Lock():
+                is_kept = self._keeps_lock(step)
+            case Fail():
+                is_kept = True
+            case Return():
+                names = self._demands.replies[self._name]
+                step = replace(step, values=self._select_values(step, step.values, names))
+                is_kept = step.rollback or position.is_followed or bool(names)
+            case Publish() | Call() if is_send(step):
+                step, is_kept = self._cut_send(step)
+                is_kept |= position.keeps_faults or _has_handler(step)
+            case Call() | Lookup():
+                step, is_kept = self._cut_external_call(step)
+                is_kept |= position.keeps_faults or _has_handler(step)
+            case _:
+                assert not isinstance(step, Publish)
+                return self._cut_statement(step, position)
+        if not is_kept and step.index not in self._failing_steps:
+            return None
+        self._use_expressions(get_expressions(step))
+        return step
+
+    def _cut_nested_blocks(self, step: Step, position: _Position) -> Step:
+        """A handler can run after the steps that it guards, so it is cut first."""
+        blocks = {}
+        for name in reversed(BLOCK_MEMBERS):
+            if block := getattr(step, name, None):
+                inner = position
+                if name == "steps":
+                    assert isinstance(step, Transaction | Lock)
+                    inner = _enter_block(step, position)
+                blocks[name] = self._cut_block(block, inner)
+        return replace(step, **blocks) if blocks else step
+
+    def _cut_let(self, step: Let) -> Let | None:
+        bindings = []
+        for name, value in reversed(step.bindings):
+            if Binding(name) in self._variables or self._can_fail(step, value):
+                self._use_expressions([value])
+                bindings.append((name, value))
+        return replace(step, bindings=tuple(reversed(bindings))) if bindings else None
+
+    def _keeps_lock(self, step: Lock) -> bool:
+        """A lock that a crash leaves held can block its own operation for good."""
+        name = self._service.name, step.name
+        if step.steps or step.on_busy or step.lifetime == "unlimited":
+            self._demands.locks.add(name)
+        return name in self._demands.locks
+
+    def _cut_send(self, step: Publish | Call) -> tuple[Publish | Call, bool]:
+        demands, channel = self._demands, get_output_channel(step)
+        has_effect = bool(step.counts) or channel in demands.channels
+        self.has_effect |= has_effect
+        if step.counts:  # All values decide whether a publish is a repeat.
+            demands.fields[channel].update(step.values)
+            demands.counted_topics.add(channel)
+        values = self._select_values(step, step.values, demands.fields[channel])
+        step = replace(step, values=dict.fromkeys(step.values, Constant(None)) | values)
+        if isinstance(step, Publish):
+            return step, has_effect or channel in demands.counted_topics
+        members = self._list_used_members(step.binding)
+        demands.replies[step.target].update(members)
+        return step, has_effect or bool(members) or step.target in demands.callees
+
+    def _cut_external_call(self, step: Call | Lookup) -> tuple[Call | Lookup, bool]:
+        is_used = bool(self._list_used_members(step.binding))
+        if isinstance(step, Lookup):
+            self.key_steps += [step] * is_used
+            return step, is_used
+        external = self._externals[step.target]
+        has_effect = bool(step.counts) or (self._name, step.index) in self._demands.calls
+        self.has_effect |= has_effect
+        if external.idempotency in ("none", "read_only") or not step.key:
+            return replace(step, values=self._select_values(step, step.values, ())), (
+                has_effect or is_used
+            )
+        is_observer = bool(step.counts) or is_used or self._can_be_refused(step, external)
+        self.key_steps += [step] * is_observer
+        return step, has_effect or is_observer
+
+    def _can_be_refused(self, step: Call, external: External) -> bool:
+        """Tell whether the service can send the key of `step` with other values."""
+        if external.idempotency != "by_key" or external.on_mismatch == "replay":
+            return False
+        if any(isinstance(part, Fresh) for part in step.key):
+            return False
+        is_determined = all(isinstance(v, Constant) or v in step.key for v in step.values.values())
+        return not is_determined or any(
+            (other.key, other.values) != (step.key, step.values)
+            and bool(other.values or step.values)
+            for operation in self._service.operations.values()
+            for other in iter_steps(operation.steps)
+            if isinstance(other, Call) and can_share_key(step, other)
+        )
+
+    def _cut_statement(self, step: TableStatement | PrefixRead, position: _Position) -> Step | None:
+        service, table = self._service.name, self._service.tables[step.table]
+        transaction, members = position.transaction, self._list_used_members(step.binding)
+        is_isolated = transaction is not None and transaction.isolation != "read_committed"
+        is_new_row = any(isinstance(part, Fresh) for part in get_key(step))
+        observed = set[str]()
+        is_kept = position.keeps_faults or _has_handler(step)
+        if members or step.index in self._failing_steps or (is_isolated and not is_new_row):
+            observed = {PRESENCE, *members, *(table.columns if is_isolated else ())}
+        if isinstance(step, Write) or (isinstance(step, Read) and step.for_update):
+            if position.holds_locks and not is_new_row:
+                observed |= {PRESENCE, ROW_LOCK}
+            elif ROW_LOCK in self._demands.collect_columns(service, step):
+                observed.add(PRESENCE)
+        if isinstance(step, Write):
+            has_effect = bool(step.counts) or self._demands.is_changed_by(service, step)
+            self.has_effect |= has_effect
+            can_conflict = isinstance(step, Insert) and step.on_conflict == "fail" and table.unique
+            if has_effect or (can_conflict and not is_new_row):
+                observed.add(PRESENCE)
+            if step.counts and not isinstance(step, Delete):  # It counts only if it changes one.
+                is_plain = isinstance(step, Insert) and step.on_conflict != "update"
+                assigned = getattr(step, "values", {}) | (step.assignments or {})
+                observed.update(() if is_plain else assigned)
+        if not (is_kept or observed):
+            return None
+        self._observe_cells(step, observed)
+        if isinstance(step, Insert | Update):
+            step = self._cut_assignments(step)
+        nodes = self._use_expressions(get_expressions(step))
+        self._observe_cells(step, {node.name for node in nodes if isinstance(node, RowColumn)})
+        return step
+
+    def _cut_assignments(self, step: Insert | Update) -> Insert | Update:
+        columns = self._demands.collect_columns(self._service.name, step)
+        if isinstance(step, Insert):
+            step = replace(step, values=self._select_values(step, step.values, columns))
+        if step.assignments is None:
+            return step
+        return replace(step, assignments=self._select_values(step, step.assignments, columns))
+
+    def _observe_cells(self, step: TableStatement | PrefixRead, columns: Iterable[str]) -> None:
+        rows = create_row_pattern(step)
+        self._demands.cells[self._service.name, step.table].update((rows, c) for c in columns)
+
+    def _select_values(
+        self, step: Step, values: dict[str, Expression], names: Container[str]
+    ) -> dict[str, Expression]:
+        return {n: v for n, v in values.items() if n in names or self._can_fail(step, v)}
+
+    def _can_fail(self, step: Step, value: Expression) -> bool:
+        return step.index in self._failing_steps and any(map(is_arithmetic, iter_nodes([value])))
+
+    def _list_used_members(self, binding: str | None) -> list[str]:
+        """The binding of a write, and `exists`, use `PRESENCE`."""
+        return [
+            node.member if isinstance(node, BindingMember) else PRESENCE
+            for node in (self._variables if binding else ())
+            if binding == getattr(node, "binding", getattr(node, "name", None))
+        ]
+
+    def _use_expressions(self, expressions: Iterable[Expression]) -> list[Expression]:
+        nodes = list(iter_nodes(expressions))
+        self._variables.update(n for n in nodes if isinstance(n, Binding | BindingMember | Exists))
+        self.fields.update(node.name for node in nodes if isinstance(node, InputField))
+        return nodes
+
+
+def can_share_key(first: Call | Lookup, second: Call | Lookup) -> bool:
+    """Tell whether two steps name one external, by keys that no literal tells apart."""
+    return (
+        first.target == second.target
+        and len(first.key) == len(second.key)
+        and not any(
+            isinstance(left, Constant) and isinstance(right, Constant) and left != right
+            for left, right in zip(first.key, second.key, strict=True)
+        )
+    )
+
+
+def _has_handler(step: Step) -> bool:
+    """Tell whether a fault of `step` leads to a kept step, other than the failure that it is."""
+    handler = getattr(step, "on_error", None) or getattr(step, "on_timeout", None) or ()
+    return any(not isinstance(item, Fail) or item.abandoned for item in handler)
+
+
+def _acts_before_commit(step: Step) -> bool:
+    is_direct_publish = isinstance(step, Publish) and step.outbox is None
+    return is_direct_publish or isinstance(step, TableStatement | PrefixRead | Call | Lookup | Lock)
+
+
+def _enter_block(step: Transaction | Lock, position: _Position) -> _Position:
+    """After the loss of its connection, an attempt goes on only to its next statement."""
+    send_count = sum(
+        isinstance(item, Call | Lookup) or (isinstance(item, Publish) and item.outbox is None)
+        for item in iter_steps(step.steps)
+    )
+    is_special = step.lifetime != "session" if isinstance(step, Lock) else step.on_error is not None
+    position = position._replace(keeps_faults=position.keeps_faults or is_special or send_count > 1)
+    return position._replace(transaction=step) if isinstance(step, Transaction) else position
