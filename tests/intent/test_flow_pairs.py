@@ -18,8 +18,3 @@ PATHS = sorted(DIRECTORY.glob("*.yaml"))
 def test_pair_has_its_label_or_is_a_listed_unknown(path):
     mismatches = list_mismatches(path)
     assert ["got unknown" in line for line in mismatches] == [True] * (path.stem in UNKNOWN_NAMES)
-
-
-@pytest.mark.xfail(strict=True, reason="The composed search starts from later rows with no counts.")
-def test_refunds_within_a_stored_rest_are_proven():
-    assert list_mismatches(DIRECTORY / "partial_refunds_fix.yaml") == []

@@ -69,10 +69,10 @@ CASES = {
     "publisher without null": ([BY_ORDER, create_publisher("input.order_id")], None),
     "window within retention": ([BY_ORDER, RETENTION, {WINDOW: "1h"}], None),
     "absent window": ([BY_ORDER, RETENTION], "absent_facts"),
-    "publisher with null": ([BY_ORDER, create_publisher("input.note")], "dependency"),
+    "publisher with null": ([BY_ORDER, create_publisher("input.note")], DISPROVEN),
     "publisher outlasts the window": (
         [BY_ORDER, RETENTION, {WINDOW: "1h"}, create_publisher("input.id")],
-        "dependency",
+        "unconfirmed",
     ),
     "key of the event": ([BY_ORDER, {f"{CALL}/key": "input.event_id"}], DISPROVEN),
     "further key part": (

@@ -68,12 +68,24 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
         return describe_early_end(may)
     may = may if narrowest == widest else search.run_search(narrowest, "may")
     if trace := may.find_violation():
-        finding = builder.create_may_finding(narrowest, trace)
+        finding = _explain_expiry(builder.create_may_finding(narrowest, trace))
         if not is_exhaustive(must):
             return add_findings(describe_early_end(must), [finding])
         result = add_findings(_FIRST_FINDING_ONLY, [finding])
         return replace(result, cause="absent_facts") if finding.missing_facts else result
     return _describe_initial_rows(slice_) if is_exhaustive(may) else describe_early_end(may)
+
+
+def _explain_expiry(finding: Finding) -> Finding:
+    """No absent fact explains an expiry that the declared windows admit only together."""
+    expiries = [event for event in finding.segment.events if event.kind == "forget"]
+    if finding.missing_facts or not expiries:
+        return finding
+    reason = (
+        f"This may happen: {finding.segment.violation.text}, as {expiries[0].text}. The "
+        "`retry_window` of each operation from the root on must add up to less than that."
+    )
+    return replace(finding, reason=reason)
 
 
 def _prove_composition(slice_: Slice, may: SearchResult, search: LayeredSearch) -> LocalResult:

@@ -28,7 +28,7 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_bounds,
         default={},
         metavar="NAME=N[,...]",
-        help="replace the named bounds (inputs, concurrency, retries, redeliveries) everywhere",
+        help="replace these bounds everywhere: inputs, concurrency, retries, redeliveries, faults",
     )
     parser.add_argument("--no-cache", action="store_true", help="reuse no cached result")
     parser.add_argument("--no-rules", action="store_true", help="decide everything by search")

@@ -85,7 +85,7 @@ async def audit_proof(
     if is_intent_id(obligation.id):
         return AuditFinding(True, "proven again, in a run of the whole model")
     try:
-        slice_ = build_requirement_slice(index, obligation.id, report.options.bounds)
+        slice_ = build_requirement_slice(index, obligation.id, report.options.operation_bounds)
     except (KeyError, TypeError):
         return AuditFinding(False, "the model has no such requirement")
     if slice_.bounds != obligation.bounds:

@@ -332,7 +332,9 @@ class Planner:
         options: RunOptions,
         queries: ServiceQueries,
     ) -> ServicePlan:
-        context = build_service_context(relations, profile, options.bounds, queries=queries)
+        context = build_service_context(
+            relations, profile, options.operation_bounds, queries=queries
+        )
         return self._service_plans.get_or_create(
             (
                 profile.service.name,

@@ -69,7 +69,7 @@ def replay_finding(
     if is_intent_id(obligation.id):
         _replay_composed_finding(index.model, report, obligation.id, finding)
         return
-    bounds = report.options.bounds
+    bounds = report.options.operation_bounds
     try:
         goal = build_requirement_slice(index, obligation.id, bounds).goal
     except (KeyError, TypeError):

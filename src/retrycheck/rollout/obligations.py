@@ -68,7 +68,7 @@ def build_obligation(
         method="search" if writer else "rule",
         requirement=Requirement(operation.input.identity, is_default=True),
         location=edit.locations[name].operation,
-        bounds=replace(edit.model.bounds, **(operation.bounds | options.bounds)),
+        bounds=replace(edit.model.bounds, **(operation.bounds | options.operation_bounds)),
     )
     if findings := _list_findings(failures.issues, writer):
         assert writer is not None

@@ -3,8 +3,10 @@
 import functools
 from fnmatch import fnmatchcase
 
-from retrycheck.schema.requirements import BOUND_RANGES
+from retrycheck.schema.requirements import BOUND_RANGES, MAX_BOUND
 from retrycheck.schema.values import Value
+
+_OPTION_RANGES = BOUND_RANGES | {"faults": range(MAX_BOUND + 1)}
 
 
 class RunOptions(Value, frozen=True):
@@ -19,11 +21,16 @@ class RunOptions(Value, frozen=True):
 
     def __post_init__(self) -> None:
         for name, value in self.bounds.items():
-            allowed = BOUND_RANGES.get(name)
+            allowed = _OPTION_RANGES.get(name)
             if allowed is None:
-                raise ValueError(f"unknown bound {name!r}; expected {', '.join(BOUND_RANGES)}")
+                raise ValueError(f"unknown bound {name!r}; expected {', '.join(_OPTION_RANGES)}")
             if value not in allowed:
                 raise ValueError(f"{name} is {value}; expected {allowed[0]} to {allowed[-1]}")
+
+    @property
+    def operation_bounds(self) -> dict[str, int]:
+        """Those of `bounds` that an operation has. `faults` is only for flows."""
+        return {name: value for name, value in self.bounds.items() if name in BOUND_RANGES}
 
 
 def is_selected(obligation_id: str, globs: tuple[str, ...]) -> bool:

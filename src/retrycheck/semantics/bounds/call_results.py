@@ -74,10 +74,10 @@ def list_result_members(slice_: Slice) -> dict[str, list[tuple[int, str]]]:
 def list_consumers(slice_: Slice) -> list[str]:
     """Return the pollers and continuations. Their inputs arise, so they share their results.
 
-    In a composition all do, since several roots can each name a result of one input's retries.
+    If roots can name results, all do, since each can name one of the same input's retries.
     """
     operations = (slice_.operation, *slice_.peers)
-    if slice_.composition is not None:
+    if slice_.composition is not None and find_returned_values(slice_).members:
         return [each.name for each in operations]
     return [each.name for each in operations if each.poll or each.name in slice_.continuations]
 

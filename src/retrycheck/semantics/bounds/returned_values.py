@@ -37,6 +37,7 @@ from retrycheck.model.steps import (
     iter_count_expressions,
     iter_steps,
 )
+from retrycheck.semantics.bounds.memo import memoize_analysis
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.slices.slices import Slice
@@ -53,6 +54,7 @@ class ReturnedValues(NamedTuple):
     members: frozenset[tuple[str, str]]
 
 
+@memoize_analysis
 def find_returned_values(slice_: Slice) -> ReturnedValues:
     """Return the values that can meet a root's field, or an equal result in the key of a count."""
     assert slice_.composition is not None
