@@ -66,6 +66,8 @@ The example has 18 seeded drifts: 15 mismatches, 1 unverified, and 2 changes of 
 Literals are replaced before the cache of parsed queries, so the second row costs no more. Decoding the JSON takes 0.3 s of each 100,000 spans, which is the floor on one core;
 the rest is Python for each span. It was left there, as no pull request waits for a million spans.
 
+One attempt of 100,000 spans takes 6.6 s. A MySQL dump of 57 MB, with 2,000 tables and their rows, takes 7.3 s: one regular expression skips the rows.
+
 About 15,000 random mutations of scripts, documents, spans and queries found one crash, for a `DELETE` without a table.
 
 ## Not done

@@ -147,16 +147,19 @@ class _Proxy:
         else:
             setattr(self._target, name, value)
 
-    def __enter__(self) -> Any:
-        self._target.__enter__()
-        return self
-
 
 class TracedConnection(_Proxy):
     """Wraps a connection of psycopg, psycopg2 or PyMySQL. `system` is `postgresql` or `mysql`."""
 
     def __init__(self, connection: Any, system: str) -> None:
         super().__init__(connection, _recorder=_Recorder(connection, system), _is_open=False)
+
+    def __enter__(self) -> "TracedConnection":
+        self._target.__enter__()
+        # The block of psycopg2 is a transaction even in autocommit mode.
+        if hasattr(self._target, "set_session") and self._target.autocommit:
+            self._record_begin()
+        return self
 
     def __exit__(self, error_type: Any, *details: Any) -> Any:
         # Only the drivers for PostgreSQL commit here.
@@ -221,6 +224,10 @@ class TracedConnection(_Proxy):
 
 
 class _TracedCursor(_Proxy):
+    def __enter__(self) -> "_TracedCursor":
+        self._target.__enter__()
+        return self
+
     def __exit__(self, *details: Any) -> Any:
         return self._target.__exit__(*details)
 

@@ -35,6 +35,8 @@ ALTER = "ALTER TABLE payments"
         KEYED + "CREATE FUNCTION f() RETURNS int AS $x$ DROP TABLE payments; $x$ LANGUAGE sql;",
         KEYED + "COPY payments FROM stdin;\nit's; data\n\\.\n",
         KEYED + "-- +goose Down\nDROP TABLE payments;",
+        KEYED + f"{ALTER} ADD kind t UNIQUE; DROP TYPE IF EXISTS other, t CASCADE",
+        "INSERT INTO t VALUES (-1, 'a;''b', e'\\';', $$;$$) -- it's\n;" + KEYED,
         KEYED + "DO $$ BEGIN UPDATE payments SET amount = 0; END $$",
         KEYED.replace("payments", "${schema}.payments"),
         KEYED.replace("payments", "old") + "ALTER TABLE old RENAME TO payments",

@@ -119,6 +119,14 @@ def compare(conform):
         ),
         (PUBLISH_STEP, (create_publish("paid")._replace(children=(create_call(),)),)),
         (INSERT_STEP, (create_query(INSERT)._replace(children=(INSERT,), scope="orm"),)),
+        (INSERT_STEP, (create_query(INSERT)._replace(children=(INSERT,)),)),
+        (
+            PUBLISH_STEP,
+            [
+                Span("redis", CLIENT, {"db.system": "redis", "db.statement": command})
+                for command in ("XADD paid ? ?", "XACK ? ? ?")
+            ],
+        ),
         (INSERT_STEP, (Span("handler", INTERNAL, {}, (INSERT,)),)),
     ],
 )
@@ -405,3 +413,14 @@ def test_snapshot_must_not_precede_a_step_that_the_model_takes_it_after(compare)
     assert (
         "uses a snapshot" in compare(steps, (begin, LOCK, INSERT, "COMMIT", UNLOCK)).get_mismatch()
     )
+
+
+def test_call_of_an_operation_is_bound_by_its_url_and_may_send_a_key(conform):
+    callee = (
+        "  bank: {operations: {pay: {request: {fields: {id: string}, identity: id}, steps: []}}}"
+    )
+    model = create_model("{call: bank.pay, values: {id: input.id}}") + callee
+    traces = encode_traces(create_delivery(create_call("k", url="http://bank.test/pay?a=1")))
+    bindings = "calls: {bank.pay: {match: POST bank.test/pay}}"
+    assert conform(model, "--service", "shop", traces=traces, bindings=bindings).exit_code == 0
+    assert conform(model, traces=traces, bindings=bindings).list_codes() == ["unobserved: bank.pay"]

@@ -35,6 +35,7 @@ _COMMANDS = {
     "conform": "compare a model with its SQL, AsyncAPI documents and traces",
     "explain": "explain an error, violation or rule code",
     "schema": "print the JSON Schema of model files",
+    "procedures": "print the library of procedures",
     "cluster": "run a cluster on this machine",
     "server": "run one server node",
     "worker": "run one worker node",

@@ -59,7 +59,10 @@ class Declarations:
         name = next(names, source_name)
         if name not in self.tables:
             candidates = self._catalog.find_tables(self.service_binding.get_table(name).name)
-            self.tables[name] = {"key": Todo("the key columns; --sql would supply them")}
+            self.tables[name] = {
+                "key": Todo("the key columns; --sql has no single table of this name"),
+                "columns": Todo("the type of each other column"),
+            }
             if len(candidates) == 1:
                 self.tables[name] = self._create_table(name, candidates[0])
         return name

@@ -88,7 +88,8 @@ class StepWriter:
         name = declarations.add_table(event.target)
         step = {event.kind: name}
         key_columns = self._add_key(step, name, event)
-        declared = declarations.tables[name].get("columns")
+        declared = declarations.tables[name].get("columns", Inline())
+        declared = None if isinstance(declared, Todo) else declared
         if event.kind == "insert":
             values = {column: Todo(f"the default of {column}") for column in declared or ()}
             values |= _create_values(event, "values", key_columns, declared)

@@ -50,6 +50,10 @@ _MYSQL_TOKEN = re.compile(
     + _COMMON_TOKENS,
     re.VERBOSE | re.DOTALL,
 )
+_PLAIN_ROWS = {
+    True: re.compile(r"""(?:[\w\s(),.]++|`[^`]*+`|'(?:[^'\\]++|\\.)*+'|-(?!-))*+""", re.DOTALL),
+    False: re.compile(r"""(?:\w++(?!['$])|[\s(),.]++|"[^"]*+"|'[^']*+'|-(?!-))*+"""),
+}
 _COMMENT_DELIMITER = re.compile(r"/\*|\*/")
 _DELIMITER_COMMAND = re.compile(r"DELIMITER[ \t]+(\S+)", re.IGNORECASE)
 _END_OF_DATA = re.compile(r"^\\\.\r?$", re.MULTILINE)
@@ -101,6 +105,12 @@ def iter_statements(script: Script, is_mysql: bool) -> Iterator[list[Token]]:
         if is_mysql and not tokens and (command := _DELIMITER_COMMAND.match(text, position)):
             delimiter, position = command[1], command.end()
             continue
+        # The rows of a dump can be most of it, and only their end matters.
+        if len(tokens) == 1 and tokens[0].keyword == "INSERT" and delimiter == ";":
+            rows = _PLAIN_ROWS[is_mysql].match(text, position)
+            position = rows.end() if rows else position
+        if position == len(text):
+            break
         if text.startswith(delimiter, position):
             position += len(delimiter)
             keywords = [token.keyword for token in tokens]

@@ -152,8 +152,8 @@ class _Replay:
                 names = {item.take_name() for item in cursor.iter_items()}
                 tables = self._catalog.tables
                 self._catalog.tables = {key: tables[key] for key in tables if key[0] not in names}
-            case "DROP", "FUNCTION" | "DOMAIN" if cursor.seek_phrase("CASCADE"):
-                raise StatementError("the objects that CASCADE drops are unknown")
+            case "DROP", "DOMAIN" if self._catalog.domains and cursor.seek_phrase("CASCADE"):
+                raise StatementError("the columns that CASCADE drops are unknown")
 
     def _find_table(self, parts: list[str]) -> SqlTable | None:
         schema = parts[-2] if len(parts) > 1 else self._schema
@@ -277,9 +277,13 @@ class _Replay:
     def _change_type(self, verb: str, cursor: Cursor) -> None:
         enumerations, name = self._catalog.enumerations, cursor.take_qualified_name()[-1]
         if verb == "DROP":
-            if cursor.seek_phrase("CASCADE"):
-                raise StatementError("the objects that CASCADE drops are unknown")
+            for table in self._catalog.tables.values():
+                names = [key for key, item in table.columns.items() if item.type_name == name]
+                for column_name in names:
+                    table.drop_column(column_name, is_mysql=False)
             enumerations.pop(name, None)
+            if cursor.take_phrase(","):
+                self._change_type(verb, cursor)
         elif cursor.take_phrase("AS ENUM"):
             enumerations[name] = cursor.list_strings()
         elif name not in enumerations:

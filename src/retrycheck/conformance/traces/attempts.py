@@ -254,10 +254,11 @@ def _remove_duplicates(spans: list[SpanRecord]) -> list[SpanRecord]:
     """An ORM and its driver can both record one query. One of the two spans stays."""
     kept: list[SpanRecord] = []
     for span in spans:
-        if kept and (last := kept[-1]).scope_name != span.scope_name and span.start < last.end:
+        last = kept[-1] if kept and span.start < kept[-1].end else None
+        if last and (last.scope_name != span.scope_name or last.span_id == span.parent_id):
             steps = [[event[:3] for event in item.events] for item in (last, span)]
             if steps[0] == steps[1] and span.events[0].statement.kind:
-                if last.connection:
+                if last.connection or last.events[0].outcome:
                     continue
                 kept.pop()
         kept.append(span)

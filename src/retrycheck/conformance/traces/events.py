@@ -24,6 +24,11 @@ _KEY_ATTRIBUTES = (
     "http.request.header.idempotency_key",
     "rpc.grpc.request.metadata.idempotency-key",
 )
+_REDIS_OPERATIONS = {
+    **dict.fromkeys(("PUBLISH", "SPUBLISH", "XADD"), "send"),
+    **dict.fromkeys(("XREAD", "XREADGROUP", "XCLAIM", "XAUTOCLAIM", "XPENDING"), "receive"),
+    "XACK": "ack",
+}
 _URL_PATTERN = re.compile(r"(?:\w+://)?(?:[^/@]*@)?([^/?#]*)([^?#]*)")
 _MAX_CACHED_ADDRESSES = 4096
 
@@ -140,13 +145,19 @@ class EventReader:
             return (Event(step, target, "", outcome, is_error),)
         if step is None and system in _SQL_SYSTEMS:
             return self._read_query(attributes, _SQL_SYSTEMS[system], is_error)
+        destination = get_destination(attributes)
+        if system == "redis" and step is None and not operation:
+            text = get_attribute(attributes, "db.query.text", "db.statement") or name
+            command, argument, *_ = *text.split(), "", ""
+            operation = _REDIS_OPERATIONS.get(command.upper(), "")
+            destination = destination or argument.strip("?")
         if operation in ("settle", "ack"):
             verb = attributes.get("messaging.operation.name", operation)
             return (Event("acknowledge"),) if verb in ("ack", "complete", "commit") else ()
         if operation in ("receive", "process", "create"):
             return ()
         if kind == PRODUCER or operation in ("send", "publish"):
-            topic = self.find_topic(get_destination(attributes))
+            topic = self.find_topic(destination)
             message = self._bindings.find_message(topic, attributes.get("retrycheck.message", ""))
             event = Event("publish", topic, message, is_error=is_error)
             return () if self._is_ignored("topics", topic) else (event,)

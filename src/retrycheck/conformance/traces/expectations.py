@@ -102,7 +102,9 @@ class Expectation:
             return self._compare_lock(event)
         if event.mode not in ("", self.kind):
             return None
-        if self.kind == "call" and event.has_key not in (None, self._has_option("key")):
+        # The key of a call of an operation is among its `values`.
+        is_external = self.kind == "call" and "." not in self.target
+        if is_external and event.has_key not in (None, self._has_option("key")):
             return f"It sends {'a key' if event.has_key else 'no key'}, unlike the model."
         return ""
 
