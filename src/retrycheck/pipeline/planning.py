@@ -43,14 +43,6 @@ class Pacer:
             self._pause_time = time.monotonic()
 
 
-async def plan_to_end(steps: PlanningSteps) -> RunPlan:
-    pacer = Pacer()
-    with contextlib.closing(steps):
-        while not isinstance(step := next(steps), RunPlan):
-            await pacer.pause_if_due()
-    return step
-
-
 async def plan_run(steps: PlanningSteps, control: RunControl, resolver: Resolver) -> RunPlan:
     """Raise `PlanningStoppedError` soon after the deadline or the cancellation."""
     pacer, services, checks = Pacer(), list[ServicePlan](), list[Check]()

@@ -8,7 +8,8 @@ from msgspec.structs import replace
 from retrycheck.model.loader import LoadedModel
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.chunks import create_chunk
-from retrycheck.report.header import END_OF_HEADER, START_OF_ROLLOUT
+from retrycheck.report.excerpts import open_excerpts
+from retrycheck.report.header import START_OF_ROLLOUT
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.rollout.checks import RolloutCheck, is_final, is_proven
 from retrycheck.schema.options import RunOptions
@@ -30,23 +31,18 @@ async def check_rollout(
     if check.mixed is None:
         return check.build_rollout()
 
-    async def open_base_report() -> LazyReport:
-        return _open_report(base_report or await run_model(base))
-
-    new, old = _open_report(report), None
+    (new,) = open_excerpts([report], has_steps=False)
     if disproven_ids := check.list_disproven_ids(new):
-        old = await open_base_report()
+        base_report = base_report or await run_model(base)
+        (old,) = open_excerpts([base_report], has_steps=False)
         if any(_is_proven_in(old, obligation_id) for obligation_id in disproven_ids):
             # The gate fails for the edit alone, and its answer does not wait for further findings.
             return check.build_rollout()
-    mixed = _open_report(await run_model(check.mixed))
-    if is_proven(rollout := check.build_rollout((mixed, new))):
+    reports = [await run_model(check.mixed), report]
+    if is_proven(rollout := check.build_rollout(tuple(open_excerpts(reports, has_steps=False)))):
         return rollout
-    return check.build_rollout((mixed, new, old or await open_base_report()))
-
-
-def _open_report(report: RenderedReport) -> LazyReport:
-    return LazyReport(report.join_chunks())
+    reports.append(base_report or await run_model(base))
+    return check.build_rollout(tuple(open_excerpts(reports, has_steps=False)))
 
 
 def _is_proven_in(report: LazyReport, obligation_id: str) -> bool:
@@ -58,11 +54,5 @@ def add_rollout(report: RenderedReport, rollout: Rollout | None) -> RenderedRepo
     """Add a chunk, which only a comparison reads."""
     if rollout is None:
         return report
-    chunks = list(report.chunks)
-    index = next(i for i, chunk in enumerate(chunks) if END_OF_HEADER in chunk.content)
-    start, separator, end = chunks[index].content.partition(END_OF_HEADER)
-    contents = start, START_OF_ROLLOUT + msgspec.json.encode(rollout), separator + end
-    chunks[index : index + 1] = map(create_chunk, filter(None, contents))
-    return replace(
-        report, chunks=tuple(chunks), is_complete=report.is_complete and is_final(rollout)
-    )
+    report = report.extend_header(create_chunk(START_OF_ROLLOUT + msgspec.json.encode(rollout)))
+    return replace(report, is_complete=report.is_complete and is_final(rollout))

@@ -1,8 +1,10 @@
 """Evaluates runs one after another, each in time proportional to how it differs from another."""
 
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
+from retrycheck.model.linking.indexes import find_replaced_keys
+from retrycheck.planner.blocker_masks import BlockerMasks
 from retrycheck.planner.cascades import CascadeFinder
 from retrycheck.planner.fixpoint import Fixpoint
 from retrycheck.planner.graph import PremiseGraph
@@ -19,10 +21,11 @@ _MIN_CHANGED_LIMIT = 16
 
 @dataclass(frozen=True, slots=True)
 class Evaluation:
-    """`services` is in the order of the plan, and empty unless `missing_checks` is empty."""
+    """`services` and `blockers` are empty unless `missing_checks` is empty."""
 
     missing_checks: list[Check]
     services: dict[str, ServiceVerdicts]
+    blockers: BlockerMasks = field(default_factory=BlockerMasks)
 
 
 class Evaluator:
@@ -56,7 +59,7 @@ class Evaluator:
     def _take_similar_state(self, plan: RunPlan) -> "_State":
         limit = max(_MIN_CHANGED_LIMIT, _MAX_CHANGED_FRACTION * len(plan.services))
         for state in self._states:
-            if len(state.graph.services.items() ^ plan.services.items()) <= 2 * limit:
+            if len(find_replaced_keys(state.graph.services, plan.services)) <= limit:
                 self._states.remove(state)
                 return state
         related = (s for s in self._states if s.graph.services.items() & plan.services.items())
@@ -92,7 +95,7 @@ class _State:
             self._update_verdicts(outcomes)
         if outcomes.missing:
             return Evaluation(list(outcomes.missing), {})
-        return Evaluation([], {name: self.verdicts[name] for name in plan.services})
+        return Evaluation([], self.verdicts.copy(), self._fixpoint.copy_masks())
 
     def _update_verdicts(self, outcomes: Outcomes) -> None:
         graph = self.graph

@@ -10,6 +10,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable
 from typing import TypeVar
 
+from retrycheck.planner.blocker_masks import BlockerMasks, BlockerNumbering, list_bit_indexes
 from retrycheck.planner.graph import PremiseGraph, ReplacedParts
 from retrycheck.premises.checks import Outcomes
 from retrycheck.premises.groups import Basis, Summary, has_equal_effect, merge_summaries
@@ -19,7 +20,10 @@ from retrycheck.schema.values import Value
 from retrycheck.schema.verdicts import Assumption
 from retrycheck.slices.blockers import Blocker
 
-_T = TypeVar("_T")
+# A status lists at most this many blockers, so a further one leaves most statuses equal.
+MAX_LISTED_BLOCKER_COUNT = 8
+
+_Items = TypeVar("_Items", int, Basis)
 # Maps a premise to its distance from the nearest origin that it leads to, and to that origin.
 _Origins = dict[Premise, tuple[int, Premise]]
 
@@ -27,15 +31,19 @@ _Origins = dict[Premise, tuple[int, Premise]]
 class PremiseStatus(Value, frozen=True, cache_hash=True):
     """A premise holds unless it has a `blocker`, and is assumed if the model has no member of it.
 
-    `blockers` holds all that the premise leads to, and `blocker` the nearest. A transient one takes
-    precedence, so that the verdict names the fault or the deadline. `basis` holds what the proofs
-    behind a premise that holds rest on.
+    `blockers` holds all that the premise leads to, or none if they are many: `BlockerMasks` has
+    those. `blocker` is the nearest. A transient one takes precedence, so that the verdict names the
+    fault or the deadline. `basis` holds what the proofs behind a premise that holds rest on.
     """
 
     is_assumed: bool = False
     blocker: Blocker | None = None
     blockers: frozenset[Blocker] = frozenset()
     basis: Basis = frozenset()
+
+    @property
+    def has_unlisted_blockers(self) -> bool:
+        return self.blocker is not None and not self.blockers
 
     @property
     def facts(self) -> frozenset[Fact]:
@@ -64,15 +72,21 @@ class Fixpoint:
         self._interrupted: _Origins = {}
         self._searched_summaries: dict[Premise, Summary] = {}
         self._volatile_premises: set[Premise] = set()
+        self._masks: dict[Premise, int] = {}
+        self._numbering = BlockerNumbering()
 
     def copy(self, graph: PremiseGraph) -> "Fixpoint":
-        """`graph` is a copy of this one's. Every other member is a set or a flat `dict`."""
+        """`graph` is a copy of this one's. Every other member has a method `copy`."""
         fixpoint = Fixpoint(graph)
         vars(fixpoint).update((n, v.copy()) for n, v in vars(self).items() if v is not self._graph)
         return fixpoint
 
+    def copy_masks(self) -> BlockerMasks:
+        return BlockerMasks(self._masks.copy(), tuple(self._numbering.blockers))
+
     def update_statuses(self, replaced_parts: ReplacedParts, outcomes: Outcomes) -> list[Premise]:
         """Return the premises whose status or whose chains of repeats may have changed."""
+        self._numbering.release_bits(self._masks.values())
         premises = self._graph.find_upstream_premises(self._update_summaries(replaced_parts))
         was_duplicating = premises & self.duplicating.keys()
         previous_statuses = {premise: self._forget_status(premise) for premise in premises}
@@ -97,14 +111,17 @@ class Fixpoint:
     def _set_statuses(self, region: "_Region") -> None:
         summaries, statuses = region.summaries, self.statuses
         blocked = summaries.keys() & self._blocked.keys()
-        blockers = region.unite_items(
-            {premise: frozenset(summaries[premise].blockers) for premise in blocked},
-            lambda premise: statuses[premise].blockers if premise in statuses else frozenset(),
+        self._masks |= region.unite_items(
+            {p: self._numbering.create_mask(summaries[p].blockers) for p in blocked},
+            lambda premise: self._masks.get(premise, 0),
         )
         for premise in blocked:
             _, origin = self._interrupted.get(premise) or self._blocked[premise]
             nearest = self._searched_summaries.get(origin, self.summaries[origin]).select_blocker()
-            statuses[premise] = PremiseStatus(blocker=nearest, blockers=blockers[premise])
+            mask = self._masks[premise]
+            indexes = list_bit_indexes(mask) if mask.bit_count() <= MAX_LISTED_BLOCKER_COUNT else ()
+            listed = frozenset(map(self._numbering.blockers.__getitem__, indexes))
+            statuses[premise] = PremiseStatus(blocker=nearest, blockers=listed)
         bases = region.unite_items(
             {premise: summaries[premise].basis for premise in summaries.keys() - blocked},
             lambda premise: statuses[premise].basis,
@@ -144,6 +161,7 @@ class Fixpoint:
             self._unavoidable,
             self._blocked,
             self._interrupted,
+            self._masks,
         ):
             origins.pop(premise, None)
         self._searched_summaries.pop(premise, None)
@@ -195,10 +213,8 @@ class _Region:
                         heapq.heappush(heap, (distance + 1, origin, dependent))
 
     def unite_items(
-        self,
-        items: dict[Premise, frozenset[_T]],
-        get_other_items: Callable[[Premise], frozenset[_T]],
-    ) -> dict[Premise, frozenset[_T]]:
+        self, items: dict[Premise, _Items], get_other_items: Callable[[Premise], _Items]
+    ) -> dict[Premise, _Items]:
         """Add to each premise of `items` the items of all premises that it leads to."""
         queue = dict.fromkeys(self._dependents)
         while queue:
@@ -208,8 +224,8 @@ class _Region:
                 for dependent in (
                     self._iter_dependents(premise, lambda s: s.premises) if own else ()
                 ):
-                    if dependent in items and not own <= items[dependent]:
-                        items[dependent] |= own
+                    if (old := items.get(dependent)) is not None and old & own != own:
+                        items[dependent] = old | own
                         queue[dependent] = None
         return items
 

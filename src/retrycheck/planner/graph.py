@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
 from retrycheck.analysis.footprints import Channel
+from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.planner.planner import RunPlan, ServicePlan
 from retrycheck.premises.checks import Outcomes
 from retrycheck.premises.groups import Summary
@@ -89,9 +90,12 @@ class PremiseGraph:
         return found
 
     def _mark_changed_services(self, plan: RunPlan) -> None:
-        for name, service in self.services.items() ^ plan.services.items():
+        for name in find_replaced_keys(self.services, plan.services):
             self._stale_parts[None].add(name)
-            for channel in service.profile.channels:
+            services = filter(None, (self.services.get(name), plan.services.get(name)))
+            for channel in set[Channel]().union(
+                *(service.profile.channels for service in services)
+            ):
                 for premise in self._channel_premises.get(channel, ()):
                     self._stale_parts[premise].add(name)
         self.services = plan.services

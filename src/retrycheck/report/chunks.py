@@ -2,12 +2,15 @@
 
 import contextlib
 import hashlib
+import itertools
 import zlib
-from collections.abc import Iterable, Iterator
-from typing import Literal, NamedTuple
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Literal, NamedTuple, TypeVar, cast
 
 import msgspec
 
+from retrycheck.model.linking.indexes import update_sorted
 from retrycheck.report.header import START_OF_ROLLOUT
 from retrycheck.report.outlines import (
     ModelOutline,
@@ -22,6 +25,8 @@ from retrycheck.schema.values import Value
 ITEM_SEPARATOR = b",\n"
 # Precedes every chunk of entries, except the first of its object.
 ENTRY_SEPARATOR = b","
+
+_V = TypeVar("_V")
 
 
 class ReportChunk(Value, frozen=True):
@@ -40,26 +45,69 @@ def create_member_chunk(name: str) -> ReportChunk:
     return create_chunk(b',\n"%b":{' % name.encode())
 
 
+def encode_once(value: _V) -> _V:
+    """Return what stands for `value` in a record that is only encoded.
+
+    The JSON of the digests of a step takes a quarter of their memory, and is copied, not encoded.
+    """
+    return cast(_V, msgspec.Raw(msgspec.json.encode(value)).copy())
+
+
 def iter_entry_contents(
     entries: Iterable[tuple[str, bytes]], mean_group_count: int = 4
 ) -> Iterator[bytes]:
-    """Join names and their encoded values into the contents of chunks.
+    """Join names and their encoded values into the contents of chunks."""
+    values = dict(entries)
+    for index, names in enumerate(_split_names(values, mean_group_count)):
+        yield _join_entries(names, values, is_first=not index)
+
+
+@dataclass(frozen=True)
+class EncodedObject:
+    """The entries of a JSON object, sorted by name. `batches` has the names in each of `chunks`."""
+
+    mean_group_count: int = 64
+    values: dict[str, bytes] = field(default_factory=dict)
+    batches: Sequence[tuple[str, ...]] = ()
+    chunks: Sequence[ReportChunk] = ()
+
+    def update(self, changes: Mapping[str, bytes | None]) -> "EncodedObject":
+        """Return it with `changes`, in which `None` deletes a name. Other chunks are shared."""
+        changes = {name: value for name, value in changes.items() if self.values.get(name) != value}
+        if not changes:
+            return self
+        values, batches = update_sorted(self.values, changes), self.batches
+        if values.keys() != self.values.keys():
+            batches = list(_split_names(values, self.mean_group_count))
+        known = dict(zip(enumerate(self.batches[:1]), self.chunks, strict=False))
+        known |= {(1, b): c for b, c in zip(self.batches[1:], self.chunks[1:], strict=True)}
+        chunks = [
+            (changes.keys().isdisjoint(names) and known.get((min(index, 1), names)))
+            or create_chunk(_join_entries(names, values, is_first=not index))
+            for index, names in enumerate(batches)
+        ]
+        return EncodedObject(self.mean_group_count, values, batches, chunks)
+
+
+def _split_names(names: Iterable[str], mean_group_count: int) -> Iterator[tuple[str, ...]]:
+    """Yield the names of each chunk.
 
     A group holds the names of one service, or else one name. Whether it starts a chunk depends
     on its name alone, so an edit changes few chunks.
     """
-    parts, previous_group = list[bytes](), None
-    for name, value in entries:
-        group = get_service_name(name)
-        is_boundary = group != previous_group and zlib.crc32(group.encode()) % mean_group_count == 0
-        if parts and is_boundary:
-            yield b"".join(parts)
-            parts = []
-        separator = b"" if previous_group is None else ENTRY_SEPARATOR
-        parts += (separator, msgspec.json.encode(name), b":", value)
-        previous_group = group
-    if parts:
-        yield b"".join(parts)
+    batch = list[str]()
+    for group, members in itertools.groupby(names, get_service_name):
+        if batch and zlib.crc32(group.encode()) % mean_group_count == 0:
+            yield tuple(batch)
+            batch = []
+        batch += members
+    if batch:
+        yield tuple(batch)
+
+
+def _join_entries(names: Iterable[str], values: Mapping[str, bytes], is_first: bool) -> bytes:
+    content = msgspec.json.encode({name: msgspec.Raw(values[name]) for name in names})[1:-1]
+    return content if is_first else ENTRY_SEPARATOR + content
 
 
 class ChunkIndex(NamedTuple):

@@ -6,8 +6,10 @@ second bug: in one of these steps, or in a write or a runtime fact that their pr
 """
 
 import functools
-from collections.abc import Iterator, Mapping
+from collections.abc import Hashable, Iterator, Mapping
+from typing import Any
 
+import msgspec
 from msgspec.structs import astuple, replace
 
 from retrycheck.analysis.nullability import collect_nullable_fields
@@ -28,7 +30,9 @@ from retrycheck.model.steps import (
     get_step_target,
     iter_steps,
 )
+from retrycheck.report.chunks import encode_once
 from retrycheck.report.digests import compute_short_digest, erase_identifiers
+from retrycheck.report.located_steps import NO_LOCATION, EncodedStep, encode_step
 from retrycheck.report.protections import ProtectionFinder
 from retrycheck.report.references import get_input_key
 from retrycheck.report.step_definitions import DefinitionFinder
@@ -36,9 +40,11 @@ from retrycheck.report.step_relations import RelationFinder
 from retrycheck.report.step_signatures import list_signatures
 from retrycheck.schema.facts import KeyFields
 from retrycheck.schema.findings import FindingReport, FindingStep
+from retrycheck.schema.goals import StepReference
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import get_service_name
-from retrycheck.schema.steps import NamedDigest
+from retrycheck.schema.steps import NamedDigest, StepSignature
+from retrycheck.schema.values import compute_digest
 from retrycheck.slices.facts import is_replay_path
 from retrycheck.slices.slices import Slice
 
@@ -50,21 +56,56 @@ _OPERATION_STEP_TYPES: dict[str, type[Step]] = {
     "deadlock": Lock,
 }
 _LOSS_KINDS = ("lost-work", "dropped-input")
+_MAX_MEMO_SIZE = 6
+
+# For each step of each operation, the first step with its position.
+_Positions = dict[str, list[StepReference]]
 
 
-class FindingStepLister:
-    """Serves the findings of the check of `slice_`."""
+def attach_steps(
+    findings: tuple[FindingReport, ...],
+    slice_: Slice,
+    locations: Mapping[str, OperationLocations],
+    memo: dict[Hashable, Any],
+) -> tuple[FindingReport, ...]:
+    """Return the findings of the check of `slice_` with their steps. `memo` is for that slice."""
+    cited = [finding.segments[0].violation.step for finding in findings]
+    names = [member.name for member in (slice_.operation, *slice_.peers)]
+    first_steps = dict[Location, StepReference]()
+    positions = {
+        name: [
+            first_steps.setdefault(location, StepReference(name, index))
+            for index, location in enumerate(locations[name].steps)
+        ]
+        for name in dict.fromkeys((*names, *(step.operation for step in cited if step)))
+    }
+    subjects = [(finding.kind, finding.target, finding.key) for finding in findings]
+    if (key := compute_digest((subjects, cited, positions))) not in memo:
+        if len(memo) > _MAX_MEMO_SIZE:
+            memo.clear()
+        lister = _FindingStepLister(slice_, positions)
+        memo[key] = [lister.describe_finding(finding, findings) for finding in findings]
+    return tuple(
+        replace(
+            finding,
+            steps=tuple(msgspec.Raw(step.encode(locations)) for step in steps),
+            step_signatures=signatures,
+        )
+        for finding, (steps, signatures) in zip(findings, memo[key], strict=True)
+    )
 
-    def __init__(self, slice_: Slice, locations: Mapping[str, OperationLocations]) -> None:
-        self._slice, self._locations = slice_, locations
+
+class _FindingStepLister:
+    def __init__(self, slice_: Slice, positions: _Positions) -> None:
+        self._slice, self._positions = slice_, positions
         self._finders: dict[str, ProtectionFinder] = {}
         self._definition_finders: dict[str, DefinitionFinder] = {}
         self._relations = RelationFinder(slice_.operation)
 
-    def attach_steps(
+    def describe_finding(
         self, finding: FindingReport, findings: tuple[FindingReport, ...]
-    ) -> FindingReport:
-        """Return `finding`, which is one of `findings`, with its steps and their signatures."""
+    ) -> tuple[list[EncodedStep], tuple[StepSignature, ...]]:
+        """Return the steps of `finding`, which is one of `findings`, and their signatures."""
         operation = self._slice.operation
         # An edit can move a step from another target to that of the finding.
         kinds = {type(s) for s in iter_steps(operation.steps) if self._has_target(s, finding)}
@@ -73,19 +114,20 @@ class FindingStepLister:
             iter_steps(operation.steps),
             lambda step: type(step) in kinds,
         )
-        steps = self._list_steps(finding, findings)
-        return replace(finding, steps=steps, step_signatures=signatures)
+        steps = self._map_steps(finding, findings).items()
+        encoded = [encode_step(first.operation, first.index, step) for first, step in steps]
+        return encoded, signatures and encode_once(signatures)
 
-    def _list_steps(
+    def _map_steps(
         self, finding: FindingReport, findings: tuple[FindingReport, ...]
-    ) -> tuple[FindingStep, ...]:
+    ) -> dict[StepReference, FindingStep]:
         """The iterations of a `for_each` have one position, and count as one step."""
         operation, key = self._slice.operation, replace(finding.key, part="")
         cited = (f.segments[0].violation.step for f in findings if replace(f.key, part="") == key)
-        cited_locations = {self._locations[s.operation].steps[s.index] for s in cited if s}
-        steps: dict[Location, FindingStep] = {}
+        cited_locations = {self._positions[s.operation][s.index] for s in cited if s}
+        steps: dict[StepReference, FindingStep] = {}
         guard_tables = set[str]()
-        locations = self._locations[operation.name].steps
+        locations = self._positions[operation.name]
         cited_indexes = {index for index, each in enumerate(locations) if each in cited_locations}
         for step in iter_steps(operation.steps):
             location = locations[step.index]
@@ -109,7 +151,7 @@ class FindingStepLister:
                 elif finding.kind == "duplicate-work":
                     definitions.update(named, map(NamedDigest, self._fact_digests))
                 steps[location] = FindingStep(
-                    location,
+                    NO_LOCATION,
                     tuple(sorted(digests)),
                     is_cited,
                     tuple(sorted(named, key=astuple)),
@@ -119,10 +161,10 @@ class FindingStepLister:
         for member, step in (
             self._iter_guard_writes(guard_tables, finding) if len(steps) > 1 else ()
         ):
-            location = self._locations[member.name].steps[step.index]
+            location = self._positions[member.name][step.index]
             digests = {item.digest for item in self._get_finder(member).collect_protections(step)}
-            steps.setdefault(location, FindingStep(location, tuple(sorted(digests)), False))
-        return tuple(steps.values())
+            steps.setdefault(location, FindingStep(NO_LOCATION, tuple(sorted(digests)), False))
+        return steps
 
     def _get_finder(self, operation: Operation) -> ProtectionFinder:
         if operation.name not in self._finders:

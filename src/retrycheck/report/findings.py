@@ -1,7 +1,8 @@
 """Collects the findings and blockers of an obligation, and applies `accept` to them."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Hashable, Iterable, Mapping
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -14,10 +15,11 @@ from retrycheck.premises.checks import Outcome
 from retrycheck.premises.premises import Premise, get_repeat_premise
 from retrycheck.premises.slicing import build_slice
 from retrycheck.report.acceptances import AcceptanceMatcher
-from retrycheck.report.blockers import build_blocker, build_blockers
+from retrycheck.report.blockers import build_blockers
 from retrycheck.report.digests import compute_short_digest
-from retrycheck.report.finding_steps import FindingStepLister
+from retrycheck.report.finding_steps import attach_steps
 from retrycheck.report.reading import get_operation_name
+from retrycheck.report.service_memos import get_operation_value
 from retrycheck.schema.findings import (
     CHAIN_KIND,
     BlockerReport,
@@ -31,22 +33,30 @@ from retrycheck.slices.blockers import Blocker
 from retrycheck.slices.results import Finding, LocalResult
 
 _Chain = tuple[Outcome, ...]
+# Tells whether a blocked premise leads to a disproof with a finding that no `accept` covers.
+DisproofTest = Callable[[Premise], bool]
 
 
 def build_findings(
-    status: ObligationStatus, matcher: AcceptanceMatcher
+    status: ObligationStatus, matcher: AcceptanceMatcher, has_disproof: DisproofTest
 ) -> tuple[tuple[FindingReport, ...], tuple[BlockerReport, ...]]:
-    """Accepting the repeats on a channel also accepts all that they lead to."""
     goal_id = status.outcome.check.goal_id
     findings = [_build_finding(goal_id, item, matcher) for item in status.outcome.result.findings]
-    accepted_premises = set()
     for chain in filter(is_counterexample, status.chains):
-        findings.append(_build_chain_finding(status, chain, matcher))
-        if matcher.find_entry(goal_id, findings[-1].key):
-            accepted_premises.add(_get_chain_premise(chain))
+        findings.append(_build_chain_finding(status, chain, matcher, has_disproof))
+    accepted_premises = collect_accepted_premises(status, matcher)
     unfinished = _iter_unfinished_segments(status.chains)
     blockers = build_blockers(status.premises, matcher, accepted_premises, unfinished)
     return tuple(sorted(findings, key=lambda f: f.key)), blockers
+
+
+def collect_accepted_premises(status: ObligationStatus, matcher: AcceptanceMatcher) -> set[Premise]:
+    """Accepting the repeats on a channel also accepts all that they lead to."""
+    goal_id = status.outcome.check.goal_id
+    premises = map(_get_chain_premise, filter(is_counterexample, status.chains))
+    return {
+        p for p in premises if matcher.find_entry(goal_id, FindingKey(CHAIN_KIND, p.channel.name))
+    }
 
 
 def build_blocking_checks(
@@ -77,8 +87,11 @@ def _attach_steps(
     findings: tuple[FindingReport, ...], plan: ServicePlan, loaded: LoadedModel
 ) -> tuple[FindingReport, ...]:
     slice_ = build_slice(plan.profile, plan.context, findings[0].segments[0].goal)
-    lister = FindingStepLister(slice_, loaded.locations)
-    return tuple(lister.attach_steps(finding, findings) for finding in findings)
+    profile, name = plan.profile, slice_.operation.name
+    peers = [(profile.footprints[p.name].digest, replace(p, steps=())) for p in slice_.peers]
+    members = replace(slice_, operation=replace(slice_.operation, steps=()), peers=()), peers
+    memo = get_operation_value(profile, name, slice_.externals, members, dict[Hashable, Any])
+    return attach_steps(findings, slice_, loaded.locations, memo)
 
 
 def locate_steps(
@@ -125,7 +138,7 @@ def _get_chain_premise(chain: _Chain) -> Premise:
 
 
 def _build_chain_finding(
-    status: ObligationStatus, chain: _Chain, matcher: AcceptanceMatcher
+    status: ObligationStatus, chain: _Chain, matcher: AcceptanceMatcher, has_disproof: DisproofTest
 ) -> FindingReport:
     """The finding is also accepted if every receiver that duplicates accepts its own."""
     premise = _get_chain_premise(chain)
@@ -133,10 +146,9 @@ def _build_chain_finding(
     segments = tuple(outcome.result.get_counterexample() for outcome in chain)
     acceptance = matcher.find_entry(status.outcome.check.goal_id, key)
     if acceptance is None and premise in status.premises:
-        disproven = (b for b in status.premises[premise].blockers if b.verdict == "disproven")
-        if not any(build_blocker(blocker, matcher, False).findings for blocker in disproven):
-            last_key = segments[-1].violation.finding_key
-            acceptance = matcher.find_entry(chain[-1].check.goal_id, last_key)
+        last = chain[-1].check.goal_id, segments[-1].violation.finding_key
+        if AcceptanceMatcher(matcher.loaded).find_entry(*last) and not has_disproof(premise):
+            acceptance = matcher.find_entry(*last)
     finding = FindingReport(
         key.kind, key.target, "must", describe_chain(chain), segments, (), acceptance
     )

@@ -6,6 +6,7 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 from fnmatch import fnmatchcase
 from functools import cached_property
+from operator import attrgetter
 from typing import TypeVar
 
 import msgspec
@@ -85,6 +86,7 @@ class _BlockerResolver:
         self._blockers, self._sets = report.shared_blockers, report.blocker_sets
         self._set_ids = report.blocker_set_ids
         self._lists: dict[str, tuple[BlockerReport, ...]] = {}
+        self._members: dict[str, set[str]] = {}
 
     def resolve_blockers(self, obligation: ObligationReport) -> ObligationReport:
         if [blocker.findings for blocker in obligation.blockers[:1]] != [(BLOCKER_SET_KEY,)]:
@@ -95,10 +97,34 @@ class _BlockerResolver:
         try:
             (set_id,) = self._set_ids[obligation_id]
             if set_id not in self._lists:
-                self._lists[set_id] = tuple(self._blockers[key] for key in self._sets[set_id])
+                keys = self._expand_keys(self._sets[set_id])
+                blockers = map(self._blockers.__getitem__, sorted(keys))
+                self._lists[set_id] = tuple(sorted(blockers, key=attrgetter("goal")))
         except KeyError as error:
             raise InvalidReportError(f"the report lacks the blockers {error}") from error
         return self._lists[set_id]
+
+    def iter_further_blockers(self, obligation_id: str, seen: set[str]) -> Iterator[BlockerReport]:
+        """Yield those blockers of the obligation whose keys `seen` lacks, and add the keys."""
+        (set_id,) = self._set_ids[obligation_id]
+        keys = [] if set_id in seen else list(self._sets[set_id])
+        seen.add(set_id)
+        for key in keys:
+            if key not in seen:
+                seen.add(key)
+                keys += (blocker := self._blockers[key]).members
+                yield from () if blocker.members else [blocker]
+
+    def _expand_keys(self, keys: Iterable[str]) -> set[str]:
+        """Replace each key whose blocker has `members` with those."""
+        found = set(keys)
+        for key in [key for key in found if self._blockers[key].members]:
+            if key not in self._members:
+                self._members[key] = set()
+                self._members[key] = self._expand_keys(self._blockers[key].members)
+            found.remove(key)
+            found |= self._members[key]
+        return found
 
 
 class LazyReport:
@@ -188,13 +214,9 @@ class LazyReport:
         """Return the blockers of an obligation of `blocker_set_ids`, without decoding it."""
         return self._resolver.get_blockers(obligation_id)
 
-    def list_obligation_contents(self) -> list[bytes]:
-        """Return, for each of `encoded_obligations`, bytes that also identify its blockers."""
-        if not self.blocker_set_ids:
-            return list(map(bytes, self.encoded_obligations))
-        pairs = zip(self.encoded_obligations, self._verdicts, strict=True)
-        set_ids = self.blocker_set_ids
-        return [b"%b%b" % (raw, set_ids.get(each.id, ("",))[0].encode()) for raw, each in pairs]
+    def iter_further_blockers(self, obligation_id: str, seen: set[str]) -> Iterator[BlockerReport]:
+        """Yield the blockers of an obligation of `blocker_set_ids` that no call with `seen` has."""
+        return self._resolver.iter_further_blockers(obligation_id, seen)
 
     def get_obligation(self, obligation_id: str) -> ObligationReport:
         return self._decoded_obligations.get(obligation_id) or self.obligations[obligation_id]
@@ -232,7 +254,12 @@ class LazyReport:
 
     def find_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
         """Decode the obligations of one operation, by a binary search over the sorted list."""
-        encoded, prefix = self.encoded_obligations, f"{operation_name}/"
+        return self._find_obligations(operation_name, self.encoded_obligations)
+
+    def _find_obligations(
+        self, operation_name: str, encoded: list[msgspec.Raw]
+    ) -> dict[str, ObligationReport]:
+        prefix = f"{operation_name}/"
         start = bisect_left(encoded, prefix, key=decode_obligation_id)
         end = start
         while end < len(encoded) and decode_obligation_id(encoded[end]).startswith(prefix):

@@ -10,7 +10,6 @@ from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.steps import Call, iter_steps
 from retrycheck.planner.planner import ServicePlan
-from retrycheck.relations.index import ModelIndex
 from retrycheck.report.acceptances import list_accept_entries
 from retrycheck.report.digests import compute_short_digest
 from retrycheck.report.hazard_steps import HazardRole, list_hazard_digests
@@ -25,49 +24,6 @@ from retrycheck.schema.values import Value
 from retrycheck.slices.facts import sort_facts
 
 
-def map_topic_facts(index: ModelIndex) -> dict[str, list[Fact]]:
-    """Return the facts of each topic and of its outboxes, even if no check reads them."""
-    facts: dict[str, list[Fact]] = {}
-    for path in sorted(path for path in index.model.facts if path[0] == "topics"):
-        facts.setdefault(path[1], []).append(Fact(path, index.model.facts[path]))
-    for name in sorted(index.model.topics):
-        for outbox in index.topic_sources[name].outboxes:
-            if (path := ("outboxes", outbox, "ordering")) in index.model.facts:
-                facts.setdefault(name, []).append(Fact(path, index.model.facts[path]))
-    return facts
-
-
-def map_pool_facts(index: ModelIndex) -> dict[str, list[Fact]]:
-    """Return the facts of each pool, even if no operation uses it."""
-    facts: dict[str, list[Fact]] = {}
-    for path in sorted(path for path in index.model.facts if path[0] == "pools"):
-        facts.setdefault(path[1], []).append(Fact(path, index.model.facts[path]))
-    return facts
-
-
-def compute_model_digests(index: ModelIndex) -> dict[str, str]:
-    model = index.model
-    declarations = {
-        **{f"topic {name}": topic for name, topic in model.topics.items()},
-        **{f"publishers of {name}": index.topic_sources[name] for name in model.topics},
-        **{f"facts of {name}": facts for name, facts in map_topic_facts(index).items()},
-        **{f"pool {name}": facts for name, facts in map_pool_facts(index).items()},
-        **{f"external {name}": external for name, external in model.externals.items()},
-    }
-    return _compute_digests(declarations)
-
-
-def describe_model_declarations(loaded: LoadedModel) -> dict[str, Declaration]:
-    values: dict[str, Value] = {
-        **{f"topic {name}": topic for name, topic in loaded.model.topics.items()},
-        **{f"external {name}": external for name, external in loaded.model.externals.items()},
-    }
-    return {
-        key: _describe_declaration(value, loaded.declaration_locations[key])
-        for key, value in values.items()
-    }
-
-
 def build_service_summary(
     plan: ServicePlan, loaded: LoadedModel, roles: Collection[HazardRole] = ()
 ) -> ServiceSummary:
@@ -78,12 +34,12 @@ def build_service_summary(
         **{f"table {name}": table for name, table in tables.items()},
     }
     declarations = {
-        f"table {name}": _describe_declaration(table, loaded.table_locations[name])
+        f"table {name}": describe_declaration(table, loaded.table_locations[name])
         for name, table in tables.items()
     }
     for name, callee in profile.callees.items():
         location = loaded.locations[name].operation
-        declarations[f"request {name}"] = _describe_declaration(callee.input, location)
+        declarations[f"request {name}"] = describe_declaration(callee.input, location)
     steps = {n: get_step_summary(o, profile.footprints[n]) for n, o in service.operations.items()}
     return ServiceSummary(
         facts=sort_facts(Fact(path, value) for path, value in plan.context.facts.items()),
@@ -146,7 +102,7 @@ def _excludes_null(field_type: FieldType | None) -> bool:
     return field_type is not None and not field_type.optional and None not in field_type.literals
 
 
-def _describe_declaration(value: Value, location: Location) -> Declaration:
+def describe_declaration(value: Value, location: Location) -> Declaration:
     members, omitted = asdict(value), _get_defaults(type(value))
     return Declaration(
         {n: m for n, m in members.items() if m != {} and m != omitted.get(n, msgspec.NODEFAULT)},

@@ -1,18 +1,13 @@
 """The members of a report that sum up all of its services."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable, Iterator, Sequence
-from dataclasses import dataclass, field, fields
-from typing import get_args
+from collections.abc import Collection, Hashable, Iterable, Sequence
+from dataclasses import dataclass, field, fields, replace
+from typing import NamedTuple, TypeVar, get_args
 
-from retrycheck.report.blockers import (
-    MAX_LISTED_BLOCKER_COUNT,
-    BlockerSet,
-    get_blocker_set,
-    iter_blocker_groups,
-)
+from retrycheck.premises.premises import Premise
 from retrycheck.report.hazard_steps import HazardRole
-from retrycheck.schema.findings import CHAIN_KIND, AcceptEntry, EffectiveVerdict
+from retrycheck.schema.findings import CHAIN_KIND, AcceptEntry, BlockerReport, EffectiveVerdict
 from retrycheck.schema.goals import FindingKey, StepReference
 from retrycheck.schema.options import is_selected
 from retrycheck.schema.report import AssumptionSummary, ObligationReport
@@ -20,6 +15,31 @@ from retrycheck.schema.requirements import RequirementName
 from retrycheck.schema.summaries import UnreachableStep
 from retrycheck.schema.verdicts import TRANSIENT_CAUSES, Assumption, Verdict
 from retrycheck.slices.blockers import Blocker
+
+_K = TypeVar("_K", bound=Hashable)
+
+
+class CitingObligation(NamedTuple):
+    """`effective_verdict` is the one that it has if all of its blockers are accepted."""
+
+    id: str
+    operation: str
+    is_selected: bool
+    verdict: Verdict
+    effective_verdict: EffectiveVerdict
+
+    def get_verdicts(self, is_blocked: bool) -> tuple[Verdict, EffectiveVerdict]:
+        is_unknown = is_blocked and self.effective_verdict != "disproven"
+        return self.verdict, "unknown" if is_unknown else self.effective_verdict
+
+
+class Citation(NamedTuple):
+    """The blockers of `obligation` are `reports`, and all to which the premises lead."""
+
+    obligation: CitingObligation
+    premises: tuple[Premise, ...]
+    accepted_premises: tuple[Premise, ...]
+    reports: tuple[BlockerReport, ...]
 
 
 @dataclass(slots=True)
@@ -32,39 +52,43 @@ class Totals:
     each `duplicate-work` that is not accepted, and `exempt_sends` the steps that cannot have one.
     `accepted_duplicates` holds the steps of the accepted ones. `blocked_counts` holds the number of
     obligations that each goal blocks, and `blocker_reasons` the goal, verdict and reason of each
-    blocker.
+    blocker. `blocker_sets.py` counts the verdicts and the blockers of `citations`.
     """
 
-    verdicts: Counter[tuple[Verdict, EffectiveVerdict]] = field(default_factory=Counter)
-    causes: Counter[str | None] = field(default_factory=Counter)
-    assumptions: Counter[Assumption] = field(default_factory=Counter)
-    entries: Counter[AcceptEntry] = field(default_factory=Counter)
-    matched_entries: Counter[AcceptEntry] = field(default_factory=Counter)
-    open_ids: Counter[str] = field(default_factory=Counter)
-    findings: Counter[tuple[str, tuple[FindingKey, ...]]] = field(default_factory=Counter)
-    blockers: Counter[Blocker] = field(default_factory=Counter)
-    blocker_sets: Counter[tuple[str, BlockerSet]] = field(default_factory=Counter)
-    blocked_counts: Counter[str] = field(default_factory=Counter)
-    blocker_reasons: Counter[tuple[str, Verdict, str]] = field(default_factory=Counter)
-    duplicates: Counter[StepReference] = field(default_factory=Counter)
-    accepted_duplicates: Counter[StepReference] = field(default_factory=Counter)
-    exempt_sends: Counter[StepReference] = field(default_factory=Counter)
-    hazard_roles: Counter[HazardRole] = field(default_factory=Counter)
-    unreachable_steps: Counter[UnreachableStep] = field(default_factory=Counter)
+    verdicts: dict[tuple[Verdict, EffectiveVerdict], int] = field(default_factory=dict)
+    causes: dict[str | None, int] = field(default_factory=dict)
+    assumptions: dict[Assumption, int] = field(default_factory=dict)
+    entries: dict[AcceptEntry, int] = field(default_factory=dict)
+    matched_entries: dict[AcceptEntry, int] = field(default_factory=dict)
+    open_ids: dict[str, int] = field(default_factory=dict)
+    findings: dict[tuple[str, tuple[FindingKey, ...]], int] = field(default_factory=dict)
+    blockers: dict[Blocker, int] = field(default_factory=dict)
+    citations: dict[Citation, int] = field(default_factory=dict)
+    blocked_counts: dict[str, int] = field(default_factory=dict)
+    blocker_reasons: dict[tuple[str, Verdict, str], int] = field(default_factory=dict)
+    duplicates: dict[StepReference, int] = field(default_factory=dict)
+    accepted_duplicates: dict[StepReference, int] = field(default_factory=dict)
+    exempt_sends: dict[StepReference, int] = field(default_factory=dict)
+    hazard_roles: dict[HazardRole, int] = field(default_factory=dict)
+    unreachable_steps: dict[UnreachableStep, int] = field(default_factory=dict)
 
-    def add_part(self, part: "Totals", sign: int) -> None:
-        for member in fields(self):
-            counts = getattr(self, member.name)
-            for key, count in getattr(part, member.name).items():
-                counts[key] += sign * count
-                if not counts[key]:
-                    del counts[key]
+    def replace_parts(self, pairs: Iterable[tuple["Totals", "Totals"]]) -> "Totals":
+        """Subtract the first of each pair, and add the second. An unchanged member is shared."""
+        totals = replace(self)
+        for old_part, new_part in (pair for pair in pairs if pair[0] is not pair[1]):
+            for name in _MEMBER_NAMES:
+                old, new = getattr(old_part, name), getattr(new_part, name)
+                if old != new:
+                    if (counts := getattr(totals, name)) is getattr(self, name):
+                        setattr(totals, name, counts := counts.copy())
+                    _replace_counts(counts, old, new)
+        return totals
 
     def add_duplicates(self, obligations: Sequence[ObligationReport]) -> None:
         """Count what `obligations` say of repeated sends, also if the selection omits them."""
-        self.open_ids.update(item.id for item in obligations if item.check_cause is not None)
-        self.duplicates += _count_duplicates(obligations, is_accepted=False)
-        self.accepted_duplicates += _count_duplicates(obligations, is_accepted=True)
+        self.open_ids = count_items(item.id for item in obligations if item.check_cause is not None)
+        self.duplicates = _count_duplicates(obligations, is_accepted=False)
+        self.accepted_duplicates = _count_duplicates(obligations, is_accepted=True)
 
     @property
     def is_complete(self) -> bool:
@@ -99,44 +123,63 @@ class Totals:
         )
         return sorted(steps, key=lambda step: (step.operation, step.location, step.subject))
 
-    def iter_unreported_blockers(self) -> Iterator[Blocker]:
-        """Yield those whose goal and findings no obligation has."""
-        return (b for b in self.blockers if (b.goal_id, b.finding_keys) not in self.findings)
+
+_MEMBER_NAMES = [member.name for member in fields(Totals)]
+
+
+def count_items(items: Iterable[_K]) -> dict[_K, int]:
+    """Return a plain `dict`, whose comparison, unlike that of a `Counter`, runs no Python code."""
+    return dict(Counter(items))
+
+
+def count_blockers(blockers: Collection[Blocker]) -> Totals:
+    return Totals(
+        blockers={blocker: 1 for blocker in blockers if blocker.encoded_findings},
+        blocker_reasons={(b.goal_id, b.verdict, b.reason): 1 for b in blockers},
+    )
 
 
 def count_totals(
     obligations: Sequence[ObligationReport],
     matched_entries: Iterable[AcceptEntry] = (),
     blockers: Collection[Blocker] = (),
+    citations: Collection[Citation] = (),
 ) -> Totals:
+    cited_ids = {citation.obligation.id for citation in citations}
+    listing = [item for item in obligations if item.id not in cited_ids]
     causes = {cause for item in obligations for cause in (item.cause, item.check_cause)}
-    blocker_sets, blocked_counts = Counter[tuple[str, BlockerSet]](), Counter[str]()
-    for reports, group in iter_blocker_groups(obligations):
-        causes.update(blocker.cause for blocker in reports)
-        blocked_counts.update({b.goal: len(group) for b in reports if not b.is_accepted})
-        if len(reports) > MAX_LISTED_BLOCKER_COUNT:
-            blocker_sets.update((item.id, get_blocker_set(reports)) for item in group)
-    return Totals(
-        verdicts=Counter((item.verdict, item.effective_verdict) for item in obligations),
-        causes=Counter(causes),
-        assumptions=Counter(a for item in obligations for a in item.assumptions),
-        matched_entries=Counter(matched_entries),
-        findings=Counter(
-            (item.id, tuple(f.key for f in item.findings if f.kind != CHAIN_KIND))
+    causes.update(blocker.cause for item in obligations for blocker in item.blockers)
+    return replace(
+        count_blockers(blockers),
+        verdicts=count_items((item.verdict, item.effective_verdict) for item in listing),
+        causes=dict.fromkeys(causes, 1),
+        assumptions=count_items(a for item in obligations for a in item.assumptions),
+        matched_entries=dict.fromkeys(matched_entries, 1),
+        findings={
+            (item.id, tuple(f.key for f in item.findings if f.kind != CHAIN_KIND)): 1
             for item in obligations
             if item.findings
+        },
+        citations=dict.fromkeys(citations, 1),
+        blocked_counts=count_items(
+            goal
+            for item in listing
+            for goal in {b.goal for b in item.blockers if not b.is_accepted}
         ),
-        blockers=Counter(blocker for blocker in blockers if blocker.encoded_findings),
-        blocker_sets=blocker_sets,
-        blocked_counts=blocked_counts,
-        blocker_reasons=Counter((b.goal_id, b.verdict, b.reason) for b in blockers),
     )
+
+
+def _replace_counts(counts: dict[_K, int], old: dict[_K, int], new: dict[_K, int]) -> None:
+    for key in {key for key, _ in old.items() ^ new.items()}:
+        counts[key] = counts.get(key, 0) + new.get(key, 0) - old.get(key, 0)
+        if not counts[key]:
+            del counts[key]
 
 
 def _count_duplicates(
     obligations: Iterable[ObligationReport], *, is_accepted: bool
-) -> Counter[StepReference]:
-    return Counter(
+) -> dict[StepReference, int]:
+    return count_items(
         step
         for item in obligations
         for finding in item.findings

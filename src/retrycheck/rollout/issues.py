@@ -1,12 +1,13 @@
 """Lists what keeps the obligations of a report from being proven, where reports differ."""
 
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Container, Iterator, Sequence
 from typing import NamedTuple
 
 from retrycheck.report.reading import LazyReport, get_operation_name
-from retrycheck.schema.findings import FindingReport
+from retrycheck.schema.findings import BlockerReport, FindingReport
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.requirements import get_service_name
 
 # One fault often has several of these kinds, and another one in a model of two releases.
 _FAMILIES = {
@@ -63,20 +64,87 @@ def is_collision_of_keys(issue: Issue, targets: Collection[str]) -> bool:
 def list_differing_issues(
     reports: Sequence[LazyReport], names: Collection[str]
 ) -> list[list[Issue]]:
-    """Return the issues of the operations `names`, and of the obligations that differ."""
-    contents = [report.list_obligation_contents() for report in reports]
+    """Return the issues of the operations `names`, and of the obligations that differ.
+
+    The first of `reports` is that of both releases, and the second the edit's. Thousands of
+    obligations can share a thousand blockers. So the first list omits the findings of a blocker
+    that the edit has too, and each other list has a blocker once.
+    """
+    contents = [list(map(bytes, report.encoded_obligations)) for report in reports]
     shared = set(contents[0]).intersection(*contents[1:])
-    issues = []
-    for report, items in zip(reports, contents, strict=True):
-        pairs = zip(report.encoded_obligations, items, strict=True)
-        obligations = report.decode_obligations(raw for raw, item in pairs if item not in shared)
+    set_ids = [report.blocker_set_ids.items() for report in reports]
+    reblocked_ids = sorted({name for other in set_ids[1:] for name, _ in set_ids[0] ^ other})
+    mixed, *others = (_Differences(report, shared, reblocked_ids, names) for report in reports)
+    known_blockers = [each.map_blockers() for each in others]
+    return [
+        list(mixed.iter_new_issues({b for b in known_blockers[0] if b.cause is None})),
+        *(
+            [
+                *(issue for item in each.obligations for issue in _iter_own_issues(item)),
+                *(issue for pair in blockers.items() for issue in _iter_blocker_issues(*pair)),
+            ]
+            for each, blockers in zip(others, known_blockers, strict=True)
+        ),
+    ]
+
+
+class _Differences:
+    """`obligations` differ in more than their blockers, or are in the service of one of `names`.
+
+    Only for those can the obligation decide which operation a blocker is attributed to.
+    """
+
+    def __init__(
+        self,
+        report: LazyReport,
+        shared: Container[bytes],
+        reblocked_ids: Sequence[str],
+        names: Collection[str],
+    ) -> None:
+        self._report, services = report, set(map(get_service_name, names))
+        found = report.decode_obligations(
+            raw for raw in report.encoded_obligations if bytes(raw) not in shared
+        )
+        ids = [name for name in reblocked_ids if name in report.blocker_set_ids]
+        found |= {n: self._find_obligation(n) for n in ids if get_service_name(n) in services}
+        found = dict(sorted(found.items()))
         for name in names:
-            obligations |= report.find_obligations(name)
-        issues.append([issue for item in obligations.values() for issue in _iter_issues(item)])
-    return issues
+            found |= report.find_obligations(name)
+        self.obligations = list(found.values())
+        self._other_ids = [name for name in ids if name not in found]
+
+    def map_blockers(self) -> dict[BlockerReport, ObligationReport]:
+        """Return each blocker with any obligation, which saves decoding the one that it blocks."""
+        lists = {id(item.blockers): item for item in self.obligations}
+        blockers = {blocker: item for item in lists.values() for blocker in item.blockers}
+        others = [blocker for _, further in self._iter_other_blockers() for blocker in further]
+        return (
+            blockers | dict.fromkeys(others, self._find_obligation(self._other_ids[0]))
+            if others
+            else blockers
+        )
+
+    def iter_new_issues(self, known: set[BlockerReport]) -> Iterator[Issue]:
+        lists = {id(item.blockers): item.blockers for item in self.obligations}
+        new = {key: [b for b in blockers if b not in known] for key, blockers in lists.items()}
+        for item in self.obligations:
+            yield from _iter_own_issues(item)
+            yield from (i for b in new[id(item.blockers)] for i in _iter_blocker_issues(b, item))
+        for name, further in self._iter_other_blockers():
+            for blocker in (blocker for blocker in further if blocker not in known):
+                yield from _iter_blocker_issues(blocker, self._find_obligation(name))
+
+    def _iter_other_blockers(self) -> Iterator[tuple[str, list[BlockerReport]]]:
+        seen = set[str]()
+        for name in self._other_ids:
+            if further := list(self._report.iter_further_blockers(name, seen)):
+                yield name, further
+
+    def _find_obligation(self, obligation_id: str) -> ObligationReport:
+        return self._report.find_obligations(get_operation_name(obligation_id))[obligation_id]
 
 
-def _iter_issues(obligation: ObligationReport) -> Iterator[Issue]:
+def _iter_own_issues(obligation: ObligationReport) -> Iterator[Issue]:
     own = Issue(obligation.id, obligation, check_digest=obligation.check_digest)
     for finding in obligation.findings:
         is_certain, is_accepted = finding.semantics == "must", finding.acceptance is not None
@@ -87,9 +155,11 @@ def _iter_issues(obligation: ObligationReport) -> Iterator[Issue]:
         yield own._replace(cause=obligation.check_cause)
     elif obligation.verdict != "proven" and not (obligation.findings or obligation.blockers):
         yield own._replace(cause=obligation.cause or "unconfirmed")
-    for blocker in obligation.blockers:
-        issue = Issue(blocker.goal, obligation, check_digest=blocker.check_digest)
-        yield from (issue._replace(key=key) for key in blocker.findings)
-        yield from (issue._replace(key=key, is_accepted=True) for key in blocker.accepted_findings)
-        if blocker.cause is not None:
-            yield issue._replace(cause=blocker.cause)
+
+
+def _iter_blocker_issues(blocker: BlockerReport, obligation: ObligationReport) -> Iterator[Issue]:
+    issue = Issue(blocker.goal, obligation, check_digest=blocker.check_digest)
+    yield from (issue._replace(key=key) for key in blocker.findings)
+    yield from (issue._replace(key=key, is_accepted=True) for key in blocker.accepted_findings)
+    if blocker.cause is not None:
+        yield issue._replace(cause=blocker.cause)

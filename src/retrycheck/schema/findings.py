@@ -112,7 +112,8 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
 
     `findings` holds those that no `accept` covers, and `accepted_findings` the others. `cause` is
     set if something other than a finding keeps the check from being proven.
-    `named_digest` is as in `ObligationReport`.
+    `named_digest` is as in `ObligationReport`. An item of `Report.shared_blockers` with `members`
+    stands for the items with those keys.
     """
 
     goal: str
@@ -122,6 +123,7 @@ class BlockerReport(Record, frozen=True, omit_defaults=True):
     accepted_findings: tuple[FindingKey, ...] = ()
     cause: str | None = None
     named_digest: NamedDigest | None = None
+    members: tuple[str, ...] = ()
 
     @property
     def is_accepted(self) -> bool:

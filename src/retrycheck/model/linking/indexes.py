@@ -80,9 +80,23 @@ def update_sorted(mapping: dict[str, _V], changes: Mapping[str, _V | None]) -> d
     return {key: updated[key] for key in sorted(updated)}
 
 
-def find_changed_keys(old: Mapping[_K, bytes], new: Mapping[_K, bytes]) -> set[_K]:
-    """Return the keys that only one mapping has, or whose values differ."""
-    keys = set(itertools.compress(new, map(operator.ne, new.values(), map(old.get, new))))
+def find_changed_keys(old: Mapping[_K, object], new: Mapping[_K, object]) -> set[_K]:
+    """Return the keys that only one mapping has, or whose values differ. No value is `None`."""
+    return _find_keys(old, new, operator.ne)
+
+
+def find_replaced_keys(old: Mapping[_K, object], new: Mapping[_K, object]) -> set[_K]:
+    """Like `find_changed_keys`, but compare the values by identity."""
+    return _find_keys(old, new, operator.is_not)
+
+
+def _find_keys(
+    old: Mapping[_K, object], new: Mapping[_K, object], differ: Callable[[object, object], bool]
+) -> set[_K]:
+    """No Python code runs for an unchanged key, which takes about 40 ns."""
+    if old is new:
+        return set()
+    keys = set(itertools.compress(new, map(differ, new.values(), map(old.get, new))))
     if len(old) + sum(key not in old for key in keys) > len(new):
         keys.update(itertools.filterfalse(new.__contains__, old))
     return keys

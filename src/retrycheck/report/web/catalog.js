@@ -3,9 +3,23 @@
 
 const report = JSON.parse(document.getElementById("report-data").textContent);
 const wording = JSON.parse(document.getElementById("wording-data").textContent);
+const memberKeys = new Map();
 const blockerSets = new Map(
-  Object.entries(report.blocker_sets ?? {}).map(([id, keys]) => [id, keys.map((key) => report.shared_blockers[key])]),
+  Object.entries(report.blocker_sets ?? {}).map(([id, keys]) => [
+    id,
+    expandBlockerKeys(keys).map((key) => report.shared_blockers[key]).sort((a, b) => (a.goal > b.goal) - (a.goal < b.goal)),
+  ]),
 );
+
+function expandBlockerKeys(keys) {
+  const expanded = keys.flatMap((key) => {
+    const { members } = report.shared_blockers[key];
+    if (members && !memberKeys.has(key)) memberKeys.set(key, expandBlockerKeys(members));
+    return memberKeys.get(key) ?? [key];
+  });
+  return [...new Set(expanded)];
+}
+
 for (const obligation of report.obligations) {
   const [setId] = report.blocker_set_ids?.[obligation.id] ?? [];
   if (setId) obligation.blockers = blockerSets.get(setId);
