@@ -19,20 +19,10 @@ from retrycheck.schema.options import RunOptions
 from tests.support.edit_sequences import ModelHistory
 from tests.support.executors import TaskExecutor
 from tests.support.random_slices import list_seed_batches
-from tests.support.runs import check_task
+from tests.support.runs import ForgetfulCache, check_task
 
 ROUND_COUNT = 12
 OPTIONS = [*[RunOptions()] * 12, RunOptions(use_rules=False), RunOptions(select=("*_1.*", "b*"))]
-
-
-class ForgetfulCache:
-    """A proof that carries over to other facts can have another text, so this keeps none."""
-
-    async def get_entries(self, keys):
-        return []
-
-    async def put_entries(self, entries, should_replace=False):
-        return list(entries)
 
 
 class DelayingExecutor(TaskExecutor):

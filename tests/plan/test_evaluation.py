@@ -10,16 +10,13 @@ from collections import Counter
 import pytest
 
 from retrycheck.model.loader import ModelLoader
-from retrycheck.model.steps import Call, Publish, iter_steps
-from retrycheck.planner import cascades, evaluation, fixpoint, graph
+from retrycheck.planner import blocker_masks, cascades, evaluation, fixpoint, graph
 from retrycheck.planner.evaluation import Evaluator
 from retrycheck.planner.planner import Planner
-from retrycheck.premises.premises import filter_relevant_repeats
 from retrycheck.relations.index import ModelIndex
-from retrycheck.schema.goals import StepReference
 from retrycheck.schema.options import RunOptions
-from retrycheck.schema.traces import Scenario, ScenarioInput, Segment, Symbol, Trace, Violation
-from retrycheck.slices.results import Finding, LocalResult, create_unknown
+from retrycheck.slices.results import create_unknown
+from tests.support.drawn_results import draw_result
 from tests.support.models import load_document
 from tests.support.random_slices import list_seed_batches
 
@@ -29,31 +26,6 @@ MESSAGE = {"fields": {"id": "string", "kind": ["a", "b"]}, "identity": "id"}
 EDIT_COUNT = 12
 STEP_COUNT = 150
 CONCURRENT_RUN_COUNT = 3
-
-
-def draw_result(check, failure_rate):
-    rng = random.Random(check.task_key)
-    slice_ = check.task.slice
-    if rng.random() < (0.7 if slice_.goal.repeat_step else failure_rate):
-        if rng.random() < 0.3:
-            return create_unknown("absent_facts", "drawn")
-        inputs = (ScenarioInput(slice_.operation.name, {"id": Symbol(0), "kind": "a"}),)
-        violation = Violation("duplicate-work", "drawn")
-        segment = Segment(slice_.goal, Trace(Scenario(inputs, {}), ()), (), (), (), violation)
-        return LocalResult("disproven", "search", "drawn", findings=(Finding("must", segment),))
-    sends = [
-        StepReference(slice_.operation.name, step.index)
-        for step in iter_steps(slice_.operation.steps)
-        if isinstance(step, Publish) or (isinstance(step, Call) and step.calls_operation)
-    ]
-    repeat_rate = 0.7 if check.task.use_rules else 0.1
-    return LocalResult(
-        "proven",
-        "rule" if check.task.use_rules and rng.random() < 0.9 else "search",
-        "drawn",
-        consumed_facts=tuple(fact for fact in slice_.facts if rng.random() < 0.1),
-        repeats=filter_relevant_repeats(slice_, [s for s in sends if rng.random() < repeat_rate]),
-    )
 
 
 def generate_step(rng, index):
@@ -105,6 +77,11 @@ def load_edited_models(seed):
     return models
 
 
+@pytest.fixture(autouse=True)
+def release_bits_early(monkeypatch):
+    monkeypatch.setattr(blocker_masks, "_MIN_CAPACITY", 1)
+
+
 def describe_evaluation(result):
     """An outcome that replaces a wrong search result is a new object in each evaluation."""
 
@@ -116,9 +93,14 @@ def describe_evaluation(result):
             name,
             describe_outcome(status.outcome),
             status.premises,
+            [
+                set(result.blockers.iter_blockers(result.blockers.masks[premise]))
+                for premise, each in status.premises.items()
+                if each.blocker
+            ],
             [list(map(describe_outcome, chain)) for chain in status.chains],
         )
-        for name, verdicts in result.services.items()
+        for name, verdicts in sorted(result.services.items())
         for status in verdicts.obligations
     ]
 
@@ -153,7 +135,9 @@ def find_difference(seed, counts):
             if rng.random() < transient_rate:
                 transient[check] = check.create_outcome(create_unknown("fault", "drawn"))
             elif rng.random() < 0.98:
-                check.outcome = check.create_outcome(draw_result(check, failure_rate))
+                check.outcome = check.create_outcome(
+                    draw_result(check.task_key, check.task, failure_rate)
+                )
     return None
 
 

@@ -8,7 +8,8 @@ import pytest
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.report import blockers, totals
+from retrycheck.planner import fixpoint
+from retrycheck.report import blocker_sets, blockers
 from retrycheck.report.comparison import shared_blockers
 from retrycheck.report.comparison.compare import compare_reports
 from retrycheck.report.formats import github, junit, markdown, sarif
@@ -21,6 +22,13 @@ from tests.support.blocked_models import EDITS, create_blocked_document
 from tests.support.runs import get_obligations, render_model
 
 RECEIVER_COUNT, SENDER_COUNT = 12, 5
+
+
+@pytest.fixture(autouse=True, params=["flat", "nested"])
+def layout(request, monkeypatch):
+    if request.param == "nested":
+        monkeypatch.setattr(blocker_sets, "_MIN_CITATION_COUNT", 1)
+    return request.param
 
 
 @pytest.fixture(scope="module")
@@ -41,16 +49,19 @@ def render():
 
 
 def list_all_blockers(monkeypatch):
-    for module in (blockers, totals):
+    for module in (blockers, fixpoint):
         monkeypatch.setattr(module, "MAX_LISTED_BLOCKER_COUNT", 1000)
 
 
-def test_blocker_is_stored_once_however_many_obligations_it_blocks(render):
+def test_blocker_is_stored_once_however_many_obligations_it_blocks(render, layout):
     for sender_count in (1, SENDER_COUNT):
         content = render(sender_count=sender_count)
         assert content.count(b'{"goal":"receiver3.add/absorbs_duplicates","verdict"') == 2
         report = json.loads(content)
-        assert list(map(len, report["blocker_sets"].values())) == [RECEIVER_COUNT]
+        (keys,) = report["blocker_sets"].values()
+        if layout == "nested":
+            (keys,) = (report["shared_blockers"][key]["members"] for key in keys)
+        assert len(keys) == RECEIVER_COUNT
         assert {(c["goal"], c["blocked_count"]) for c in report["root_causes"]} == {
             (f"receiver{index}.add/absorbs_duplicates", sender_count)
             for index in range(RECEIVER_COUNT)
@@ -108,8 +119,7 @@ def test_further_blocker_leaves_the_bytes_of_the_blocked_obligations_equal(rende
     base, report = (LazyReport(render(edit)) for edit in (None, "new finding"))
     pairs = zip(base.encoded_obligations, report.encoded_obligations, strict=True)
     assert all(old == new for old, new in pairs if b'{"id":"sender' in bytes(new))
-    contents = set(report.list_obligation_contents()) - set(base.list_obligation_contents())
-    assert sum(content.startswith(b'{"id":"sender') for content in contents) == SENDER_COUNT
+    assert len(report.blocker_set_ids.items() - base.blocker_set_ids.items()) == SENDER_COUNT
 
 
 @pytest.mark.parametrize("edit", EDITS)

@@ -20,6 +20,16 @@ def check_task(task, seconds=600.0):
     return create_unknown("limit", "The budget of the test ended.")
 
 
+class ForgetfulCache:
+    """A proof that carries over to other facts can have another text, so this keeps none."""
+
+    async def get_entries(self, keys):
+        return []
+
+    async def put_entries(self, entries, should_replace=False):
+        return list(entries)
+
+
 class InlineExecutor(TaskExecutor):
     """Runs each check at once, and records it in `tasks`."""
 
@@ -33,9 +43,10 @@ class InlineExecutor(TaskExecutor):
         return check_task(task, self._seconds)
 
 
-def render_model(loaded, *, pipeline=None, cache=None, executor=None, **options):
+def render_model(loaded, *, pipeline=None, cache=None, executor=None, is_base=False, **options):
+    cache, executor = cache or MemoryCache(), executor or InlineExecutor()
     run = (pipeline or Pipeline()).run(
-        loaded, RunOptions(**options), cache or MemoryCache(), executor or InlineExecutor()
+        loaded, RunOptions(**options), cache, executor, is_base=is_base
     )
     return asyncio.run(run)
 
