@@ -25,7 +25,6 @@ from retrycheck.premises.contexts import (
     Subject,
     build_service_context,
     find_changes,
-    record_reads,
 )
 from retrycheck.premises.groups import Group, Member
 from retrycheck.premises.premises import (
@@ -43,7 +42,7 @@ from retrycheck.premises.slicing import (
 from retrycheck.premises.static_premises import StaticPremises
 from retrycheck.relations.index import ModelIndex, Relations
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.relations.views import DerivedRelations
+from retrycheck.relations.views import DerivedRelations, create_view
 from retrycheck.schema.goals import Goal
 from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.requirements import get_service_name
@@ -296,7 +295,7 @@ class Planner:
             reads.update(*(query.reads for query in updated))
             yield None
         plan.services[name] = self._get_service_plan(
-            record_reads(relations, reads), plan.index.profiles[name], plan.options, queries
+            create_view(plan.derived, reads), plan.index.profiles[name], plan.options, queries
         )
         plan.subjects[name] = reads
         yield plan.services[name]

@@ -1,49 +1,77 @@
 """Finds the `Doubt`s about inputs that the senders in the model may be unable to produce."""
 
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Iterator, Mapping
+from typing import Any
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import InputField
+from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Delete, Fail, PrefixRead, Read, Return, Update, Write
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.relations.send_summaries import SendSummary, SingleKeyFinder
+from retrycheck.relations.send_summaries import SingleKeyFinder
+from retrycheck.relations.views import derive_relation
 from retrycheck.slices.doubts import Doubt
+
+_Literals = frozenset[tuple[str, Constant]]
 
 
 def iter_input_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Doubt]:
     operation, channel = profile.service.operations[name], profile.footprints[name].input_channel
-    sends = relations.send_summaries.get(channel, []) if operation.poll is None else []
+    has_senders = operation.poll is None and _summarize_senders(relations, channel)["exists"]
+    if has_senders:
+        for fields in _iter_single_keys(relations, operation, profile):
+            yield Doubt(name, "sends_once", channel.name, fields=fields)
+        flow = profile.get_data_flow(name)
+        tested = frozenset(flow.collect_fields(flow.tested_expressions))
+        for index in _list_excluded_steps(
+            flow, _collect_literals(relations, channel, tested)[None]
+        ):
+            yield Doubt(name, "excludes_step", channel.name, str(index))
+    yield from _iter_awaited_inputs(relations, profile, name, has_senders)
+
+
+@derive_relation()
+def _summarize_senders(relations: Relations, channel: Channel) -> Mapping[str, Any]:
+    """`kinds` has the fields with several literals. Most edits of a sender change no item."""
+    sends = relations.send_summaries.get(channel, [])
+    counts = Counter(name for name, _ in frozenset().union(*(send.literals for send in sends)))
     # Its own messages need a first one, so the channel has another source.
-    if all(send.source == channel for send in sends):
-        sends = []
-    for fields in _iter_single_keys(relations, operation, profile, sends) if sends else ():
-        yield Doubt(name, "sends_once", channel.name, fields=fields)
-    for index in _list_excluded_steps(profile.get_data_flow(name), sends) if sends else ():
-        yield Doubt(name, "excludes_step", channel.name, str(index))
-    yield from _iter_awaited_inputs(relations, profile, name, has_senders=bool(sends))
+    exists = any(send.source != channel for send in sends)
+    keys = SingleKeyFinder(relations.send_summaries).find_keys(channel) if exists else None
+    kinds = {name for name, count in counts.items() if count > 1}
+    return {"exists": exists, "kinds": kinds, "single keys": keys or set()}
+
+
+@derive_relation()
+def _collect_literals(
+    relations: Relations, channel: Channel, fields: frozenset[str]
+) -> Mapping[None, set[_Literals]]:
+    """Return what each send on `channel` has in `fields`."""
+    sends = relations.send_summaries.get(channel, [])
+    return {None: {frozenset(item for item in s.literals if item[0] in fields) for s in sends}}
 
 
 def _iter_single_keys(
-    relations: Relations, operation: Operation, profile: ServiceProfile, sends: list[SendSummary]
+    relations: Relations, operation: Operation, profile: ServiceProfile
 ) -> Iterator[tuple[str, ...]]:
     """Two messages of different kinds can come from different steps, so those must agree too."""
     channel, message = profile.footprints[operation.name].input_channel, operation.input
-    literals = frozenset().union(*(send.literals for send in sends))
-    names = [name for name, _ in literals if name in message.fields]
-    kinds = {name for name in names if names.count(name) > 1}
-    kinds &= profile.footprints[operation.name].read_fields
-    for key in SingleKeyFinder(relations.send_summaries).find_keys(channel) or ():
+    summary = _summarize_senders(relations, channel)
+    kinds = (
+        summary["kinds"] & message.fields.keys() & profile.footprints[operation.name].read_fields
+    )
+    for key in summary["single keys"]:
         if not key.issuperset(message.identity):
             yield tuple(sorted(key | kinds))
 
 
-def _list_excluded_steps(flow: DataFlow, sends: list[SendSummary]) -> set[int]:
-    tested = flow.collect_fields(flow.tested_expressions)
+def _list_excluded_steps(flow: DataFlow, messages: set[_Literals]) -> set[int]:
     reached = set[int]()
-    for literals in {frozenset(e for e in send.literals if e[0] in tested) for send in sends}:
+    for literals in messages:
         reached |= collect_reached_steps(flow, {InputField(n): v.value for n, v in literals})
     steps = (s for s in flow.steps if is_marked_as_work(s) or isinstance(s, Fail | Return))
     return {step.index for step in steps} & collect_reached_steps(flow, {}) - reached

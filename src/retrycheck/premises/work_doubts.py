@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from itertools import combinations
+from weakref import WeakKeyDictionary
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
@@ -22,34 +23,62 @@ from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.slices.doubts import Doubt
 
 
+class _Work:
+    """The work of one operation. Every context that reads the operation shares this object."""
+
+    def __init__(self, flow: DataFlow) -> None:
+        self.steps = [
+            s for s in flow.steps if isinstance(s, Write | Publish | Call) and is_marked_as_work(s)
+        ]
+        self.targets = {create_work_label(step): get_step_target(step) for step in self.steps}
+        # Each input owes its own increment.
+        self.shareable_labels = {
+            create_work_label(step)
+            for step in self.steps
+            if not (isinstance(step, Write) and _has_arithmetic(flow, step))
+        }
+        self.local_doubts: list[Doubt] | None = None
+        self.used_fields: set[str] | None = None
+
+
+_WORK = WeakKeyDictionary[DataFlow, _Work]()
+
+
+def _get_work(flow: DataFlow) -> _Work:
+    return _WORK.get(flow) or _WORK.setdefault(flow, _Work(flow))
+
+
 def iter_work_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Doubt]:
-    flow = profile.get_data_flow(name)
-    work = _list_work(flow)
-    for first, second in combinations(work, 2):
-        if _is_upsert_of(flow, first, second) or _is_upsert_of(flow, second, first):
-            yield Doubt(name, "upserts_row", get_step_target(first))
-        if isinstance(first, Write) and _can_react(flow, work, first, second):
-            yield Doubt(name, "reacts_to_miss", first.table, get_step_target(second))
-    for step in work:
-        if step.compensates:
-            yield Doubt(name, "undoes_work", get_step_target(step))
+    work = _get_work(flow := profile.get_data_flow(name))
+    if work.local_doubts is None:
+        work.local_doubts = list(_iter_local_doubts(flow, name, work.steps))
+    yield from work.local_doubts
+    for step in work.steps:
         if isinstance(step, Publish):
             yield from _iter_absorbed_messages(relations, flow, name, step)
     yield from _iter_shared_work(relations, profile, name)
 
 
-def _list_work(flow: DataFlow) -> list[Write | Publish | Call]:
-    return [s for s in flow.steps if isinstance(s, Write | Publish | Call) and is_marked_as_work(s)]
+def _iter_local_doubts(
+    flow: DataFlow, name: str, work: list[Write | Publish | Call]
+) -> Iterator[Doubt]:
+    for first, second in combinations(work, 2):
+        if _is_upsert_of(flow, first, second) or _is_upsert_of(flow, second, first):
+            yield Doubt(name, "upserts_row", get_step_target(first))
+        if isinstance(first, Write) and _can_react(flow, work, first, second):
+            yield Doubt(name, "reacts_to_miss", first.table, get_step_target(second))
+    yield from (Doubt(name, "undoes_work", get_step_target(s)) for s in work if s.compensates)
 
 
 def _is_upsert_of(flow: DataFlow, upsert: Step, update: Step) -> bool:
     """Tell whether a test of `exists` only chooses between `update` and the equal `upsert`."""
     if not (isinstance(upsert, Insert) and isinstance(update, Update)):
         return False
+    if (update.table, update.key) != (upsert.table, upsert.key):
+        return False
     own, other = (set(flow.list_conditions(step)) for step in (upsert, update))
     return (
-        (update.table, update.key) == (upsert.table, upsert.key)
-        and update.where is upsert.where is None
+        update.where is upsert.where is None
         and update.assignments == get_assignments(upsert)
         and all(isinstance(v, Constant | InputField) for v in update.assignments.values())
         and not flow.can_both_run(upsert, update)
@@ -93,11 +122,11 @@ def _iter_absorbed_messages(
         for each in _iter_subscribers(relations, publish.topic)
     ):
         yield Doubt(name, "ignores_field", publish.topic, min(generated))
-    calls = [s for s in _list_work(flow) if isinstance(s, Call)]
+    calls = [s for s in _get_work(flow).steps if isinstance(s, Call)]
     sent = {InputField(field): value for field, value in values.items()}
     for call in (each for each in calls if _is_deduplicated(relations, each)):
         if all(
-            [_describe_request(each, step, sent) for step in _list_work(each)]
+            [_describe_request(each, step, sent) for step in _get_work(each).steps]
             == [_describe_request(flow, call, {})]
             for each in _iter_subscribers(relations, publish.topic)
         ):
@@ -121,14 +150,15 @@ def _is_deduplicated(relations: Relations, call: Call) -> bool:
 
 def _absorbs_message(relations: Relations, flow: DataFlow, generated: set[str]) -> bool:
     """Tell whether no step uses a `generated` field, and all work has a key or a guard."""
-    expressions = (each for step in flow.steps for each in get_expressions(step))
-    if flow.collect_fields(expressions) & generated:
+    if (work := _get_work(flow)).used_fields is None:
+        work.used_fields = flow.collect_fields(e for s in flow.steps for e in get_expressions(s))
+    if work.used_fields & generated:
         return False
     return all(
         flow.is_guarded(step)
         or (isinstance(step, Call) and _is_deduplicated(relations, step))
         or (isinstance(step, Write) and (step.where is not None or not _has_arithmetic(flow, step)))
-        for step in _list_work(flow)
+        for step in _get_work(flow).steps
     )
 
 
@@ -139,21 +169,13 @@ def _has_arithmetic(flow: DataFlow, write: Write) -> bool:
 
 def _iter_shared_work(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Doubt]:
     """Only an operation that writes one of its tables can do work in place of the operation."""
-    footprint, work = profile.footprints[name], _list_work(profile.get_data_flow(name))
-    flow = profile.get_data_flow(name)
-    # Each input owes its own increment.
-    labels = {
-        create_work_label(s)
-        for s in work
-        if not (isinstance(s, Write) and _has_arithmetic(flow, s))
-    }
-    externals = [s.target for s in work if isinstance(s, Call) and not s.calls_operation]
+    footprint, work = profile.footprints[name], _get_work(profile.get_data_flow(name))
+    externals = [s.target for s in work.steps if isinstance(s, Call) and not s.calls_operation]
     peers = {w for t in footprint.written_tables for w, _ in profile.table_writers.get(t, ())}
     for peer in peers - {name}:
-        shared = [
-            s for s in _list_work(profile.get_data_flow(peer)) if create_work_label(s) in labels
-        ]
-        yield from (Doubt(name, "shares_work", get_step_target(step), peer) for step in shared)
+        targets = _get_work(profile.get_data_flow(peer)).targets
+        shared = {targets[label] for label in work.shareable_labels & targets.keys()}
+        yield from (Doubt(name, "shares_work", target, peer) for target in shared)
         channel = profile.footprints[peer].input_channel
         if shared and channel.is_topic and channel not in relations.sending_services:
             yield from (Doubt(name, "reports_call", external, peer) for external in externals)
