@@ -16,7 +16,8 @@ class RunControl:
     `running_task_keys`, those of them that have no result yet, `overdue_task_keys`, those that
     were skipped or passed the deadline, and `unstarted_task_keys`, those met after a cancellation.
     It sets `is_planned` and calls `report_planned` after the first evaluation, the last step that
-    may take seconds before the run waits.
+    may take seconds before the run waits. A run that `is_preload` is planned to its end, even if it
+    is cancelled.
     """
 
     def __init__(
@@ -33,7 +34,7 @@ class RunControl:
         self.overdue_task_keys: set[bytes] = set()
         self.unstarted_task_keys: set[bytes] = set()
         self.outage_seconds = self.earlier_outage_seconds = 0.0
-        self.is_cancelled = self.is_planned = False
+        self.is_cancelled = self.is_planned = self.is_preload = False
         self.check_count = 0
         self.running_task_keys: set[bytes] = set()
         self.wakeup = asyncio.Event()

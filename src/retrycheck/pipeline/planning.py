@@ -53,6 +53,8 @@ async def plan_run(steps: PlanningSteps, control: RunControl, resolver: Resolver
                 services.append(step)
                 checks += list_open_checks(step)
             await pacer.pause_if_due()
+            if control.is_preload:
+                continue
             overdue_seconds = -resolver.get_remaining_seconds()
             if control.is_cancelled or overdue_seconds >= 0:
                 grace_end_time = grace_end_time or time.process_time() + GRACE_CPU_SECONDS

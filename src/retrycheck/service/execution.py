@@ -231,4 +231,6 @@ class RunExecution:
             lease.details.ownership,
             self._head_manifest,
             self._outages.measure_seconds(),
+            is_large_model(lease.manifest)
+            and (lease.details.is_publication or lease.details.base is None),
         )

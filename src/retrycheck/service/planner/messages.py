@@ -19,7 +19,8 @@ class ExecuteRun(Request, frozen=True):
     `frames` holds the blobs that came with the submission, which saves asking for them. The outcome
     carries those chunks of `damaged_digests` that the report has, which repairs them.
     With `ownership`, a component that declares something for another makes the run invalid.
-    `head_manifest` is that of the run's base, which it would replace.
+    `head_manifest` is that of the run's base, which it would replace. Later runs are likely to be
+    edits of one that `is_base`.
     """
 
     run_key: str
@@ -38,6 +39,7 @@ class ExecuteRun(Request, frozen=True):
     ownership: Ownership | None = None
     head_manifest: bytes = b""
     total_outage_seconds: float = 0.0
+    is_base: bool = False
 
 
 class PreloadModel(Request, frozen=True):

@@ -195,7 +195,7 @@ class PlannerPool:
     async def rewind_planner(self, planner: Planner, base: StoredModel) -> None:
         """If `planner` is idle, load the base of its last run, which the next edit likely shares.
 
-        A run otherwise first undoes the previous edit, which takes a second after a wide one.
+        A run otherwise first undoes the previous edit, and may have to wait for a collection.
         """
         size = _get_size(base.manifest)
         for slot in self._slots:

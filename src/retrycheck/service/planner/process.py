@@ -1,7 +1,6 @@
 """The planner process. Its arguments are the descriptors of its `PlannerSockets`."""
 
 import asyncio
-import gc
 import logging
 import os
 import selectors
@@ -13,12 +12,11 @@ import msgspec
 from retrycheck.service.child_processes import reap_children
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.planner.channel import open_channel
+from retrycheck.service.planner.collector import defer_collector
 from retrycheck.service.planner.messages import PlannerRequest
 from retrycheck.service.planner.session import PlannerMemory, PlannerSession
 from retrycheck.service.planner.sockets import PlannerSockets
 
-# The memoized models are millions of objects, which frequent collections would only rescan.
-_COLLECTION_THRESHOLD = 100_000
 _REQUEST_DECODER = msgspec.msgpack.Decoder(PlannerRequest)
 
 
@@ -77,6 +75,5 @@ if __name__ == "__main__":
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     configure_logging("planner")
-    gc.set_threshold(_COLLECTION_THRESHOLD)
-    gc.disable()
+    defer_collector()
     _run_planner(PlannerSockets.from_descriptors(list(map(int, sys.argv[1:]))))
