@@ -2,15 +2,18 @@
 
 import contextlib
 import os
+import pickle
 import signal
-from collections.abc import Callable, Generator, Iterator
+from collections.abc import Callable, Generator, Iterator, Sequence
 from multiprocessing.connection import Connection, Pipe, wait
-from typing import NoReturn, cast
+from typing import Any, NoReturn, cast
 
 from retrycheck.cores import find_cpu_quota, list_allowed_cores
 
 # The parent decodes all results, which it cannot do for more processes than this.
 _MAX_PROCESS_COUNT = 8
+# The entries of memos are mostly bytes, which take little decoding.
+_MAX_FILLING_COUNT = 16
 
 
 def count_usable_cores() -> int:
@@ -36,12 +39,13 @@ def poll_forks(
     count: int,
     timeout_seconds: float | None,
     core_count: int | None = None,
+    max_process_count: int = _MAX_PROCESS_COUNT,
 ) -> Generator[bytes | None, None, None]:
     """Like `map_in_forks`, but also yield `None` whenever a wait times out.
 
     A result that no process has delivered is empty, and left to the caller.
     """
-    process_count = min(core_count or count_usable_cores(), _MAX_PROCESS_COUNT, count)
+    process_count = min(core_count or count_usable_cores(), max_process_count, count)
     parent_pid, pids = os.getpid(), list[int]()
     # The indexes whose results each connection has yet to deliver.
     pending: dict[Connection, Iterator[int]] = {}
@@ -67,6 +71,33 @@ def poll_forks(
             with contextlib.suppress(ProcessLookupError, ChildProcessError):
                 os.kill(pid, signal.SIGKILL)
                 os.waitpid(pid, 0)
+
+
+def iter_memo_filling(
+    memos: Sequence[Sequence[dict[Any, Any]]],
+    fill: Callable[[int], object],
+    timeout_seconds: float | None = None,
+) -> Generator[None, None, None]:
+    """Call `fill(index)` in a fork, and copy here what that adds to each of `memos[index]`.
+
+    The caller then does the same work, and finds its costly parts memoized. Yield after each result
+    and each timeout.
+    """
+
+    def encode_entries(index: int) -> bytes:
+        known_keys = list(map(set, memos[index]))
+        fill(index)
+        pairs = zip(memos[index], known_keys, strict=True)
+        return pickle.dumps([{k: memo[k] for k in memo if k not in keys} for memo, keys in pairs])
+
+    results = poll_forks(encode_entries, len(memos), timeout_seconds, None, _MAX_FILLING_COUNT)
+    with contextlib.closing(results):
+        for group in memos:
+            while (content := next(results)) is None:
+                yield
+            for memo, entries in zip(group, pickle.loads(content) if content else (), strict=False):
+                memo.update(entries)
+            yield
 
 
 def _start_process(

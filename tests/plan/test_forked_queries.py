@@ -40,7 +40,7 @@ def test_forks_give_the_hazards_and_the_derived_relations_of_one_process(company
     serial, expected = plan_files(Planner(""), loader, company.files)
     assert hazards == expected
     assert any(hazards.values())
-    assert forked.derived.count_entries() == serial.derived.count_entries() > 0
+    assert forked.derived._entries.keys() == serial.derived._entries.keys() != set()
     for edit in itertools.islice(iter_edits(company, seed=3, weights={"new_forward": 1}), 2):
         files = company.files | edit.changed_files
         assert plan_files(planner, loader, files)[1] == plan_files(Planner(""), loader, files)[1]

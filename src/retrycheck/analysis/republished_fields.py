@@ -39,11 +39,7 @@ def iter_republications(operation: Operation, flow: DataFlow) -> Iterator[Republ
     for publish in (s for s in flow.steps if isinstance(s, Publish) and s.index not in handled):
         guards = _list_guards(flow, publish)
         values = {name: flow.resolve_binding(value) for name, value in publish.values.items()}
-        fields = [
-            field
-            for field in ("", *operation.input.fields)
-            if all(_admits_new_value(flow, guard, InputField(field)) for guard in guards)
-        ]
+        fields = _list_admitted_fields(flow, guards, ["", *operation.input.fields])
         if not fields:
             continue
         required = StepGuards(operation, flow).get_guards(publish.index)
@@ -79,11 +75,15 @@ def _list_guards(flow: DataFlow, publish: Publish) -> list[Step]:
     ]
 
 
-def _admits_new_value(flow: DataFlow, guard: Step, field: InputField) -> bool:
-    if isinstance(guard, If):  # A comparison of a field with a row can end the cycle.
-        nodes = flow.iter_nodes([guard.condition])
-        comparisons = (
-            n for n in nodes if isinstance(n, Binary) and n.operator not in ("and", "or")
-        )
-        return not any(flow.collect_fields([n]) and flow.collect_uses([n]) for n in comparisons)
-    return isinstance(guard, Let) or field in map(flow.resolve_binding, get_key(guard))
+def _list_admitted_fields(flow: DataFlow, guards: list[Step], fields: list[str]) -> list[str]:
+    """Return those of `fields` whose new value passes all of `guards`."""
+    statements = [guard for guard in guards if not isinstance(guard, If | Let)]
+    for guard in statements:
+        parts = list(map(flow.resolve_binding, get_key(guard)))
+        fields = [field for field in fields if InputField(field) in parts]
+    # A comparison of a field with a row can end the cycle.
+    conditions = {guard.index: guard.condition for guard in guards if isinstance(guard, If)}
+    nodes = flow.iter_nodes(conditions.values() if fields else ())
+    comparisons = (n for n in nodes if isinstance(n, Binary) and n.operator not in ("and", "or"))
+    can_end = any(flow.collect_fields([n]) and flow.collect_uses([n]) for n in comparisons)
+    return [] if can_end else fields

@@ -70,6 +70,15 @@ def freeze_operation(operation: declarations.Operation) -> object:
     return _freeze_value(operation)
 
 
+def list_later_members(service: declarations.Service) -> list[object]:
+    """Return what the frozen form of `service` omits, because earlier releases did not hash it."""
+    operations, acceptances = service.operations.items(), service.acceptances.items()
+    return [
+        *(name for name, operation in operations if "idempotency" in operation.opt_outs),
+        *((name, entry) for name, entries in acceptances for entry in entries if entry.namespace),
+    ]
+
+
 def freeze_preset(section: str, preset: Preset) -> dict[str, FactValue | Preset]:
     """Return what stands for `preset` in the hash, by attribute. Declared facts override it."""
     if preset.broker not in _RELEASED_CONSUMER_FACTS or preset != Preset(preset.broker, preset.key):

@@ -30,8 +30,8 @@ def iter_new_queries(
             gc.freeze()
             gc.enable()
         # A later edit finds the queries to repeat through the entries that they have read.
-        entry_count = derived.count_entries()
-        return pickle.dumps((run_queries(index), derived.list_later_entries(entry_count)))
+        derived.take_new_entries()
+        return pickle.dumps((run_queries(index), derived.take_new_entries()))
 
     if len(names) < MIN_OPERATION_COUNT:
         yield from map(run_queries, range(len(names)))

@@ -4,7 +4,7 @@ Nothing is invalidated. Every memo key holds all that its value was derived from
 produces new keys, and the cost of planning a run is proportional to what its edit changed.
 """
 
-import operator
+import itertools
 from collections.abc import Collection, Generator, Hashable, Iterator, Sequence
 from dataclasses import dataclass
 from weakref import WeakValueDictionary
@@ -16,6 +16,7 @@ from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.analysis.memo import Memo
 from retrycheck.lints.queries import Query, ServiceQueries, update_operation_queries
 from retrycheck.model.declarations import Model, Service
+from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.model.lists import is_padding
 from retrycheck.planner.forked_queries import iter_new_queries
 from retrycheck.premises.checks import Check, Layers, SharedSlice
@@ -178,7 +179,7 @@ class ServicePlan:
 
 @dataclass(frozen=True, eq=False)
 class RunPlan:
-    """The service plans of one run, in the order of their obligations' identifiers.
+    """The service plans of one run.
 
     `subjects` holds the reads from which the context of each was built.
     """
@@ -235,35 +236,38 @@ class Planner:
         self._service_plans.trim(capacity)
         parent = self._select_parent(model, options)
         old_services = parent.index.model.services if parent else {}
-        for name, service in model.services.items():
-            if old_services.get(name) is not service:
-                self._get_profile(service).get_normal_profile()
-                yield None
+        replaced = find_replaced_keys(old_services, model.services)
+        for name in sorted(replaced & model.services.keys()):
+            self._get_profile(model.services[name]).get_normal_profile()
+            yield None
         index = ModelIndex(model, self._get_profile, parent.index if parent else None)
         changes = find_changes(parent.index.relations, index.relations) if parent else set()
         derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
         parent = parent or RunPlan(index, options, {}, {}, {}, derived)
-        old_subjects = parent.subjects if parent.options == options else {}
-        plan = RunPlan(index, options, {}, {}, {}, derived)
-        names = sorted(model.services, key=lambda name: f"{name}.")
-        stale = {
-            name: parent.queries.get(name, {})
-            for name in names
-            if not ((reads := old_subjects.get(name)) and changes.isdisjoint(reads))
-        }
+        stale = set(model.services)
+        if parent.options == options:
+            is_current = map(changes.isdisjoint, parent.subjects.values())
+            stale.difference_update(itertools.compress(parent.subjects, is_current))
+        plan = RunPlan(
+            index,
+            options,
+            parent.services.copy(),
+            parent.subjects.copy(),
+            parent.queries.copy(),
+            derived,
+        )
+        for name in stale | (replaced - model.services.keys()):
+            for member in (plan.services, plan.subjects, plan.queries):
+                member.pop(name, None)
+        old_queries = {name: parent.queries.get(name, {}) for name in sorted(stale)}
         profiles = index.relations.profiles
-        new_names = [o for n, old in stale.items() for o in profiles[n].footprints if o not in old]
+        new_names = [
+            o for n, old in old_queries.items() for o in profiles[n].footprints if o not in old
+        ]
         new_queries = iter_new_queries(derived, new_names)
         try:
-            for name in names:
-                if name in stale:
-                    yield from self._plan_service(plan, name, stale[name], new_queries, changes)
-                else:
-                    plan.services[name] = parent.services[name]
-                    plan.subjects[name], plan.queries[name] = (
-                        old_subjects[name],
-                        parent.queries[name],
-                    )
+            for name, queries in old_queries.items():
+                yield from self._plan_service(plan, name, queries, new_queries, changes)
         except GeneratorExit:
             self._unfinished_plan = plan
             raise
@@ -350,9 +354,5 @@ def _count_changes(plan: RunPlan, new: Model) -> tuple[int, bool]:
     old = plan.index.model
     sections = ((old.services, new.services), (old.topics, new.topics))
     count = len(old.services) - len(plan.services)
-    count += sum(
-        abs(len(before) - len(after))
-        + sum(map(operator.is_not, map(before.get, after), after.values()))
-        for before, after in sections
-    )
-    return count, old.facts is not new.facts and old.facts != new.facts
+    count += sum(len(find_replaced_keys(before, after)) for before, after in sections)
+    return count, old.facts is not new.facts

@@ -42,11 +42,26 @@ _State = dict[Hashable, ValueSet]
 _FALSE, _TRUE = create_literal_set((False,)), create_literal_set((True,))
 
 
+def list_components(profile: ServiceProfile) -> list[tuple[str, ...]]:
+    """Group the operations so that no two groups share a table, through which values could pass."""
+    components = list[tuple[set[str], frozenset[str]]]()
+    for name, footprint in profile.footprints.items():
+        names, tables = {name}, footprint.accessed_tables
+        for other in [each for each in components if each[1] & tables]:
+            components.remove(other)
+            names, tables = names | other[0], tables | other[1]
+        components.append((names, tables))
+    return [tuple(filter(names.__contains__, profile.footprints)) for names, _ in components]
+
+
 def map_unreachable_steps(
-    profile: ServiceProfile, context: ServiceContext
+    profile: ServiceProfile, context: ServiceContext, names: tuple[str, ...] = ()
 ) -> dict[str, list[Step]]:
-    """Return the steps of each operation that never run, or never match a row."""
-    names = tuple(profile.service.operations)
+    """Return the steps of each operation that never run, or never match a row.
+
+    `names` selects one of `list_components`.
+    """
+    names = names or tuple(profile.service.operations)
     analysis = _ServiceReachability(profile, context, names)
     follow_operations(analysis, names, _OperationReachability)
     return {

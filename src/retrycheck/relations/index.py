@@ -1,13 +1,18 @@
 """The relations between the services of a model: who sends on a channel, and who receives."""
 
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
-from typing import NamedTuple, TypeVar
+from typing import Any, NamedTuple, TypeVar, cast
 
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.republished_fields import Republication
 from retrycheck.model.declarations import External, Message, Model, Service
 from retrycheck.model.intent import Effect, Flow
-from retrycheck.model.linking.indexes import update_entries
+from retrycheck.model.linking.indexes import (
+    find_replaced_facts,
+    find_replaced_keys,
+    update_entries,
+    update_sorted,
+)
 from retrycheck.relations.collision_index import (
     Comparison,
     RouteDependencies,
@@ -93,18 +98,21 @@ class ModelIndex:
         self.model = model
         old_services = previous.model.services if previous else {}
         old_profiles = previous.profiles if previous else {}
-        self.profiles: dict[str, ServiceProfile] = {
-            name: old_profiles[name] if old_services.get(name) is service else get_profile(service)
-            for name, service in model.services.items()
-        }
-        names = sorted({name for name, _ in old_profiles.items() ^ self.profiles.items()})
         old = previous.relations if previous else _NO_RELATIONS
-        self._normal_profiles = normal_profiles = {
-            name: old.profiles[name]
-            if old_profiles.get(name) is each
-            else each.get_normal_profile()
-            for name, each in self.profiles.items()
+        replaced = {
+            name: get_profile(model.services[name]) if name in model.services else None
+            for name in sorted(find_replaced_keys(old_services, model.services))
         }
+        replaced = {
+            name: each for name, each in replaced.items() if each is not old_profiles.get(name)
+        }
+        names = list(replaced)
+        self.profiles: dict[str, ServiceProfile] = update_sorted(old_profiles, replaced)
+        self._normal_profiles: dict[str, ServiceProfile] = update_sorted(
+            previous._normal_profiles if previous else {},
+            {name: each and each.get_normal_profile() for name, each in replaced.items()},
+        )
+        normal_profiles = self._normal_profiles
         parts, changed = update_contributions(
             previous._parts if previous else NO_CONTRIBUTIONS,
             {name: (old.profiles.get(name), normal_profiles.get(name)) for name in names},
@@ -113,8 +121,9 @@ class ModelIndex:
         self.sending_services, self.subscribing_services = parts.senders, parts.subscribers
         topics = set(list_replaced_keys(old.topics, model.topics))
         source_topics = topics | changed["outboxes"] | changed["subscribers"]
-        if model.facts is not old.facts:
-            source_topics.update(self._iter_reordered_topics(old.facts))
+        source_topics.update(
+            self._iter_reordered_topics(find_replaced_facts(old.facts, model.facts))
+        )
         has_other_externals = bool(list_replaced_keys(old.externals, model.externals))
         self._dependencies: RouteDependencies = (
             previous._dependencies if previous else RouteDependencies()
@@ -196,12 +205,11 @@ class ModelIndex:
             ),
         )
 
-    def _iter_reordered_topics(self, old_facts: Mapping[FactPath, FactValue]) -> Iterator[str]:
-        for topic, services in self._parts.outboxes.items():
-            paths = [("outboxes", o, "ordering") for names in services.values() for o in names if o]
-            paths.append(("topics", topic, "publish_order"))
-            if any(old_facts.get(path) != self.model.facts.get(path) for path in paths):
-                yield topic
+    def _iter_reordered_topics(self, paths: Collection[FactPath]) -> Iterator[str]:
+        yield from (path[1] for path in paths if (path[0], path[2]) == ("topics", "publish_order"))
+        outboxes = (path[1] for path in paths if path[0] == "outboxes")
+        for service in set(map(get_service_name, outboxes)) & self.profiles.keys():
+            yield from self.profiles[service].published_topics
 
     def _find_null_tests(self, topic: str) -> dict[str, str] | None:
         """A publisher in the model does not show that the topic has no other."""
@@ -244,15 +252,9 @@ class ModelIndex:
         return TopicSources(tuple(outboxes), sources == {None}, is_consumed and len(services) > 1)
 
 
-def list_replaced_keys(old: Mapping[_K, object], new: Mapping[_K, object]) -> list[_K]:
+def list_replaced_keys(old: Mapping[Any, object], new: Mapping[Any, object]) -> list[Any]:
     """Compare by identity and then by `repr`, as equality would confuse `1` and `true`."""
-    if old is new:
-        return []
-    get_old_value = old.get
-    replaced = [key for key, value in new.items() if get_old_value(key) is not value]
-    differing = [key for key in replaced if key not in old or repr(old[key]) != repr(new[key])]
-    has_removed_keys = len(old) + sum(key not in old for key in differing) > len(new)
-    return [*differing, *(old.keys() - new.keys() if has_removed_keys else ())]
+    return [key for key in find_replaced_keys(old, new) if repr(old.get(key)) != repr(new.get(key))]
 
 
 def _join_values(member: Mapping[_K, Mapping[str, Iterable[_V]]], key: _K) -> list[_V]:
@@ -266,4 +268,4 @@ def _update_values(
 ) -> Mapping[_K, _V]:
     """Compute the values of `keys` again, keep the objects of equal ones, and remove `None`."""
     changes = {key: value for key in keys if (value := compute_value(key)) != old.get(key)}
-    return update_entries(dict(old), changes) if changes else old
+    return update_entries(cast(dict[_K, _V], old), changes) if changes else old

@@ -22,7 +22,7 @@ from retrycheck.analysis.footprints import (
 )
 from retrycheck.analysis.key_patterns import KeyAnalysis, relate_keys
 from retrycheck.analysis.nullability import collect_nullable_fields
-from retrycheck.analysis.republished_fields import iter_republications
+from retrycheck.analysis.republished_fields import Republication, iter_republications
 from retrycheck.analysis.terms import Guard, StepGuards, Term, create_term
 from retrycheck.model.declarations import External, Operation, Service, Table
 from retrycheck.model.expressions import Expression
@@ -66,11 +66,6 @@ class ServiceProfile:
         self.externals = sorted({n for f in self.footprints.values() for n in f.externals})
         self.published_topics = [channel.name for channel in self.senders if channel.is_topic]
         self.called_operations = [channel.name for channel in self.senders if not channel.is_topic]
-        self.forwarded_topics = {
-            name: tuple(dict.fromkeys(iter_republications(operation, self.get_data_flow(name))))
-            for name, operation in operations.items()
-            if operation.topic and any(channel.is_topic for channel in self.footprints[name].sends)
-        }
         self._nullable_fields: dict[str, set[str]] = {}
         self._continuations: dict[str, tuple[str, ...]] = {}
         self._can_report: dict[str, bool] = {}
@@ -87,6 +82,14 @@ class ServiceProfile:
         profile = ServiceProfile(service)
         profile._other_normal_profile = None
         return profile
+
+    @functools.cached_property
+    def forwarded_topics(self) -> dict[str, tuple[Republication, ...]]:
+        return {
+            name: tuple(dict.fromkeys(iter_republications(operation, self.get_data_flow(name))))
+            for name, operation in self.service.operations.items()
+            if operation.topic and any(channel.is_topic for channel in self.footprints[name].sends)
+        }
 
     @functools.cached_property
     def null_tested_columns(self) -> set[Column]:

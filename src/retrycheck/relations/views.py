@@ -9,7 +9,6 @@ from __future__ import annotations
 
 import copy
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
-from itertools import islice
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 from weakref import WeakKeyDictionary
 
@@ -20,6 +19,7 @@ from retrycheck.analysis.footprints import Footprint
 from retrycheck.analysis.terms import Guard, Term, create_term
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Expression
+from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.work_limit import limit_work, spend_work
 from retrycheck.schema.values import compute_digest
@@ -55,6 +55,7 @@ _REGISTERED_PROJECTIONS: dict[str, Callable[[ServiceProfile], object]] = {}
 _DERIVATIONS: dict[Hashable, tuple[int, Callable[..., Mapping[Any, Any]]]] = {}
 _SUBJECTS: dict[Subject, Subject] = {}
 _MAX_SUBJECT_COUNT = 2**22
+_MAX_OWN_ENTRY_COUNT = 2000
 
 
 def register_projection(compute: Callable[[ServiceProfile], _V]) -> Callable[[ServiceProfile], _V]:
@@ -108,7 +109,7 @@ def find_projection_changes(
     old: Mapping[str, ServiceProfile], new: Mapping[str, ServiceProfile]
 ) -> set[Subject]:
     changes = set[Subject]()
-    for name in {name for name, _ in old.items() ^ new.items()}:
+    for name in find_replaced_keys(old, new):
         before, after = (
             _get_projections(each[name]) if name in each else {} for each in (old, new)
         )
@@ -139,40 +140,49 @@ class DerivedRelations:
         self, relations: Relations, parent: DerivedRelations | None, changes: set[Subject]
     ) -> None:
         self.relations = relations
-        self._entries: dict[Subject, _Entry] = dict(parent._entries) if parent else {}
+        # `_entries` lies over `_shared_entries`, which no version changes. `None` deletes an entry.
+        self._entries: dict[Subject, _Entry | None] = {}
+        self._shared_entries: Mapping[Subject, _Entry | None] = {}
+        self._new_entries: list[tuple[Subject, _Entry]] | None = None
+        if parent is not None:
+            if len(parent._entries) > _MAX_OWN_ENTRY_COUNT:
+                parent._shared_entries = {**parent._shared_entries, **parent._entries}
+                parent._entries = {}
+            self._entries, self._shared_entries = parent._entries.copy(), parent._shared_entries
         # All versions share it, so it holds a superset of the readers in each.
         self._readers: dict[Subject, set[Subject]] = parent._readers if parent else {}
         for level in sorted({level for level, _ in _DERIVATIONS.values()}):
             keys = set[Subject]().union(*filter(None, map(self._readers.get, changes)))
             for key in keys:
-                entry = self._entries.get(key) if _DERIVATIONS[key[0]][0] == level else None
+                entry = self._find_entry(key) if _DERIVATIONS[key[0]][0] == level else None
                 if entry is not None and not changes.isdisjoint(entry.reads):
                     old, new = entry.values, self._compute_entry(key).values
                     if isinstance(old, Exception) or isinstance(new, Exception):
                         # Its arguments may name a step that is gone, so that no query asks again.
-                        del self._entries[key]
+                        self._entries[key] = None
                         changes.add(key)
                     elif old != new:
                         changes.update((*key, k) for k in {*old, *new} if old.get(k) != new.get(k))
 
     def get_values(self, key: Subject) -> Mapping[Any, Any]:
-        values = (self._entries.get(key) or self._compute_entry(key)).values
+        values = (self._find_entry(key) or self._compute_entry(key)).values
         if isinstance(values, Exception):
             raise copy.copy(values)  # The entry must not keep a traceback.
         return values
 
-    def count_entries(self) -> int:
-        return len(self._entries)
-
-    def list_later_entries(self, count: int) -> list[tuple[Subject, _Entry]]:
-        """Return the entries that were computed since `count_entries` returned `count`."""
-        return list(islice(reversed(self._entries.items()), len(self._entries) - count))
+    def take_new_entries(self) -> list[tuple[Subject, _Entry]]:
+        """Return the entries that were computed since the last call, or none in the first."""
+        entries, self._new_entries = self._new_entries, []
+        return entries or []
 
     def adopt_entries(self, entries: Iterable[tuple[Subject, _Entry]]) -> None:
         """`entries` are those of a copy of this object."""
         for key, entry in entries:
-            if key not in self._entries:
+            if self._find_entry(key) is None:
                 self._add_entry(key, *entry)
+
+    def _find_entry(self, key: Subject) -> _Entry | None:
+        return self._entries[key] if key in self._entries else self._shared_entries.get(key)
 
     def _compute_entry(self, key: Subject) -> _Entry:
         reads = set[Subject]()
@@ -188,6 +198,8 @@ class DerivedRelations:
         self, key: Subject, values: Mapping[Any, Any] | Exception, reads: Collection[Subject]
     ) -> _Entry:
         entry = self._entries[key] = _Entry(values, intern_subjects(reads))
+        if self._new_entries is not None:
+            self._new_entries.append((key, entry))
         for subject in entry.reads:
             self._readers.setdefault(subject, set()).add(key)
         return entry

@@ -16,7 +16,7 @@ from retrycheck.report.hazard_steps import HazardRole, list_hazard_digests
 from retrycheck.report.marks import iter_marks
 from retrycheck.report.opted_out_steps import list_opted_out_steps
 from retrycheck.report.step_summaries import StepSummary, get_step_summary
-from retrycheck.report.unreachable_steps import list_unreachable_steps
+from retrycheck.report.unreachable_steps import list_unreachable_steps, map_unreachable_indexes
 from retrycheck.schema.facts import Fact
 from retrycheck.schema.locations import Location
 from retrycheck.schema.summaries import Declaration, OperationSummary, ServiceSummary
@@ -41,11 +41,12 @@ def build_service_summary(
         location = loaded.locations[name].operation
         declarations[f"request {name}"] = describe_declaration(callee.input, location)
     steps = {n: get_step_summary(o, profile.footprints[n]) for n, o in service.operations.items()}
+    unreachable = map_unreachable_indexes(plan)
     return ServiceSummary(
         facts=sort_facts(Fact(path, value) for path, value in plan.context.facts.items()),
         digests={f"operation {n}": s.digest for n, s in steps.items()} | _compute_digests(digested),
         operations={
-            n: _summarize_operation(plan, o, steps[n], loaded)
+            n: _summarize_operation(plan, o, steps[n], unreachable[n], loaded)
             for n, o in service.operations.items()
         },
         declarations=declarations,
@@ -58,7 +59,11 @@ def build_service_summary(
 
 
 def _summarize_operation(
-    plan: ServicePlan, operation: Operation, steps: StepSummary, loaded: LoadedModel
+    plan: ServicePlan,
+    operation: Operation,
+    steps: StepSummary,
+    unreachable_indexes: list[int],
+    loaded: LoadedModel,
 ) -> OperationSummary:
     profile, locations = plan.profile, loaded.locations[operation.name]
     bounds = replace(plan.context.model_bounds, **operation.bounds | plan.context.bounds_override)
@@ -85,7 +90,9 @@ def _summarize_operation(
         non_null_columns=tuple(sorted(columns - profile.null_tested_columns)),
         merging_key=_get_merging_key(operation, steps.summary),
         opted_out_steps=list_opted_out_steps(plan, operation, locations),
-        unreachable_steps=list_unreachable_steps(plan, operation.name, loaded),
+        unreachable_steps=list_unreachable_steps(
+            plan, operation.name, unreachable_indexes, locations
+        ),
     )
 
 

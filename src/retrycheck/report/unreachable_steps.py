@@ -1,35 +1,50 @@
 """Describes the steps that no execution performs, once for each step as it is written."""
 
-from weakref import WeakKeyDictionary
+from functools import partial
 
-from retrycheck.model.loader import LoadedModel
-from retrycheck.model.steps import Step
+from msgspec.structs import replace
+
+from retrycheck.model.locations import OperationLocations
 from retrycheck.planner.planner import ServicePlan
-from retrycheck.premises.unreachable_steps import map_unreachable_steps
-from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.premises.unreachable_steps import list_components, map_unreachable_steps
 from retrycheck.report.marks import describe_subject
+from retrycheck.report.service_memos import get_operation_value
 from retrycheck.schema.summaries import UnreachableStep
 
-# A profile is shared by the plans of all contexts, and few of those differ in their providers.
-_RESULTS = WeakKeyDictionary[ServiceProfile, tuple[object, dict[str, list[Step]]]]()
+
+def map_unreachable_indexes(plan: ServicePlan) -> dict[str, list[int]]:
+    """Return the indexes of those steps, by operation. An edit repeats only its own component."""
+    profile, context, indexes = plan.profile, plan.context, dict[str, list[int]]()
+    for names in list_components(profile):
+        declarations = list(map(profile.get_declarations, names))
+        tables = {name: table for _, _, each in declarations for name, table in each.items()}
+        inputs = (
+            [(footprint.digest, replace(each, steps=())) for footprint, each, _ in declarations],
+            tables,
+            sorted(column for column in profile.null_tested_columns if column.table in tables),
+            {
+                n: context.externals[n]
+                for footprint, *_ in declarations
+                for n in footprint.externals
+            },
+            {n: context.callees[n] for footprint, *_ in declarations for n in footprint.callees},
+        )
+        compute = partial(_map_indexes, plan, names)
+        indexes |= get_operation_value(profile, names[0], context.externals, inputs, compute)
+    return indexes
+
+
+def _map_indexes(plan: ServicePlan, names: tuple[str, ...]) -> dict[str, list[int]]:
+    found = map_unreachable_steps(plan.profile, plan.context, names)
+    return {name: [step.index for step in steps] for name, steps in found.items()}
 
 
 def list_unreachable_steps(
-    plan: ServicePlan, name: str, loaded: LoadedModel
+    plan: ServicePlan, name: str, indexes: list[int], locations: OperationLocations
 ) -> tuple[UnreachableStep, ...]:
     """A step of a `for_each` is listed only if no iteration of the operation `name` performs it."""
-    providers = (plan.context.externals, plan.context.callees)
-    entry = _RESULTS.get(plan.profile)
-    if entry is None or entry[0] != providers:
-        entry = providers, map_unreachable_steps(plan.profile, plan.context)
-        _RESULTS[plan.profile] = entry
-    if not (steps := entry[1][name]):
-        return ()
-    locations, indexes = loaded.locations[name].steps, {step.index for step in steps}
-    reached = {
-        (describe_subject(step), locations[step.index])
-        for step in plan.profile.footprints[name].steps
-        if step.index not in indexes
-    }
-    written = dict.fromkeys((describe_subject(step), locations[step.index]) for step in steps)
-    return tuple(UnreachableStep(name, *step) for step in written if step not in reached)
+    steps = plan.profile.footprints[name].steps if indexes else ()
+    written = [(describe_subject(step), locations.steps[step.index]) for step in steps]
+    reached = {each for index, each in enumerate(written) if index not in indexes}
+    unreached = dict.fromkeys(map(written.__getitem__, indexes))
+    return tuple(UnreachableStep(name, *step) for step in unreached if step not in reached)

@@ -3,9 +3,12 @@
 import itertools
 import operator
 from collections import defaultdict
-from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
+
+from retrycheck.schema.facts import FactPath
+from retrycheck.schema.identity_memo import memoize_by_identity
 
 _K = TypeVar("_K", bound=Hashable)
 _V = TypeVar("_V")
@@ -88,6 +91,12 @@ def find_changed_keys(old: Mapping[_K, object], new: Mapping[_K, object]) -> set
 def find_replaced_keys(old: Mapping[_K, object], new: Mapping[_K, object]) -> set[_K]:
     """Like `find_changed_keys`, but compare the values by identity."""
     return _find_keys(old, new, operator.is_not)
+
+
+# The loader, the index and the report compare the same two mappings, the largest of a model.
+find_replaced_facts: Callable[
+    [Mapping[FactPath, object], Mapping[FactPath, object]], Set[FactPath]
+] = memoize_by_identity(4)(find_replaced_keys)
 
 
 def _find_keys(

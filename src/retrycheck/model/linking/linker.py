@@ -9,6 +9,7 @@ in sorted order, which the limits on errors and on hints make observable.
 
 import contextlib
 import itertools
+import operator
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -27,7 +28,7 @@ from retrycheck.model.constructs.procedure_declarations import check_procedure_u
 from retrycheck.model.constructs.topics import NO_OPTIONS, add_topic_users
 from retrycheck.model.declarations import External, Message, Service
 from retrycheck.model.errors import Diagnostic, InvalidModelError, build_limit_error
-from retrycheck.model.hashing import compute_frozen_digest
+from retrycheck.model.hashing import compute_frozen_digest, list_later_members
 from retrycheck.model.intent import DEFAULT_FAULT_BOUND, NO_INTENT, Intent
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.linking.fact_checks import FactChecker
@@ -37,6 +38,8 @@ from retrycheck.model.linking.indexes import (
     Index,
     SortedSection,
     find_changed_keys,
+    find_replaced_facts,
+    find_replaced_keys,
     update_entries,
     update_index,
     update_sorted,
@@ -52,7 +55,7 @@ from retrycheck.model.linking.interfaces import (
     get_service_key,
     iter_item_counts,
 )
-from retrycheck.model.linking.member_calls import iter_blocked_calls
+from retrycheck.model.linking.member_calls import POOL_ATTRIBUTES, find_blocked_callee, is_exclusive
 from retrycheck.model.linking.memo import LoaderCaches
 from retrycheck.model.linking.parallel_jobs import ParallelMap, map_jobs
 from retrycheck.model.linking.repetitions import find_partial_fields, remove_repetitions
@@ -96,10 +99,13 @@ class LinkState:
     importers: dict[str, frozenset[str]] = field(default_factory=dict)
     compiled_services: dict[str, CompiledService] = field(default_factory=dict)
     frozen_digests: dict[str, bytes] = field(default_factory=dict)
+    later_members: dict[str, list[object]] = field(default_factory=dict)
     services: SortedSection[Service] = field(default_factory=SortedSection)
     runtime_users: Index[str, CompiledRuntime] = field(default_factory=dict)
     facts: FactIndex = field(default_factory=FactIndex)
     pools: PoolIndex = field(default_factory=PoolIndex)
+    # By operation, the services that `find_blocked_callee` has read.
+    exclusive_callers: dict[str, frozenset[str]] = field(default_factory=dict)
     bounds: Bounds = field(default_factory=Bounds)
     item_count: int = DEFAULT_ITEM_COUNT
 
@@ -160,8 +166,13 @@ class Linker:
 
     def _check_member_calls(self) -> None:
         """Other errors must not hide these, or an invalid head would admit a component with one."""
-        new = self._new
-        for caller, callee in iter_blocked_calls(new.services.values, new.facts.facts):
+        new, facts, changes = self._new, self._new.facts.facts, dict[str, frozenset[str] | None]()
+        for caller in sorted(self._collect_affected_callers()):
+            callee, changes[caller] = None, None
+            if is_exclusive(facts, caller):
+                callee, changes[caller] = find_blocked_callee(new.services.values, facts, caller)
+            if callee is None:
+                continue
             message = (
                 f"`{caller}` always waits for `{callee}`, which cannot start: both run on one "
                 "member with `concurrency: 1` and `handoff: exclusive`"
@@ -171,6 +182,23 @@ class Linker:
                 subject = section.subjects["operations"].get(caller)
                 if subject and (location := subject.attributes.get("pool")):
                     self._reader.report(location, "contradictory-facts", message, hint)
+        new.exclusive_callers = update_entries(self._old.exclusive_callers, changes)
+
+    def _collect_affected_callers(self) -> set[str]:
+        old, new = self._old, self._new
+        paths = find_replaced_facts(old.facts.facts, new.facts.facts)
+        names = {path[1] for path in paths if path[0] == "operations"}
+        services = find_replaced_keys(old.services.values, new.services.values)
+        services.update(map(get_service_name, names))
+        for pool in {
+            path[1] for path in paths if path[0] == "pools" and path[2] in POOL_ATTRIBUTES
+        }:
+            sections = new.pools.uses.get(pool, ())
+            names.update(name for section in sections for name in section.subjects["operations"])
+        is_current = map(services.isdisjoint, old.exclusive_callers.values())
+        return names.union(
+            itertools.compress(old.exclusive_callers, map(operator.not_, is_current))
+        )
 
     def _update_files(self, contents: Mapping[str, bytes]) -> tuple[list[Part], list[Part]]:
         """Return the parts of the changed files, before and after the edit."""
@@ -393,6 +421,15 @@ class Linker:
         new.frozen_digests = update_sorted(
             old.frozen_digests,
             {name: c.frozen_digest if c else None for name, c in services.items()},
+        )
+        new.later_members = update_sorted(
+            old.later_members,
+            {
+                name: members or None
+                for name, compiled in services.items()
+                if (members := compiled and list_later_members(compiled.service))
+                or name in old.later_members
+            },
         )
         new.services = old.services.apply_changes(
             {name: (c.service, c.service.digest) if c else None for name, c in services.items()}
