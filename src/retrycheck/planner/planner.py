@@ -6,7 +6,7 @@ produces new keys, and the cost of planning a run is proportional to what its ed
 
 import itertools
 from collections.abc import Collection, Generator, Hashable, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -181,7 +181,8 @@ class ServicePlan:
 class RunPlan:
     """The service plans of one run.
 
-    `subjects` holds the reads from which the context of each was built.
+    `subjects` holds the reads from which the context of each was built. `settling_ids` has
+    the obligations that can settle a hazard, for each service with such a hazard.
     """
 
     index: ModelIndex
@@ -190,6 +191,7 @@ class RunPlan:
     subjects: dict[str, set[Subject]]
     queries: dict[str, ServiceQueries]
     derived: DerivedRelations
+    settling_ids: dict[str, set[str]] = field(default_factory=dict)
 
     def list_member_services(self, premise: Premise) -> Collection[str]:
         channel = premise.channel
@@ -255,9 +257,10 @@ class Planner:
             parent.subjects.copy(),
             parent.queries.copy(),
             derived,
+            parent.settling_ids.copy(),
         )
         for name in stale | (replaced - model.services.keys()):
-            for member in (plan.services, plan.subjects, plan.queries):
+            for member in (plan.services, plan.subjects, plan.queries, plan.settling_ids):
                 member.pop(name, None)
         old_queries = {name: parent.queries.get(name, {}) for name in sorted(stale)}
         profiles = index.relations.profiles
@@ -302,6 +305,9 @@ class Planner:
             create_view(plan.derived, reads), plan.index.profiles[name], plan.options, queries
         )
         plan.subjects[name] = reads
+        hazards = plan.services[name].context.hazards
+        if ids := {each for hazard in hazards for each in hazard.obligations}:
+            plan.settling_ids[name] = ids
         yield plan.services[name]
 
     def pin_base(self, plan: RunPlan) -> None:
