@@ -21,7 +21,7 @@ _Literals = frozenset[tuple[str, Constant]]
 
 def iter_input_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Doubt]:
     operation, channel = profile.service.operations[name], profile.footprints[name].input_channel
-    has_senders = operation.poll is None and _summarize_senders(relations, channel)["exists"]
+    has_senders = operation.poll is None and _summarize_sent_messages(relations, channel)["exists"]
     if has_senders:
         for fields in _iter_single_keys(relations, operation, profile):
             yield Doubt(name, "sends_once", channel.name, fields=fields)
@@ -35,7 +35,7 @@ def iter_input_doubts(relations: Relations, profile: ServiceProfile, name: str) 
 
 
 @derive_relation()
-def _summarize_senders(relations: Relations, channel: Channel) -> Mapping[str, Any]:
+def _summarize_sent_messages(relations: Relations, channel: Channel) -> Mapping[str, Any]:
     """`kinds` has the fields with several literals. Most edits of a sender change no item."""
     sends = relations.send_summaries.get(channel, [])
     counts = Counter(name for name, _ in frozenset().union(*(send.literals for send in sends)))
@@ -60,7 +60,7 @@ def _iter_single_keys(
 ) -> Iterator[tuple[str, ...]]:
     """Two messages of different kinds can come from different steps, so those must agree too."""
     channel, message = profile.footprints[operation.name].input_channel, operation.input
-    summary = _summarize_senders(relations, channel)
+    summary = _summarize_sent_messages(relations, channel)
     kinds = (
         summary["kinds"] & message.fields.keys() & profile.footprints[operation.name].read_fields
     )

@@ -73,8 +73,15 @@ def register_projection(compute: Callable[[ServiceProfile], _V]) -> Callable[[Se
             values[profile] = compute(profile)
         return values[profile]
 
+    _check_name(compute.__name__)
     _REGISTERED_PROJECTIONS[compute.__name__] = get_value
     return get_value
+
+
+def _check_name(name: str) -> None:
+    """Subjects begin with `name`, so a second function would get the results of the first."""
+    if name in _DERIVATIONS or name in _REGISTERED_PROJECTIONS:
+        raise ValueError(f"two derived relations or projections have the name {name}")
 
 
 def _get_projections(profile: ServiceProfile) -> dict[Subject, object]:
@@ -220,6 +227,7 @@ def derive_relation(level: int = 0) -> Callable[[_Derivation], _Derivation]:
             views.reads.add(key := (function.__name__, *arguments))
             return _RelationView(key, views.derived.get_values(key), views.reads)
 
+        _check_name(function.__name__)
         _DERIVATIONS[function.__name__] = level, function
         return cast(_Derivation, get_mapping)
 
