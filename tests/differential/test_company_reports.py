@@ -13,7 +13,7 @@ from retrycheck.report.reading import LazyReport
 from tests.support.drawn_results import DrawingExecutor
 from tests.support.runs import ForgetfulCache, render_model
 
-SCALE = 0.015
+SCALE = 0.02
 SHAPES = {"tangled": {"is_tangled": True}, "flows": {"has_flows": True}}
 
 
