@@ -97,12 +97,17 @@ def assert_same_summary(scenario_search, record, expected):
         replay_trace(scenario_search.slice, scenario_search.semantics, record.summary.violation)
 
 
-def compare_with_plain_search(scenario_search, reduction_sets, sample_size, memory_bytes, seed=0):
-    """Compare a sample of the scenarios whose plain search fits, and return how many those were."""
+def compare_with_plain_search(
+    scenario_search, reduction_sets, sample_size, memory_bytes, seed=0, reference=()
+):
+    """Compare a sample of the scenarios whose plain search fits, and return how many those were.
+
+    The plain search uses the reductions `reference`.
+    """
     samples = list(iter_samples(scenario_search.slice, draw_count=8))
     budget = replace(BUDGET, memory_bytes=memory_bytes)
     return sum(
-        _compare_sample(scenario_search, reduction_sets, samples[index], budget)
+        _compare_sample(scenario_search, reduction_sets, samples[index], budget, reference)
         for index in sample_indexes(len(samples), sample_size, seed)
     )
 
@@ -118,9 +123,9 @@ def _remove_further_marks(record, expected):
     return replace(record, summary=replace(record.summary, **marks))
 
 
-def _compare_sample(scenario_search, reduction_sets, sample, budget):
+def _compare_sample(scenario_search, reduction_sets, sample, budget, reference):
     """Compare again after closing each finding. Return whether the first plain search fits."""
-    expected = search_list(lower_samples(scenario_search, (), [sample]), 0, budget)
+    expected = search_list(lower_samples(scenario_search, reference, [sample]), 0, budget)
     if expected is None or expected.summary.limit is not None:
         return False
     for reductions in reduction_sets:
@@ -132,7 +137,9 @@ def _compare_sample(scenario_search, reduction_sets, sample, budget):
     if (trace := expected.summary.violation) is not None:
         violation = replay_trace(scenario_search.slice, scenario_search.semantics, trace).violation
         if (slice_ := close_finding(scenario_search.slice, violation)) is not None:
-            _compare_sample(replace(scenario_search, slice=slice_), reduction_sets, sample, budget)
+            _compare_sample(
+                replace(scenario_search, slice=slice_), reduction_sets, sample, budget, reference
+            )
     return True
 
 

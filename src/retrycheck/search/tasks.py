@@ -14,6 +14,7 @@ from msgspec.structs import replace
 from retrycheck.schema.traces import Trace
 from retrycheck.schema.values import Value
 from retrycheck.search.decoding import LIMIT_REASONS, UNREALIZED_ROWS_LIMIT
+from retrycheck.search.kernel.enums import Precision
 from retrycheck.search.kernel.exploration.explorer import Progress
 from retrycheck.search.kernel.exploration.leaves import Extent
 from retrycheck.search.kernel.tables import Reduction
@@ -56,7 +57,9 @@ def list_symmetric_orders(lowered: LoweredSearch, space: ValueSpace) -> list[tup
 
 
 def create_cube_queue(lowered: LoweredSearch, space: ValueSpace, task: SearchTask) -> CubeQueue:
-    return CubeQueue(space, task.cube, list_symmetric_orders(lowered, space))
+    is_atomic = Reduction.ATOMIC_STARTS in lowered.reductions
+    first_precision = Precision.ATOMIC if is_atomic else Precision.RELAXED
+    return CubeQueue(space, task.cube, list_symmetric_orders(lowered, space), first_precision)
 
 
 class TaskSearch:

@@ -127,7 +127,12 @@ def is_exact(machine: Machine) -> bool:
 
 @inlined
 def is_relaxed(machine: Machine) -> bool:
-    return machine.scenario.precision == Precision.RELAXED and not machine.scenario.is_baseline
+    return machine.scenario.precision <= Precision.RELAXED and not machine.scenario.is_baseline
+
+
+@inlined
+def has_atomic_starts(machine: Machine) -> bool:
+    return machine.scenario.precision == Precision.ATOMIC and not machine.scenario.is_baseline
 
 
 @inlined

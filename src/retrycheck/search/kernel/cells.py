@@ -105,6 +105,7 @@ class AttemptItem(Record):
     locks: int
     is_stale: bool
     is_listening: bool
+    is_witness: bool
     can_pause: bool
 
 

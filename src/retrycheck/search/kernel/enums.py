@@ -51,7 +51,8 @@ class Presence(IntEnum):
     IS_RUNNING = 2
     IS_CURRENT = 4  # It has an attempt that is not stale.
     HAS_ROOM = 8  # A slot is free, and its member has room.
-    ONE_ATTEMPT = 16  # The higher bits count its attempts, if it counts its copies.
+    HAS_WITNESS = 16  # An attempt of any input is a witness.
+    ONE_ATTEMPT = 32  # The higher bits count its attempts, if it counts its copies.
 
 
 class Delivery(IntEnum):
@@ -113,9 +114,10 @@ class EventKind(IntEnum):
 class Precision(IntEnum):
     """Which executions the main search of a leaf has. A leaf tries them in this order."""
 
-    RELAXED = 0  # A superset, which can only prove.
-    FUSED = 1  # A subset, which can only find a violation.
-    EXACT = 2
+    ATOMIC = 0  # `RELAXED`, in which all attempts but a witness start with their first effect.
+    RELAXED = 1  # A superset, which can only prove.
+    FUSED = 2  # A subset, which can only find a violation.
+    EXACT = 3
 
 
 class Status(IntEnum):

@@ -136,6 +136,7 @@ class Point(Record):
     | `is_inert`, `is_relaxed_inert` | a write whose row nothing sees, or that only waits for it |
     | `is_plain_lease` | a lock that can always expire, and so excludes nothing |
     | `unjudged_registers` | `live_registers`, without those that only race freedom reads |
+    | `reads_permanent_rows` | a plain read, outside a transaction, of a table that only grows |
     | `is_mover` | a lock that is observed only by waiting for it (docs/reductions.md) |
     """
 
@@ -189,6 +190,7 @@ class Point(Record):
     is_failure: bool
     is_rejected: bool
     is_mover: bool
+    reads_permanent_rows: bool
     is_plain_lease: bool
     is_inert: bool
     is_relaxed_inert: bool

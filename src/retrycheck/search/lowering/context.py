@@ -9,7 +9,7 @@ from retrycheck.search.lowering.builders import ListBuilder, Numbering, TableBui
 from retrycheck.search.lowering.dead_values import Relevance, find_relevance
 from retrycheck.search.lowering.entries import Entries
 from retrycheck.search.lowering.other_rows import describe_other_rows
-from retrycheck.search.lowering.relaxation import find_plain_leases
+from retrycheck.search.lowering.relaxation import find_permanent_tables, find_plain_leases
 from retrycheck.semantics.bounds.call_results import list_consumers, list_result_members
 from retrycheck.semantics.execution.flatten import build_programs
 from retrycheck.semantics.properties.checks import build_checks
@@ -81,6 +81,7 @@ class LoweringContext:
         )
         self.written_tables = {step.table for step in steps if isinstance(step, syntax.Write)}
         self.written_tables.update(self.checks.expiring_tables)
+        self.permanent_tables = find_permanent_tables(slice_, steps)
         self.observable_locks = {
             step.name
             for step in steps

@@ -178,6 +178,8 @@ class PointLowering:
             **self._lower_ambiguity(step),
         }
         if isinstance(step, syntax.Read):
+            is_plain = point.scope is None and not (point.is_lagging or step.for_update)
+            members["reads_permanent_rows"] = is_plain and step.table in context.permanent_tables
             return members | {"is_for_update": step.for_update, "can_wait": step.for_update}
         isolation = None if point.scope is None else point.scope.isolation
         members |= {

@@ -28,7 +28,14 @@ class CubeQueue:
     that decided those splits.
     """
 
-    def __init__(self, space: ValueSpace, content: bytes, orders: list[tuple[int, ...]]) -> None:
+    def __init__(
+        self,
+        space: ValueSpace,
+        content: bytes,
+        orders: list[tuple[int, ...]],
+        first_precision: Precision,
+    ) -> None:
+        self._first_precision = first_precision
         work = decode_work_list(space, content)
         self._space = space
         self._pending = deque(work.cubes)
@@ -48,7 +55,7 @@ class CubeQueue:
         if (leaf := self._space.create_leaf(cube)) is None:
             return None
         if (image := self._images.find_image(leaf)) is None:
-            return leaf, mode
+            return leaf, mode._replace(precision=max(mode.precision, self._first_precision))
         self.split_leaf(leaf, image)
         return None
 

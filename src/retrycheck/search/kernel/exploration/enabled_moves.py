@@ -1,6 +1,6 @@
 """Find the enabled moves of the actors in the current state, and apply one to unpacked codes."""
 
-from retrycheck.search.kernel.accessors import counts_copies, get_operation, is_relaxed
+from retrycheck.search.kernel.accessors import counts_copies, get_operation, has_atomic_starts, is_relaxed
 from retrycheck.search.kernel.cells import get_item
 from retrycheck.search.kernel.enums import Presence
 from retrycheck.search.kernel.exploration.deadlocks import find_deadlock
@@ -15,6 +15,7 @@ from retrycheck.search.kernel.exploration.memo import (
     trim_memo,
 )
 from retrycheck.search.kernel.machine import Machine, Move
+from retrycheck.search.kernel.reductions.witnesses import has_stale_move
 from retrycheck.search.kernel.tables import NONE, Monitor
 from retrycheck.search.kernel.terms import NULL, get_payload
 from retrycheck.search.kernel.transitions.events import apply_event
@@ -103,15 +104,17 @@ def _find_held_inputs(machine: Machine, codes: Pointer) -> int:
 def _summarize_slots(machine: Machine, codes: Pointer, running_count: int) -> None:
     """Set the summary cells of the inputs."""
     scenario, attempts = machine.scenario, machine.dictionary.attempts
-    running_inputs = current_inputs = 0
+    running_inputs = current_inputs = witness_flag = 0
     for slot in range(machine.dictionary.slot_count):
         attempt, is_occupied = attempts[codes[slot]], codes[slot] != 0
         running_inputs |= is_occupied << attempt.input_index
+        witness_flag |= (is_occupied & attempt.is_witness) * Presence.HAS_WITNESS
         current_inputs |= (is_occupied & (not attempt.is_stale)) << attempt.input_index
     has_room = running_count < scenario.attempt_limit
     if scenario.is_baseline and machine.model.has_compensations and not has_room:
         has_room = _can_pause_all(machine, codes)
     common_flags = (running_count == 0) * Presence.IS_IDLE | has_room * Presence.HAS_ROOM
+    common_flags |= witness_flag
     has_limits = has_room & scenario.has_member_limits & (not scenario.is_baseline)
     checks_redeliveries = (
         has_room and running_count > machine.model.redelivery_limit and is_relaxed(machine)
@@ -164,7 +167,7 @@ def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
     )
     slot_count, monitor = machine.dictionary.slot_count, machine.model.monitor
     expander.actor_count = running_count = previous_code = 0
-    free_slot, is_violation = NONE, False
+    free_slot, is_violation, checks_witness = NONE, False, has_atomic_starts(machine)
     expander.deadlocked_slot = NONE
     if machine.model.has_consumers:
         arisen = get_item(
@@ -195,6 +198,8 @@ def collect_enabled_moves(expander: Expander, skips_equal_slots: bool) -> bool:
             and not (skips_equal_slots and codes[slot] == previous_code)
         ):
             is_violation |= _add_moves(expander, OBSERVER + codes[slot], slot, codes, nodes)
+            if checks_witness and machine.dictionary.attempts[codes[slot]].is_witness:
+                is_violation |= has_stale_move(machine, slot, codes, nodes)
         previous_code = codes[slot]
     if machine.model.can_deadlock and not scenario.is_baseline:
         is_violation |= _has_deadlock(expander)

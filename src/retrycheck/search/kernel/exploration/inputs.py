@@ -105,7 +105,7 @@ def _relate_input(machine: Machine, input_index: int) -> None:
             if NONE < get_operation(machine, index).member_limit < machine.model.concurrency:
                 current.can_become_stale = operation.has_overlapping_handoff
         if index < input_index and other.operation == current.operation:
-            is_ordered = scenario.precision != Precision.RELAXED or not operation.can_fuse
+            is_ordered = scenario.precision > Precision.RELAXED or not operation.can_fuse
             is_earlier = is_ordered and _holds_condition(
                 machine, operation.ordering, index, input_index
             )

@@ -134,7 +134,8 @@ def run_leaf(run: LeafRun) -> int:
             return progress
         if not _start_next_search(run, progress == Progress.VIOLATED):
             is_violated = progress == Progress.VIOLATED
-            if scenario.precision == (Precision.RELAXED if is_violated else Precision.FUSED):
+            is_superset = scenario.precision <= Precision.RELAXED
+            if is_superset if is_violated else scenario.precision == Precision.FUSED:
                 abort(Abort.IMPRECISE)
             for step in range(len(run.step_marks)):
                 run.step_marks[step] |= scenario.step_marks[step]

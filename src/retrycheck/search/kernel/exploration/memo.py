@@ -19,7 +19,7 @@ from retrycheck.search.kernel.terms import NULL
 from retrycheck.search.kernel.transitions.attempts import encode_attempt
 from retrycheck.search.kernel.transitions.deliveries import run_input
 from retrycheck.search.kernel.transitions.observer import run_observer
-from retrycheck.search.kernel.transitions.steps import run_attempt
+from retrycheck.search.kernel.transitions.steps import run_atomic_start, run_attempt
 from retrycheck.search.kernel.transitions.transition import (
     derive_answer,
     peek_cell,
@@ -37,8 +37,10 @@ from retrycheck.search.native.primitives import (
 )
 from retrycheck.search.native.records import Pointer, Vector
 
-# Input n is actor n, and the attempt with code c is actor `OBSERVER + c`.
-OBSERVER = MAX_INPUT_COUNT
+# Input n is actor n, and the attempt with code c is actor `OBSERVER + c`. The moves of actor
+# `ATOMIC_START + n` are only compared with those of a witness of input n.
+ATOMIC_START = MAX_INPUT_COUNT
+OBSERVER = 2 * MAX_INPUT_COUNT
 MAX_MOVE_COUNT = 1 << 19
 MAX_NODE_WORD_COUNT = 1 << 22
 _NODE_HEADER_LENGTH = 2
@@ -160,13 +162,16 @@ def _compute_moves(machine: Machine, actor: int) -> int:
         transition.status = Status.RUNNING
         transition.has_attempt = transition.is_violation = False
         transition.is_excluded = transition.has_counted = False
+        transition.is_atomic = transition.awaits_effect = False
         transition.writes.count = transition.events.count = transition.actions.count = 0
         transition.choice_index, transition.past_visit, transition.marked_step = 0, NULL, NONE
         transition.changed_rows = transition.sent_messages = NULL
         if machine.model.has_consumers:
             peek_cell(machine, machine.scenario.arisen_cell)  # `Scenario.inputs` depends on it.
-        if actor < OBSERVER:
+        if actor < ATOMIC_START:
             run_input(machine, actor)
+        elif actor < OBSERVER:
+            run_atomic_start(machine, actor - ATOMIC_START)
         elif actor == OBSERVER:
             run_observer(machine)
         else:

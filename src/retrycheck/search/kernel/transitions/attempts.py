@@ -46,8 +46,9 @@ _IS_DISCONNECTED = 4
 _FOLLOWS_WORK = 8
 _HAS_STALE_SKIP = 16
 _IS_UNJUDGED = 32
+_IS_WITNESS = 64
 # The higher bits of the flags hold `awaited_input` plus 1.
-_FLAG_COUNT = 6
+_FLAG_COUNT = 7
 
 
 @compiled
@@ -138,7 +139,7 @@ def create_attempt(machine: Machine, attempt: Attempt, input_index: int) -> None
     operation = get_operation(machine, input_index)
     attempt.input_index, attempt.point = input_index, operation.entry_point
     attempt.awaited_input = NONE
-    attempt.is_stale = attempt.ran_statement = attempt.is_unjudged = False
+    attempt.is_stale = attempt.ran_statement = attempt.is_unjudged = attempt.is_witness = False
     attempt.is_disconnected = attempt.follows_work = attempt.has_stale_skip = False
     attempt.visits = attempt.assigned_cells = attempt.overwritten_cells = NULL
     attempt.stale_targets = attempt.missed_steps = attempt.conflicting_step = NULL
@@ -169,6 +170,7 @@ def load_attempt(machine: Machine, attempt: Attempt, code: int) -> None:
     attempt.has_stale_skip = flags & _HAS_STALE_SKIP != 0
     attempt.follows_work = flags & _FOLLOWS_WORK != 0
     attempt.is_unjudged = flags & _IS_UNJUDGED != 0
+    attempt.is_witness = flags & _IS_WITNESS != 0
     attempt.awaited_input = (flags >> _FLAG_COUNT) - 1
     attempt.locks = elements[_Element.LOCKS]
     attempt.writes = elements[_Element.WRITES]
@@ -221,6 +223,7 @@ def encode_attempt_term(machine: Machine, value: int) -> int:
             or (machine.model.has_appends and item.writes != NULL)
             or machine.model.points[get_payload(elements[_Element.POINT])].can_miss
         )
+        item.is_witness = flags & _IS_WITNESS != 0
         item.can_pause = _can_pause(machine, elements)
     return term.role - 1
 
@@ -231,7 +234,7 @@ def encode_attempt(machine: Machine, attempt: Attempt) -> int:
     flags = attempt.is_stale * _IS_STALE | attempt.ran_statement * _RAN_STATEMENT
     flags |= attempt.is_disconnected * _IS_DISCONNECTED | attempt.follows_work * _FOLLOWS_WORK
     flags |= attempt.has_stale_skip * _HAS_STALE_SKIP | attempt.is_unjudged * _IS_UNJUDGED
-    flags |= attempt.awaited_input + 1 << _FLAG_COUNT
+    flags |= attempt.is_witness * _IS_WITNESS | attempt.awaited_input + 1 << _FLAG_COUNT
     push_operand(store, make_value(Tag.INPUT, attempt.input_index))
     push_operand(store, make_number(attempt.point))
     push_operand(store, make_number(flags))

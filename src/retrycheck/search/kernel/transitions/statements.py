@@ -79,7 +79,7 @@ def _is_inert(machine: Machine, point: Point) -> bool:
     can_skip_waits = (
         model.monitor == Monitor.RECOVERABILITY if scenario.is_baseline else not model.can_deadlock
     )
-    is_relaxed_leaf = scenario.precision == Precision.RELAXED
+    is_relaxed_leaf = scenario.precision <= Precision.RELAXED
     return point.is_inert or (point.is_relaxed_inert and is_relaxed_leaf and can_skip_waits)
 
 

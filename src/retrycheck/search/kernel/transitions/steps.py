@@ -6,6 +6,7 @@ from retrycheck.search.kernel.accessors import (
     get_acting_input,
     get_operation,
     has_alternatives,
+    has_atomic_starts,
     has_relaxed_deliveries,
     is_called,
     is_exact,
@@ -14,7 +15,7 @@ from retrycheck.search.kernel.accessors import (
     is_relaxed,
     uses_reduction,
 )
-from retrycheck.search.kernel.cells import CellKind
+from retrycheck.search.kernel.cells import CellKind, find_cell
 from retrycheck.search.kernel.continuations.arrivals import update_consumer_inputs
 from retrycheck.search.kernel.continuations.lineage import (
     add_acting_input,
@@ -28,13 +29,18 @@ from retrycheck.search.kernel.points import Point, PointKind, ReplyKind
 from retrycheck.search.kernel.races.monitor import has_open_skip, judge_skips, record_race_step
 from retrycheck.search.kernel.tables import NONE, Monitor, Reduction, get_list
 from retrycheck.search.kernel.terms import FALSE, NULL, Tag, make_number, make_value
-from retrycheck.search.kernel.transitions.attempts import clear_transaction, load_attempt
+from retrycheck.search.kernel.transitions.attempts import (
+    clear_transaction,
+    create_attempt,
+    load_attempt,
+)
 from retrycheck.search.kernel.transitions.callees import end_request, make_reply, stop_waiting
 from retrycheck.search.kernel.transitions.calls import send_call
 from retrycheck.search.kernel.transitions.commits import commit_transaction, take_snapshot
 from retrycheck.search.kernel.transitions.counts import judge_counters
 from retrycheck.search.kernel.transitions.expressions import (
     evaluate_condition,
+    evaluate_name,
     evaluate_node,
     evaluate_tuple,
 )
@@ -66,6 +72,7 @@ from retrycheck.search.kernel.transitions.transition import (
     have_faults_stopped,
     is_running,
     mark_step,
+    peek_cell,
     read_number,
     record_action,
     record_indexed_action,
@@ -74,6 +81,7 @@ from retrycheck.search.kernel.transitions.transition import (
     settle_input,
     write_cell,
 )
+from retrycheck.search.kernel.values import has_null_key, resolve_name
 from retrycheck.search.native.primitives import compiled
 
 # A block ends once its path has made this many choices, which bounds the paths of one actor.
@@ -346,6 +354,29 @@ def _only_adds_inputs(machine: Machine, point: Point) -> bool:
 
 
 @compiled
+def _reads_constant_row(machine: Machine, point: Point) -> bool:
+    """Return whether the read finds a row that cannot change, and nothing observes its time."""
+    model, attempt = machine.model, machine.actor
+    if not point.reads_permanent_rows or point.is_fallible or model.is_composed:
+        return False
+    if (
+        model.monitor in (Monitor.SERIALIZATION, Monitor.ORDERING)
+        or (model.monitor == Monitor.RACE_FREEDOM and not attempt.is_unjudged)
+        or model.has_denied_work
+        or holds_any_lock(machine.terms, attempt.locks)
+    ):
+        return False
+    row_name = evaluate_name(machine, CellKind.ROW, point.target, point.key)
+    if not is_running(machine):
+        machine.transition.status = Status.RUNNING
+        return False
+    if has_null_key(machine, row_name):
+        return False
+    cell_index = find_cell(machine.dictionary, resolve_name(machine, row_name, True))
+    return peek_cell(machine, cell_index) != NULL
+
+
+@compiled
 def _is_eager(machine: Machine) -> bool:
     """Return whether a fused attempt loses nothing by taking its next step or crashing now."""
     model, attempt = machine.model, machine.actor
@@ -358,6 +389,8 @@ def _is_eager(machine: Machine) -> bool:
         return model.monitor != Monitor.SERIALIZATION and attempt.awaited_input == NONE
     if point.kind in (PointKind.EMIT, PointKind.SEND):
         return _only_adds_inputs(machine, point)
+    if point.kind == PointKind.READ:
+        return _reads_constant_row(machine, point)
     if point.kind == PointKind.COMMIT:
         is_judged = model.monitor == Monitor.RACE_FREEDOM and not attempt.is_unjudged
         is_empty = attempt.writes == NULL and attempt.effects == NULL and attempt.named_rows == NULL
@@ -382,6 +415,14 @@ def _needs_crash(machine: Machine) -> bool:
 
 
 @compiled
+def _is_unnoticed(machine: Machine) -> bool:
+    """Return whether the actor runs, and no other actor can tell that it has taken a step."""
+    transition = machine.transition
+    is_clean = transition.awaits_effect and machine.actor.row_locks == NULL
+    return is_clean and is_running(machine) and not transition.is_violation
+
+
+@compiled
 def _run_block(machine: Machine) -> bool:
     """Run right movers, then one step of any kind, then left movers (docs/reductions.md).
 
@@ -389,6 +430,10 @@ def _run_block(machine: Machine) -> bool:
     """
     transition = machine.transition
     _run_step(machine)
+    while transition.is_atomic and _is_unnoticed(machine):
+        if transition.choice_index >= _MAX_BLOCK_CHOICES:
+            return False
+        _run_step(machine)
     while is_running(machine) and not transition.is_violation and not _is_observed_waiting(machine):
         if transition.is_excluded:
             return False
@@ -429,6 +474,18 @@ def _can_violate(machine: Machine) -> bool:
 
 
 @compiled
+def _hinders_atomic_starts(machine: Machine) -> bool:
+    """Return whether the judged actor rests with a lock, which no witness has been tested with."""
+    attempt = machine.actor
+    return (
+        has_atomic_starts(machine)
+        and machine.model.monitor == Monitor.RACE_FREEDOM
+        and is_running(machine)
+        and (attempt.row_locks != NULL or holds_any_lock(machine.terms, attempt.locks))
+    )
+
+
+@compiled
 def continue_attempt(machine: Machine) -> None:
     """Take one path through the actions of the actor."""
     attempt, transition = machine.actor, machine.transition
@@ -448,6 +505,7 @@ def continue_attempt(machine: Machine) -> None:
         set_status(machine, Status.ENDED)
         stop_waiting(machine)
     transition.has_attempt = is_running(machine)
+    attempt.is_witness = attempt.is_witness and _is_unnoticed(machine)
     if is_called(machine, attempt.input_index):
         if is_crash or transition.status == Status.FAILED:
             end_request(machine, FALSE)
@@ -462,10 +520,24 @@ def continue_attempt(machine: Machine) -> None:
     )
     if is_judged_attempt and not transition.is_violation and not _can_violate(machine):
         transition.status = Status.DISABLED
+    if is_judged_attempt and _hinders_atomic_starts(machine):
+        transition.is_violation = True
 
 
 @compiled
 def run_attempt(machine: Machine, attempt_code: int) -> None:
     load_attempt(machine, machine.actor, attempt_code)
     select_monitor(machine)
+    machine.transition.awaits_effect = machine.actor.is_witness
+    continue_attempt(machine)
+
+
+@compiled
+def run_atomic_start(machine: Machine, input_index: int) -> None:
+    """Run an attempt that has been delivered but has taken no step, in place of a witness."""
+    create_attempt(machine, machine.actor, input_index)
+    select_monitor(machine)
+    machine.actor.is_unjudged = machine.model.judges_one_attempt
+    advance_attempt(machine, machine.actor.point)
+    machine.transition.is_atomic = machine.transition.awaits_effect = True
     continue_attempt(machine)

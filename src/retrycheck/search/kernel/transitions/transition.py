@@ -138,6 +138,8 @@ def read_committed_row(machine: Machine, row_name: int) -> int:
 @compiled
 def write_cell(machine: Machine, cell_index: int, value: int) -> None:
     machine.transition.is_visible = True
+    if machine.transition.awaits_effect and peek_cell(machine, cell_index) != value:
+        machine.transition.awaits_effect = False
     writes = machine.transition.writes
     for index in range(0, writes.count, 2):
         if writes.words[index] == cell_index:
@@ -160,7 +162,7 @@ def write_global_cell(machine: Machine, kind: CellKind, value: int) -> None:
 @compiled
 def emit_event(machine: Machine, kind: int, subject: int) -> None:
     """Announce a change of the other running attempts, which `transitions.events` applies."""
-    machine.transition.is_visible = True
+    machine.transition.is_visible, machine.transition.awaits_effect = True, False
     # Its result can depend on which inputs there are.
     event = make_triple(machine.terms, make_number(kind), subject, machine.scenario.bound_arisen)
     push_word(machine.transition.events, event)
