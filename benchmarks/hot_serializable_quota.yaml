@@ -2,6 +2,7 @@
 # expect slots.book/idempotency: proven
 # expect slots.book/recoverability: proven
 # expect slots.book/race_freedom: proven
+# expect slots.book/invariants: proven
 externals:
   terminal: {idempotency: by_key, once_per: step}
 services:

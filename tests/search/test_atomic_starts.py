@@ -10,10 +10,11 @@ import pytest
 from msgspec.structs import replace
 
 from retrycheck.model.errors import InvalidModelError
-from retrycheck.search.engine import Reduction
+from retrycheck.search.engine import Reduction, lower_search
 from retrycheck.search.kernel.enums import Precision
 from retrycheck.slices.searches import ScenarioSearch
 from tests.search.test_relaxation import search_slice
+from tests.support.kernel_searches import search_all
 from tests.support.random_slices import list_random_slices
 from tests.support.search_checks import compare_with_plain_search, is_supported, list_seeds
 from tests.support.solver_slices import FAMILIES, generate_solver_slice
@@ -98,6 +99,16 @@ def test_leaf_stays_atomic_only_if_an_outdated_attempt_does_nothing_new(
         redeliveries=0,
     )
     assert search_slice(slice_, monkeypatch) == (expected_code, expected_precision)
+
+
+def test_atomic_starts_remove_states_from_the_relaxed_search():
+    steps = f"[{READ}, {{transaction: [{guard_write(SWAP)}]}}, {SEND}]"
+    search = ScenarioSearch(build_counter_slice(steps, "idempotency: true"), "may", True)
+    atomic_count, relaxed_count = (
+        sum(record.state_count for record in search_all(lower_search(search, reductions)).records)
+        for reductions in (Reduction, set(Reduction) - {Reduction.ATOMIC_STARTS})
+    )
+    assert 2 * atomic_count < relaxed_count
 
 
 def generate_optimistic_steps(rng):
