@@ -1,6 +1,11 @@
 """Find the enabled moves of the actors in the current state, and apply one to unpacked codes."""
 
-from retrycheck.search.kernel.accessors import counts_copies, get_operation, has_atomic_starts, is_relaxed
+from retrycheck.search.kernel.accessors import (
+    counts_copies,
+    get_operation,
+    has_atomic_starts,
+    is_relaxed,
+)
 from retrycheck.search.kernel.cells import get_item
 from retrycheck.search.kernel.enums import Presence
 from retrycheck.search.kernel.exploration.deadlocks import find_deadlock
