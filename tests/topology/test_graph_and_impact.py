@@ -13,6 +13,7 @@ topics: {'a "b"': {fields: {id: string}, identity: id}, mail: {fields: {id: stri
 externals: {mail: {idempotency: by_key}}
 services:
   desk:
+    owner: sales
     operations:
       send: {subscribe: mail, steps: [{call: mail, key: input.id}]}
 runtime: {operations: {desk.send: {pool: workers}}, pools: {workers: {concurrency: 2}}}
@@ -107,7 +108,7 @@ def test_impact_lists_the_users_of_a_table_or_a_fact(run_json, name, expected):
 
 def test_impact_of_a_pool_lists_its_operations(run_json, ambiguous_path):
     impact = run_json("impact", "runtime.pools.workers.handoff", path=ambiguous_path)
-    assert list_users(impact) == ["desk.send"]
+    assert (list_users(impact), impact["owners"]) == (["desk.send"], {"sales": ["desk"]})
 
 
 @pytest.mark.parametrize(

@@ -71,7 +71,7 @@ def compute_impact(loaded: LoadedModel, text: str) -> Impact:
     flows = sorted({edge.target.name for edge in counts if edge.source.name in operations})
     owners: dict[str, list[str]] = {}
     for name in sorted(set(map(get_service_name, operations))):
-        owners.setdefault("", []).append(name)
+        owners.setdefault(loaded.compiled_services[name].owner, []).append(name)
     return Impact(subject, uses, upstream, downstream, flows, dict(sorted(owners.items())))
 
 
