@@ -42,7 +42,9 @@ _POLL_INTERVAL_SECONDS = 0.1
 # Loading the largest permitted model from a cold start takes less than this.
 _HANG_TIMEOUT_SECONDS = 600.0
 # A planner that neither answers nor uses the CPU during this many intervals is paused or blocked.
-_BLOCKED_INTERVAL_COUNT = 20
+_BLOCKED_INTERVAL_COUNT = 10
+# A signal has stopped it, so it is not merely slow, and none of its runs is the cause.
+_STOPPED_INTERVAL_COUNT = 2
 _WATCH_INTERVAL_SECONDS = 1.0
 _REQUEST_DECODER = msgspec.msgpack.Decoder(ServerRequest)
 _NOTIFICATION_DECODER = msgspec.msgpack.Decoder(RunPlanned | CheckNotification)
@@ -71,6 +73,7 @@ class Planner:
         self._channel = channel
         self._backend = backend
         self._has_work = asyncio.Event()
+        self._was_stopped = False
         self._poll_start_time: float | None = None
         self._planning_callbacks: dict[str, Callable[[], None]] = {}
         self._relay = CheckRelay(channel, backend.workers)
@@ -109,7 +112,7 @@ class Planner:
         try:
             return await self._channel.call(run, Outcome)
         except DisconnectedError as error:
-            if self.progress[run.run_key].running_count > 0:
+            if self._was_stopped or self.progress[run.run_key].running_count > 0:
                 raise InterruptionError(str(error)) from error
             raise
         finally:
@@ -193,12 +196,17 @@ class Planner:
     async def _kill_when_blocked(self) -> None:
         """Count intervals instead of seconds, so that a pause of the server is no timeout."""
         interval_count, cpu_seconds = 0, 0.0
-        while interval_count < _BLOCKED_INTERVAL_COUNT:
+        while interval_count < _BLOCKED_INTERVAL_COUNT and not self._was_stopped:
             await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
             is_stalled = self.get_stalled_seconds() >= _WATCH_INTERVAL_SECONDS
             previous_seconds = cpu_seconds
             cpu_seconds = _measure_cpu_seconds(self._process) if is_stalled else -1.0
             interval_count = interval_count + 1 if cpu_seconds == previous_seconds >= 0 else 0
+            with contextlib.suppress(psutil.NoSuchProcess):
+                self._was_stopped = (
+                    interval_count >= _STOPPED_INTERVAL_COUNT
+                    and self._process.status() == psutil.STATUS_STOPPED
+                )
         _LOGGER.error("planner %d is paused or blocked", self._process.pid)
         self._kill_process()
 

@@ -688,9 +688,14 @@ class Membership:
         """
         has_problem = name is not None and problem is not None and self._status.is_caught_up
         is_suspected = self._suspicion_timer.measure_seconds(has_problem) >= _SUSPICION_SECONDS
-        if is_suspected and self._status.suspected_leader is None:
-            _LOGGER.warning("the leader %s %s", name, problem)
+        is_new = is_suspected and self._status.suspected_leader is None
         suspect = self._status.suspected_leader = name if is_suspected else None
+        if is_new:
+            _LOGGER.warning("the leader %s %s", name, problem)
+        if is_new and is_silent:
+            # `peers` were read before a wait for the leader, and the next pass would wait again.
+            others = tuple(peer for peer in self._settings.peers if peer.name != name)
+            peers = await self._peers.fetch_statuses(others)
         agreeing_peers = [peer for peer in peers if suspect and peer.suspected_leader == suspect]
         self._status.is_suspicion_shared = any(
             gate.can_vote(peer, self._status) for peer in agreeing_peers

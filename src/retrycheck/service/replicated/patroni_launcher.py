@@ -13,6 +13,9 @@ from retrycheck.service.replicated.fences import install_fence_check
 # A JSON object with the libpq parameters `host` and `port` for the name of each other node.
 UPSTREAMS_VARIABLE = "RETRYCHECK_UPSTREAMS"
 
+# Before an election, Patroni waits 2 s for the old leader, which has been silent for longer.
+_OLD_LEADER_TIMEOUT_SECONDS = 0.5
+
 
 def run_patroni() -> None:
     upstreams = json.loads(os.environ[UPSTREAMS_VARIABLE])
@@ -25,7 +28,21 @@ def run_patroni() -> None:
 
     handler_class.primary_conninfo_params = build_relay_parameters
     install_fence_check()
+    _shorten_wait_for_old_leader()
     importlib.import_module("patroni.__main__").main()
+
+
+def _shorten_wait_for_old_leader() -> None:
+    """The vote and the fences, not this request, keep a live old leader from confirming commits."""
+    request_class = importlib.import_module("patroni.request").PatroniRequest
+    send_request = request_class.__call__
+
+    def send_short_request(client: object, member: Any, *arguments: Any, **keywords: Any) -> Any:
+        if not arguments and "timeout" in keywords and member.data.get("role") == "primary":
+            keywords["timeout"] = _OLD_LEADER_TIMEOUT_SECONDS
+        return send_request(client, member, *arguments, **keywords)
+
+    request_class.__call__ = send_short_request
 
 
 if __name__ == "__main__":
