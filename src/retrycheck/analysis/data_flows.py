@@ -2,8 +2,9 @@
 
 import functools
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator
-from typing import NamedTuple
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from itertools import chain
+from typing import Any, NamedTuple, TypeVar
 
 from retrycheck.analysis.footprints import can_reach_end, get_key
 from retrycheck.analysis.partial_bindings import collect_partial_bindings
@@ -35,6 +36,9 @@ from retrycheck.model.steps import (
 # The member of a use that reads only whether a row exists.
 EXISTENCE = ""
 
+_Work = Write | Publish | Call
+_T = TypeVar("_T")
+
 
 class Use(NamedTuple):
     """A `member` of what the step with `index` binds."""
@@ -44,7 +48,7 @@ class Use(NamedTuple):
 
 
 def is_marked_as_work(step: Step) -> bool:
-    return isinstance(step, Write | Publish | Call) and not step.bookkeeping
+    return isinstance(step, _Work) and not step.bookkeeping
 
 
 class DataFlow:
@@ -62,6 +66,9 @@ class DataFlow:
         self._dependency_lists: dict[int, list[Step]] = {}
         # By step index, a bit for each later step that no path has with it.
         self._exclusions: dict[int, int] = {}
+        self._nodes: dict[Expression, tuple[Expression, ...]] = {}
+        self._fields: dict[Expression, frozenset[str]] = {}
+        self.step_memo: dict[tuple[object, int], Any] = {}
         # The memos of `reachability.py`.
         self.reached_steps: dict[Hashable, tuple[int, ...]] = {}
         self.branch_values: dict[int, bool | None] = {}
@@ -139,7 +146,18 @@ class DataFlow:
 
     def iter_nodes(self, expressions: Iterable[Expression]) -> Iterator[Expression]:
         """Yield each subexpression of `expressions`, and of the `let` bindings that they use."""
-        pending, followed = list(expressions), set()
+        return chain.from_iterable(map(self._get_nodes, reversed(list(expressions))))
+
+    def _get_nodes(self, expression: Expression) -> tuple[Expression, ...]:
+        # A key would confuse `1` and `true`.
+        if type(expression) is Constant:
+            return (expression,)
+        if (nodes := self._nodes.get(expression)) is None:
+            nodes = self._nodes[expression] = tuple(self._expand_bindings(expression))
+        return nodes
+
+    def _expand_bindings(self, expression: Expression) -> Iterator[Expression]:
+        pending, followed = [expression], set()
         while pending:
             for node in iter_subexpressions(pending.pop()):
                 yield node
@@ -161,7 +179,14 @@ class DataFlow:
         return uses
 
     def collect_fields(self, expressions: Iterable[Expression]) -> set[str]:
-        return {node.name for node in self.iter_nodes(expressions) if isinstance(node, InputField)}
+        return set[str]().union(*map(self._get_fields, expressions))
+
+    def _get_fields(self, expression: Expression) -> frozenset[str]:
+        if (fields := self._fields.get(expression)) is None:
+            nodes = self._get_nodes(expression)
+            fields = frozenset(node.name for node in nodes if type(node) is InputField)
+            self._fields[expression] = fields
+        return fields
 
     def get_sources(self, expression: Expression) -> tuple[frozenset[str], bool]:
         """Return the input fields that determine `expression`, and whether a `fresh()` does.
@@ -179,6 +204,8 @@ class DataFlow:
 
     def resolve_binding(self, expression: Expression) -> Expression:
         """Follow `expression` through each binding that only one `let` defines."""
+        if type(expression) is not Binding:
+            return expression
         followed = set()
         while isinstance(expression, Binding) and expression.name not in followed:
             followed.add(expression.name)
@@ -206,3 +233,18 @@ class DataFlow:
         """Return the step whose `as` is `binding`, unless several are."""
         indexes = self._definitions[binding]
         return self.steps[indexes[0]] if len(indexes) == 1 else None
+
+
+def memoize_by_step(compute: Callable[[DataFlow, Step], _T]) -> Callable[[DataFlow, Step], _T]:
+    """Keep each result as long as its flow. `compute` must read nothing else."""
+
+    @functools.wraps(compute)
+    def get_result(flow: DataFlow, step: Step) -> _T:
+        if step is not flow.steps[step.index]:
+            return compute(flow, step)
+        if (key := (compute, step.index)) not in flow.step_memo:
+            flow.step_memo[key] = compute(flow, step)
+        result: _T = flow.step_memo[key]
+        return result
+
+    return get_result

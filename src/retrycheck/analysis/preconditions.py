@@ -1,7 +1,8 @@
 """The condition on cells and input fields under which a step runs, and a write matches."""
 
-from collections.abc import Callable, Iterable, Iterator
-from typing import NamedTuple
+import functools
+from collections.abc import Hashable, Iterable, Iterator, Mapping
+from typing import Any, NamedTuple
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell, CellWrite, order_write
 from retrycheck.analysis.data_flows import EXISTENCE
@@ -30,8 +31,9 @@ from retrycheck.model.steps import (
 )
 
 Subject = Cell | InputField
-# Returns the value of a subject, or `None` if that is unknown.
-Lookup = Callable[[Subject], Constant | None]
+# A subject that is absent or `None` is unknown.
+SubjectValues = Mapping[Subject, Constant | None]
+_Valuation = frozenset[tuple[Subject, Constant | None]]
 
 # Stands for any value that is no literal of the model.
 OTHER_VALUE = Constant("(another value)")
@@ -39,6 +41,7 @@ _TRUE = Constant(True)
 # Each binding of `let` can multiply the size of a condition, so only this many nodes count.
 # An operation with a larger expression is unknown: see `lints/large_expressions.py`.
 MAX_NODE_COUNT = 256
+_MAX_RESULT_COUNT = 64
 
 
 class _Atom(NamedTuple):
@@ -49,26 +52,38 @@ class _Atom(NamedTuple):
     is_equal: bool = True
 
 
-class Condition(NamedTuple):
-    """A conjunction or a disjunction, in negation normal form."""
+class Condition:
+    """A conjunction or a disjunction, in negation normal form. Steps share their parts."""
 
-    is_conjunction: bool
-    parts: tuple["Condition | _Atom", ...]
+    __slots__ = ("_results", "is_conjunction", "parts")
 
-    def admits_values(self, get_value: Lookup) -> bool:
+    def __init__(self, is_conjunction: bool, parts: tuple["Condition | _Atom", ...]) -> None:
+        self.is_conjunction, self.parts = is_conjunction, parts
+        self._results: dict[_Valuation, bool] | None = None
+
+    def admits_values(self, values: SubjectValues) -> bool:
         """Tell whether it can hold if the subjects have these values."""
-        # A generator would double the depth of the stack, which a long `match` exhausts.
-        for part in self.parts:
-            if isinstance(part, Condition):
-                can_hold = part.admits_values(get_value)
-            else:
-                can_hold = _decide_atom(part, get_value) is not False
-            if can_hold != self.is_conjunction:
-                return can_hold
-        return self.is_conjunction
+        return self._admits(_intern_valuation(frozenset(values.items())), values)
+
+    def _admits(self, valuation: _Valuation, values: SubjectValues) -> bool:
+        if self._results is None or len(self._results) > _MAX_RESULT_COUNT:
+            self._results = {}
+        if (result := self._results.get(valuation)) is None:
+            result = self.is_conjunction
+            # A generator would double the depth of the stack, which a long `match` exhausts.
+            for part in self.parts:
+                if isinstance(part, Condition):
+                    can_hold = part._admits(valuation, values)
+                else:
+                    can_hold = _decide_atom(part, values) is not False
+                if can_hold != result:
+                    result = can_hold
+                    break
+            self._results[valuation] = result
+        return result
 
     def admits_value(self, cell: Cell, value: Constant) -> bool:
-        return self.admits_values(lambda subject: value if subject == cell else None)
+        return self.admits_values({cell: value})
 
     def can_fail_after(self, cell: Cell, value: Constant | None) -> bool:
         """Tell whether a change of `cell` to `value`, or to any if `None`, can make it false."""
@@ -88,7 +103,7 @@ class Condition(NamedTuple):
             if isinstance(part, Condition):
                 results.add(part._project(cell, value))
             elif cell in part.subjects:
-                results.add(bool(_decide_atom(part, lambda s: value if s == cell else None)))
+                results.add(bool(_decide_atom(part, {cell: value})))
         results.discard(None)
         return (all(results) if self.is_conjunction else any(results)) if results else None
 
@@ -109,16 +124,27 @@ class Condition(NamedTuple):
 _ALWAYS, _NEVER = Condition(True, ()), Condition(False, ())
 
 
-def _decide_atom(atom: _Atom, get_value: Lookup) -> bool | None:
-    if atom.literal is None or (value := get_value(atom.subjects[0])) is None:
+@functools.lru_cache(maxsize=2**12)
+def _intern_valuation(valuation: _Valuation) -> _Valuation:
+    """A memo finds the first of several equal objects without comparing their items."""
+    return valuation
+
+
+def _decide_atom(atom: _Atom, values: SubjectValues) -> bool | None:
+    if atom.literal is None or (value := values.get(atom.subjects[0])) is None:
         return None
     return (value == atom.literal) == atom.is_equal
 
 
 def _join(is_conjunction: bool, parts: Iterable[Condition | _Atom]) -> Condition:
-    kept = tuple(part for part in parts if part != Condition(is_conjunction, ()))
-    absorbing = Condition(not is_conjunction, ())
-    return absorbing if absorbing in kept else Condition(is_conjunction, kept)
+    """An empty result is `_ALWAYS` or `_NEVER` itself."""
+    neutral, absorbing = (_ALWAYS, _NEVER) if is_conjunction else (_NEVER, _ALWAYS)
+    kept = tuple(part for part in parts if part is not neutral)
+    if absorbing in kept:
+        return absorbing
+    if len(kept) == 1 and isinstance(kept[0], Condition):
+        return kept[0]
+    return Condition(is_conjunction, kept) if kept else neutral
 
 
 def get_written_value(write: CellWrite) -> Constant | None:
@@ -137,6 +163,8 @@ class Preconditions:
         self._conditions: dict[int, Condition] = {}
         self._tests: dict[int, frozenset[Cell]] = {}
         self._writes: dict[int, list[CellWrite]] = {}
+        # What the lints derive from this object alone.
+        self.memo: dict[Hashable, Any] = {}
 
     def get_condition(self, step: Step) -> Condition:
         if not self._reached:
@@ -168,10 +196,12 @@ class Preconditions:
     def _visit_block(self, steps: tuple[Step, ...], entry: tuple[Condition, ...]) -> Condition:
         """Record the condition of each step, and return that of leaving `steps` at their end."""
         passed: tuple[Condition, ...] = ()
+        reached = Condition(True, entry)
         for step in steps:
-            self._reached[step.index] = Condition(True, (*entry, *passed))
-            if (condition := self._visit_step(step, (*entry, *passed))) != _ALWAYS:
+            self._reached[step.index] = reached
+            if (condition := self._visit_step(step, (*entry, *passed))) is not _ALWAYS:
                 passed += (condition,)
+                reached = Condition(True, (*entry, *passed))
         return _join(True, passed)
 
     def _visit_step(self, step: Step, entry: tuple[Condition, ...]) -> Condition:

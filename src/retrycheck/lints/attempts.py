@@ -84,11 +84,14 @@ class Site(NamedTuple):
         return hash((self.attempt, self.step.index))
 
     def resolve_values(self, expressions: Iterable[Expression]) -> tuple[TracedValue, ...]:
-        return tuple(self.attempt.resolve_value(each, self.step) for each in expressions)
+        return tuple([self.attempt.resolve_value(each, self.step) for each in expressions])
 
     def map_values(self) -> dict[str, TracedValue]:
-        values: dict[str, Expression] = getattr(self.step, "values", {})
-        return dict(zip(values, self.resolve_values(values.values()), strict=True))
+        if (resolved := self.attempt.sent_values.get(self.step.index)) is None:
+            values: dict[str, Expression] = getattr(self.step, "values", {})
+            resolved = dict(zip(values, self.resolve_values(values.values()), strict=True))
+            self.attempt.sent_values[self.step.index] = resolved
+        return resolved
 
     def get_row(self) -> Row:
         assert isinstance(self.step, Read | Write)
@@ -133,6 +136,7 @@ class Attempt:
             source is not None and isinstance(source.step, Call) and source.attempt._knows_rows
         )
         self._values: dict[tuple[Expression, int], TracedValue] = {}
+        self.sent_values: dict[int, dict[str, TracedValue]] = {}
         self._receivers: dict[int, list[Attempt]] = {}
         self._find_reached_steps()
 
@@ -203,6 +207,10 @@ class Attempt:
         return self._fields.get(name) or OpaqueValue(self, InputField(name))
 
     def resolve_value(self, expression: Expression, step: Step) -> TracedValue:
+        if type(expression) is Constant:
+            return expression
+        if type(expression) is InputField:
+            return self.get_field(expression.name)
         if (key := (expression, step.index)) not in self._values:
             self._values[key] = OpaqueValue(self, expression)  # For a `let` that uses itself.
             self._values[key] = self._compute_value(self.flow.resolve_binding(expression), step)

@@ -109,11 +109,12 @@ class Stage(NamedTuple):
     def can_run(self, step: Step) -> bool:
         """Tell whether the literals that earlier stages have sent admit `step`."""
 
-        def get_value(subject: Subject) -> Constant | None:
-            value = self.resolve_term(subject).value if isinstance(subject, InputField) else None
-            return value if isinstance(value, Constant) else None
-
-        return self.get_condition(step).admits_values(get_value)
+        literals: dict[Subject, Constant] = {
+            InputField(name): term.value
+            for name, term in self.fields.items()
+            if type(term.value) is Constant
+        }
+        return self.get_condition(step).admits_values(literals)
 
     def iter_writes(self) -> Iterator["StageWrite"]:
         for step in self.analysis.flow.steps:
@@ -216,16 +217,24 @@ class Chains:
             analyses.get_accesses,
         )
         self.get_first_stage = functools.cache(self._create_first_stage)
-        self.list_writes = functools.cache(lambda n: list(self.get_first_stage(n).iter_writes()))
         self._list_handoffs = functools.cache(self._find_handoffs)
         self._get_subscribers = functools.cache(self._group_by_topic)
         self.return_paths = ReturnPaths(relations)
 
     def _create_first_stage(self, name: str) -> Stage:
         preconditions = self.get_preconditions(name)
-        analysis = preconditions.analysis
-        fields = {n: Term(InputField(n), frozenset([n])) for n in analysis.operation.input.fields}
-        return Stage(analysis, preconditions, fields, {})
+        if Stage not in preconditions.memo:
+            names = preconditions.analysis.operation.input.fields
+            fields = {n: Term(InputField(n), frozenset([n])) for n in names}
+            preconditions.memo[Stage] = Stage(preconditions.analysis, preconditions, fields, {})
+        stage: Stage = preconditions.memo[Stage]
+        return stage
+
+    def list_writes(self, name: str) -> list[StageWrite]:
+        stage = self.get_first_stage(name)
+        if (writes := stage.preconditions.memo.get(StageWrite)) is None:
+            writes = stage.preconditions.memo[StageWrite] = list(stage.iter_writes())
+        return writes
 
     def list_reporters(self, name: str) -> list[str]:
         """Return the callees of the operation `name`, at any depth, that can report a cell."""

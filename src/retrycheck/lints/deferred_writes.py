@@ -11,7 +11,7 @@ from collections.abc import Iterator, Mapping
 
 from retrycheck.analysis.cell_accesses import Cell, can_share_row
 from retrycheck.analysis.data_flows import EXISTENCE, is_marked_as_work
-from retrycheck.analysis.preconditions import OTHER_VALUE, Condition, Subject, get_written_value
+from retrycheck.analysis.preconditions import OTHER_VALUE, Condition, get_written_value
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.lints.chains import (
     GENERATED,
@@ -69,10 +69,11 @@ def _can_overlap(first: Cell, second: Cell) -> bool:
 def _admits_values(condition: Condition, values: Mapping[tuple[str, str], Constant | None]) -> bool:
     """`values` is by table and column, whatever the key."""
 
-    def get_value(subject: Subject) -> Constant | None:
-        return values.get((subject.table, subject.column)) if type(subject) is Cell else None
-
-    return condition.admits_values(get_value)
+    subjects = (subject for items in condition.iter_comparisons() for subject in items)
+    cells = (subject for subject in subjects if isinstance(subject, Cell))
+    return condition.admits_values(
+        {cell: value for cell in cells if (value := values.get((cell.table, cell.column)))}
+    )
 
 
 class _Race:

@@ -1,8 +1,9 @@
 """Calls of an external that can overtake the call which creates their subject."""
 
-from collections.abc import Iterator
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 from itertools import islice, product, starmap
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -19,8 +20,18 @@ from retrycheck.model.steps import Call, Fail, Return, Step, Write
 from retrycheck.relations.early_requests import find_excluding_facts
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import derive_relation
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.values import Hazard
+
+
+class _Subject(NamedTuple):
+    """The types of the fields in the key of a call, those with its `values`, and its literals."""
+
+    key_types: frozenset[FieldType]
+    types: frozenset[FieldType]
+    literal_names: frozenset[str]
 
 
 class _ExternalCall(NamedTuple):
@@ -41,6 +52,11 @@ class _ExternalCall(NamedTuple):
         values = self.step.values.values() if has_values else ()
         types = self.profile.service.operations[self.name].input.fields
         return [types[name] for name in self.flow.collect_fields([*self.step.key, *values])]
+
+    def describe_subject(self) -> _Subject:
+        names = (name for name, value in self.step.values.items() if isinstance(value, Constant))
+        key_types, types = (frozenset(self.list_subject_types(item)) for item in (False, True))
+        return _Subject(key_types, types, frozenset(names))
 
     def can_share_subject(self, other: "_ExternalCall", has_values: bool) -> bool:
         pairs = product(self.list_subject_types(has_values), other.list_subject_types(has_values))
@@ -163,18 +179,43 @@ def _iter_creators(
     relations: Relations, call: _ExternalCall, outcome: str
 ) -> Iterator[_ExternalCall]:
     """Yield the calls that can create the subject of `call`, and share no tombstone with it."""
-    target, service = call.step.target, call.profile.service.name
-    for profile in (
-        relations.profiles[each]
-        for each in sorted({service, *relations.calling_services.get(target, ())})
-    ):
-        is_local = profile is call.profile
-        for name, footprint in profile.footprints.items():
-            if not (is_local or target in footprint.externals):
-                continue
-            if name == call.name or not (is_local and _share_state(call.footprint, footprint)):
+    for name, footprint in call.profile.footprints.items():
+        if footprint.externals and not _share_state(call.footprint, footprint):
+            others = _iter_calls(relations, call.profile, name)
+            yield from (other for other in others if _can_create_subject(call, other, outcome))
+    own, callers = call.describe_subject(), _group_callers(relations, call.step.target)
+    for subject in callers["subjects"]:
+        has_values = not call.step.key or not own.literal_names.isdisjoint(subject.literal_names)
+        types = (item.types if has_values else item.key_types for item in (own, subject))
+        for name in callers[subject] if any(starmap(can_hold_one_value, product(*types))) else ():
+            profile = relations.profiles[get_service_name(name)]
+            if profile is not call.profile:
                 others = _iter_calls(relations, profile, name)
-                yield from (each for each in others if _can_create_subject(call, each, outcome))
+                yield from (other for other in others if _can_create_subject(call, other, outcome))
+
+
+@derive_relation()
+def _map_subjects(relations: Relations, service: str) -> Mapping[str, list[tuple[_Subject, str]]]:
+    """Return, by external, the subject and the operation of each call of `service`."""
+    profile, subjects = relations.profiles[service], defaultdict[str, list[Any]](list)
+    for name in profile.footprints:
+        for call in _iter_calls(relations, profile, name):
+            subjects[call.step.target].append((call.describe_subject(), name))
+    return dict(subjects)
+
+
+@derive_relation(level=1)
+def _group_callers(relations: Relations, external: str) -> Mapping[_Subject | str, list[Any]]:
+    """Return the callers by their subject, and those subjects as the item `subjects`."""
+    groups = defaultdict[_Subject | str, list[Any]](list)
+    for service in sorted(relations.calling_services.get(external, ())):
+        for subject, name in _map_subjects(relations, service).get(external, ()):
+            groups[subject].append(name)
+    return {**groups, "subjects": sorted(groups, key=_rank_subject)}
+
+
+def _rank_subject(subject: _Subject | str) -> list[list[str]]:
+    return [sorted(map(repr, member)) for member in subject]
 
 
 def _share_state(own: Footprint, other: Footprint) -> bool:

@@ -50,4 +50,4 @@ def admits_claims(first: Stage, work: Step, row: Cell, change: StageWrite) -> bo
         Cell(table, change.cell.key, column): value
         for (table, column), value in map_claims(first, work, row).items()
     }
-    return change.stage.get_condition(change.step).admits_values(values.get)
+    return change.stage.get_condition(change.step).admits_values(values)

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import DataFlow, memoize_by_step
 from retrycheck.analysis.footprints import get_output_channel, is_send
 from retrycheck.analysis.reachability import KnownValues, collect_reached_steps, decide_condition
 from retrycheck.lints.attempts import (
@@ -27,6 +27,7 @@ from retrycheck.model.expressions import (
     Binary,
     BindingMember,
     Constant,
+    Expression,
     Fresh,
     InputField,
     RowColumn,
@@ -111,16 +112,25 @@ def iter_repeats(
             yield from [each for each in pairs if each.shared_keys] or pairs
 
 
+@memoize_by_step
+def _list_increments(flow: DataFlow, step: Step) -> list[tuple[str, Expression, str]]:
+    """Return the column, the amount and the operator of each increment of a write."""
+    assert isinstance(step, Write)
+    return [
+        (column, total.left if is_column(total.right, column) else total.right, total.operator)
+        for column, value in get_assignments(step).items()
+        if isinstance(total := flow.resolve_binding(value), Binary)
+        if is_increment(flow, column, total)
+    ]
+
+
 def _iter_additions(site: Site, write: Write) -> Iterator[Work]:
     """Yield each increment of `write`, and a row that each run adds and no poller selects."""
     flow, table = site.attempt.flow, site.attempt.profile.service.tables[write.table]
-    for column, value in get_assignments(write).items():
-        total = flow.resolve_binding(value)
-        if isinstance(total, Binary) and is_increment(flow, column, total):
-            amount = total.left if is_column(total.right, column) else total.right
-            values = site.resolve_values((*write.key, amount, Constant(total.operator)))
-            arguments = dict(zip((*table.key, AMOUNT, _OPERATOR), values, strict=True))
-            yield Work(site, arguments, column)
+    for column, amount, operator in _list_increments(flow, write):
+        values = site.resolve_values((*write.key, amount, Constant(operator)))
+        arguments = dict(zip((*table.key, AMOUNT, _OPERATOR), values, strict=True))
+        yield Work(site, arguments, column)
     if isinstance(write, Insert) and (
         Fresh in map(type, flow.iter_nodes(write.key)) or not table.unique
     ):
@@ -160,6 +170,7 @@ def _iter_keys(site: Site, is_receiver: bool) -> Iterator[StoredKey]:
             yield StoredKey(("table", service.name, step.table), key, table.retention)
 
 
+@memoize_by_step
 def list_marks(flow: DataFlow, work: Step) -> list[Write]:
     return [
         step

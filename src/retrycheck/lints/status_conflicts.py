@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import Cell, can_overlap
 from retrycheck.analysis.data_flows import EXISTENCE, is_marked_as_work
-from retrycheck.analysis.preconditions import OTHER_VALUE
+from retrycheck.analysis.preconditions import OTHER_VALUE, Subject
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.lints.chains import Chains, Stage, StageWrite
 from retrycheck.lints.effects import is_irreversible
@@ -47,19 +47,24 @@ def list_status_conflicts(chains: Chains, name: str) -> list[StatusConflict]:
 
 def admits_status(stage: Stage, step: Step, cell: Cell, status: Constant | None) -> bool:
     """Tell whether `step` can take effect while `cell` holds `status`."""
-    values: dict[object, Constant | None] = {cell._replace(column=EXISTENCE): Constant(True)}
+    values: dict[Subject, Constant | None] = {cell._replace(column=EXISTENCE): Constant(True)}
     values[cell] = status
-    return stage.get_condition(step).admits_values(values.get)
+    return stage.get_condition(step).admits_values(values)
 
 
 def list_enabled_steps(write: StageWrite, status: Constant, other: Constant) -> list[Step]:
     """Return the steps of the operation of `write` that `status` admits, and `other` does not."""
+    admitted, others = (_collect_admitted_steps(write, value) for value in (status, other))
+    return [write.stage.analysis.flow.steps[index] for index in sorted(admitted - others)]
+
+
+def _collect_admitted_steps(write: StageWrite, status: Constant) -> set[int]:
     stage, cell = write.stage, write.write.cell
-    return [
-        step
-        for step in stage.analysis.flow.steps
-        if admits_status(stage, step, cell, status) and not admits_status(stage, step, cell, other)
-    ]
+    if (indexes := stage.preconditions.memo.get((cell, status))) is None:
+        steps = stage.analysis.flow.steps
+        indexes = {step.index for step in steps if admits_status(stage, step, cell, status)}
+        stage.preconditions.memo[cell, status] = indexes
+    return indexes
 
 
 def list_reactions(conflict: StatusConflict, first_index: int = 0) -> list[Step]:

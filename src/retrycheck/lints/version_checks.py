@@ -1,10 +1,11 @@
 """A compare-and-set, which shows at a later step that the row of a read has not changed."""
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, can_overlap
+from retrycheck.analysis.data_flows import DataFlow, memoize_by_step
 from retrycheck.lints.chains import Chains
 from retrycheck.lints.handoffs import list_writers
 from retrycheck.model.expressions import Binary, BindingMember, RowColumn, iter_conjuncts
-from retrycheck.model.steps import Read, Step, Update
+from retrycheck.model.steps import Read, Step, Update, Write
 from retrycheck.relations.missed_writes import find_conditional_steps
 from retrycheck.schema.requirements import get_service_name
 
@@ -24,10 +25,16 @@ def find_version_check(
                 _is_raised_with(chains, analysis, read, version, column)
                 for version in _list_compared_columns(read, check)
             )
-            and (check is work or work.index in find_conditional_steps(flow.top_steps, check, True))
+            and (check is work or work.index in _collect_matched_steps(flow, check))
         ):
             return check
     return None
+
+
+@memoize_by_step
+def _collect_matched_steps(flow: DataFlow, write: Step) -> set[int]:
+    assert isinstance(write, Write)
+    return find_conditional_steps(flow.top_steps, write, True)
 
 
 def _list_compared_columns(read: Read, check: Update) -> list[str]:
@@ -61,7 +68,7 @@ def _is_raised_with(
                 or (
                     each.step.key == change.step.key
                     and flow.share_transaction(each.step, change.step)
-                    and change.step.index in find_conditional_steps(flow.top_steps, each.step, True)
+                    and change.step.index in _collect_matched_steps(flow, each.step)
                 )
                 for each in raises
             ):

@@ -8,7 +8,7 @@ from itertools import combinations
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import get_assignments
-from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work, memoize_by_step
 from retrycheck.analysis.footprints import get_input_channel, get_output_channel, is_send
 from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.lints.delivery_order import check_delivery_order
@@ -185,6 +185,7 @@ def needs_newer_version(flow: DataFlow, work: Step, column: str, field: InputFie
     return is_ordered
 
 
+@memoize_by_step
 def list_guards(flow: DataFlow, work: Step) -> list[Expression]:
     """Return each condition and each `where` on which the effect of `work` depends."""
     statements = (s for s in (work, *flow.list_dependencies(work)) if isinstance(s, Write))

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work, memoize_by_step
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.model.expressions import Binary, Expression, RowColumn
 from retrycheck.model.steps import Call, Insert, Publish, Step, Update, Write, get_step_target
@@ -94,6 +94,7 @@ def get_assignments(step: Step) -> dict[str, Expression]:
     return step.assignments if isinstance(step, Update) else {}
 
 
+@memoize_by_step
 def is_blind_write(flow: DataFlow, step: Step) -> bool:
     """Tell whether `step` assigns to a row whatever that holds."""
     is_unconditional = bool(get_assignments(step)) and getattr(step, "where", None) is None
