@@ -21,6 +21,7 @@ from retrycheck.analysis.reachability import (
 )
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.version_guards import is_column, list_guards
+from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     Binary,
     Binding,
@@ -46,6 +47,8 @@ from retrycheck.model.steps import (
 from retrycheck.relations.index import Relations
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
+
+_Handoff = Insert | Update | Publish | Call
 
 
 class Row(NamedTuple):
@@ -138,6 +141,7 @@ class Attempt:
         self._values: dict[tuple[Expression, int], TracedValue] = {}
         self.sent_values: dict[int, dict[str, TracedValue]] = {}
         self._receivers: dict[int, list[Attempt]] = {}
+        self._subscribers: dict[tuple[int, str], Attempt] = {}
         self._find_reached_steps()
 
     def _find_reached_steps(self) -> None:
@@ -197,6 +201,9 @@ class Attempt:
 
     def _is_implied(self, step: Step, later: Step) -> bool:
         return {*self.flow.list_conditions(step)} <= {*self.flow.list_conditions(later)}
+
+    def can_reach(self, step: Step) -> bool:
+        return step.index in self._reached
 
     def list_sites(self) -> list[Site]:
         return [Site(self, step) for step in self.flow.steps if step.index in self._reached]
@@ -327,27 +334,47 @@ class Attempt:
             self._receivers[step.index] = list(self._iter_receivers(Site(self, step)))
         return self._receivers[step.index]
 
+    def list_subscribers(self, publish: Publish, names: Iterable[str]) -> list[Attempt]:
+        """Return those of `list_receivers` that have `names`."""
+        site, attempts = Site(self, publish), []
+        for name in _omit_visited(site, names):
+            if (attempt := self._subscribers.get((publish.index, name))) is None:
+                attempt = Attempt(self.relations, name, site.map_values(), site)
+                self._subscribers[publish.index, name] = attempt
+            attempts.append(attempt)
+        return attempts
+
     def _iter_receivers(self, site: Site) -> Iterator[Attempt]:
-        step = site.step
+        if isinstance(step := site.step, Publish):
+            yield from self.list_subscribers(step, list_subscribers(self.relations, step.topic))
+            return
         if is_send(step):
-            target = get_step_target(step)
-            names = [target] if isinstance(step, Call) else list_subscribers(self.relations, target)
-            fields = site.map_values()
-        elif names := self._list_pollers(step):
+            names, fields = [get_step_target(step)], site.map_values()
+        elif names := self.list_pollers(step):
             fields = self.map_row(site.get_row(), step, is_after=True)
             names = [name for name in names if can_poll(self.relations, name, fields)]
-        # The first attempt can get an input again, as a receiver does from its own dispatcher.
-        visited = {each.attempt.name for each in site.list_path()[1:]} if names else ()
-        yield from (Attempt(self.relations, n, fields, site) for n in names if n not in visited)
+        yield from (Attempt(self.relations, n, fields, site) for n in _omit_visited(site, names))
 
-    def _list_pollers(self, step: Step) -> list[str]:
+    @functools.cached_property
+    def _pollers(self) -> list[tuple[str, Operation]]:
+        return list(self.profile.pollers.items())
+
+    def list_pollers(self, step: Step) -> list[str]:
+        if not isinstance(step, Insert | Update):
+            return []
         return [
             name
-            for name, poller in self.profile.pollers.items()
-            if poller.poll and isinstance(step, Insert | Update) and poller.poll.table == step.table
+            for name, poller in self._pollers
+            if poller.poll and poller.poll.table == step.table
             if name != self.name
             if isinstance(step, Insert) or collect_polled_columns(poller) & step.assignments.keys()
         ]
+
+
+def _omit_visited(send: Site, names: Iterable[str]) -> list[str]:
+    """The first attempt can get an input again, as a receiver does from its own dispatcher."""
+    visited = {site.attempt.name for site in send.list_path()[1:]} if names else ()
+    return [name for name in names if name not in visited]
 
 
 def list_tests(flow: DataFlow) -> list[Expression]:
@@ -371,7 +398,9 @@ def can_poll(relations: Relations, name: str, row: Mapping[str, TracedValue]) ->
 
 
 def iter_reached_sites(
-    starts: Iterable[Site], is_followed: Callable[[Site], bool] = lambda site: True
+    starts: Iterable[Site],
+    is_followed: Callable[[Site], bool] = lambda site: True,
+    list_receivers: Callable[[Site], list[Attempt]] = lambda s: s.attempt.list_receivers(s.step),
 ) -> Iterator[Site]:
     """Yield `starts`, and the steps of the receivers of each step that `is_followed`.
 
@@ -380,7 +409,7 @@ def iter_reached_sites(
     pending, messages = list(starts), set()
     for site in pending:
         yield site
-        if not isinstance(step := site.step, Write | Publish | Call) or not is_followed(site):
+        if not isinstance(step := site.step, _Handoff) or not is_followed(site):
             continue
         if is_send(step):
             values = site.map_values().values()
@@ -389,7 +418,7 @@ def iter_reached_sites(
             if message in messages:
                 continue
             messages.add(message)
-        for receiver in site.attempt.list_receivers(step):
+        for receiver in list_receivers(site):
             pending += receiver.list_sites()
 
 

@@ -7,12 +7,14 @@ from collections.abc import Hashable, Iterator, Mapping
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.footprints import get_output_channel, is_send
 from retrycheck.lints.attempts import Attempt, Site
-from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, list_failure_sites, map_relayed_work
+from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, map_relayed_work
+from retrycheck.lints.relays import list_failure_sites
 from retrycheck.lints.repeated_jobs import group_subscribers, sort_subscribers
 from retrycheck.lints.repeated_work import (
     Work,
     collect_keys,
     collect_payload,
+    get_work_target,
     have_different_literals,
     is_same_work,
     iter_repeats,
@@ -21,6 +23,7 @@ from retrycheck.lints.repeated_work import (
 from retrycheck.lints.resends import iter_repeat_hazards
 from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
 from retrycheck.lints.version_guards import is_increment
+from retrycheck.lints.work_targets import collect_targets
 from retrycheck.model.steps import (
     Call,
     Publish,
@@ -61,7 +64,7 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
     if not pairs:
         return
     attempt = Attempt(relations, name)
-    get_work = functools.cache(lambda site: map_relayed_work([site]))
+    get_work = functools.cache(lambda site, targets: map_relayed_work([site], targets))
     after_failure = list_failure_sites(attempt)
     for pair in pairs:
         first, second = (Site(attempt, step) for step in pair)
@@ -69,11 +72,15 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
         is_alternative = second in after_failure and flow.depends_on(second.step, first.step)
         if is_alternative or (own and other and own.isdisjoint(other)):
             continue
-        # A topic costs an attempt of each subscriber, so a call is followed first.
-        if not all(map(get_work, sorted((first, second), key=lambda s: type(s.step) is Publish))):
+        if not (targets := collect_targets(first, True) & collect_targets(second, True)):
             continue
+        # A topic costs an attempt of each subscriber, so a call is followed first.
+        works = {}
+        for site in sorted((first, second), key=lambda site: type(site.step) is Publish):
+            works[site] = get_work(site, targets) if targets else {}
+            targets = frozenset(get_work_target(group[0]) for group in works[site].values())
         cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
-        for repeat in iter_repeats(get_work(first), get_work(second), is_same_work):
+        for repeat in iter_repeats(works[first], works[second], is_same_work):
             if all(_is_acyclic(each.site) for each in (repeat.first, repeat.second)):
                 yield from iter_repeat_hazards(name, cause, repeat)
 
@@ -107,7 +114,8 @@ def _iter_local_routes(
         if channel not in channels and not any(channel in each for each in sources):
             continue
         cause = f"It does its work and also sends its input to {get_step_target(send.step)}"
-        for repeat in iter_repeats(originals, map_relayed_work([send]), is_same_work):
+        targets = frozenset(get_work_target(group[0]) for group in originals.values())
+        for repeat in iter_repeats(originals, map_relayed_work([send], targets), is_same_work):
             first, second = repeat.first.site, repeat.second.site
             can_repeat = flow.can_both_run(first.step, send.step) and _is_acyclic(second)
             if repeat.first.column and can_repeat:

@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from retrycheck.analysis.footprints import can_reach_end
 from retrycheck.analysis.reachability import collect_decided_steps
 from retrycheck.lints.attempts import Attempt, Row, Site
-from retrycheck.lints.fan_out import get_outcomes, guard_fan_out, iter_all_sites
+from retrycheck.lints.fan_out import guard_fan_out, iter_all_sites
+from retrycheck.lints.relays import get_outcomes
 from retrycheck.lints.remote_marks import bind_marked_row
 from retrycheck.model.expressions import BindingMember
 from retrycheck.model.steps import Call, Delete, Insert, Read, Step, Write, iter_steps

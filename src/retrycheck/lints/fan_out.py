@@ -9,23 +9,22 @@ from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
 from graphlib import CycleError, TopologicalSorter
 from typing import Any
 
-from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
-from retrycheck.analysis.footprints import is_send
-from retrycheck.analysis.reachability import collect_reached_steps
 from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites, map_literals
+from retrycheck.lints.relays import is_relay
 from retrycheck.lints.repeated_jobs import list_subscribers
-from retrycheck.lints.repeated_work import Work, list_marks, map_work
-from retrycheck.model.expressions import Binding, BindingMember, Expression, Fresh
-from retrycheck.model.steps import Call, Insert, Publish, Step, Update, get_step_target
+from retrycheck.lints.repeated_work import Target, Work, map_work
+from retrycheck.lints.work_targets import list_working_subscribers
+from retrycheck.model.steps import Publish
 from retrycheck.relations.index import Relations
 from retrycheck.relations.views import derive_relation
-from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard, HazardKind
 
 # The deliveries to which one message may lead, counted for each variant of its literals.
 MAX_DELIVERY_COUNT = 1000
 # A cycle combines the literals and fields of its messages into further variants.
 _CYCLE_FACTOR = 5
+# A trace with fewer deliveries than this share of the limit goes on, whatever could follow.
+_UNCHECKED_FRACTION = 0.05
 # The `level` of a derived relation that follows work.
 WORK_LEVEL = 3
 
@@ -49,26 +48,46 @@ def guard_fan_out(hazards: Iterable[Hazard], operation: str, kind: HazardKind) -
 
 
 def iter_all_sites(
-    starts: Iterable[Site], is_followed: Callable[[Site], bool] = lambda site: True
+    starts: Iterable[Site],
+    is_followed: Callable[[Site], bool] = lambda site: True,
+    targets: frozenset[Target] | None = None,
+    is_relayed: bool = False,
 ) -> Iterator[Site]:
-    """As `iter_reached_sites`, but it raises `FanOutError` in place of following a wide message."""
-    return iter_reached_sites(starts, lambda s: is_followed(s) and _check_fan_out(s, False))
+    """As `iter_reached_sites`, but it raises `FanOutError` in place of following a wide message.
+
+    With `targets`, it skips the subscribers that lead to no work on these.
+    """
+    delivery_count, topics = 0, list[str]()
+
+    def list_receivers(site: Site) -> list[Attempt]:
+        nonlocal delivery_count
+        attempt, step = site
+        if not isinstance(step, Publish):
+            return attempt.list_receivers(step)
+        relations = attempt.relations
+        if targets is None:
+            names = list_subscribers(relations, step.topic)
+        else:
+            names = list_working_subscribers(relations, step.topic, targets, is_relayed)
+        delivery_count += len(names)
+        topics.append(step.topic)
+        while topics and delivery_count > MAX_DELIVERY_COUNT * _UNCHECKED_FRACTION:
+            if _is_wide(relations, topic := topics.pop(0), is_relayed)[None]:
+                raise FanOutError(topic)
+        return attempt.list_subscribers(step, names)
+
+    return iter_reached_sites(starts, is_followed, list_receivers)
 
 
-def map_relayed_work(starts: Iterable[Site]) -> dict[Hashable, list[Work]]:
+def map_relayed_work(
+    starts: Iterable[Site], targets: frozenset[Target] | None = None
+) -> dict[Hashable, list[Work]]:
     """Return the work of `starts` and of the receivers of their input, or raise `FanOutError`."""
 
     def is_followed(site: Site) -> bool:
-        return (site.attempt.source is None or _is_relay(site)) and _check_fan_out(site, True)
+        return site.attempt.source is None or is_relay(site)
 
-    return map_work(iter_reached_sites(starts, is_followed))
-
-
-def _check_fan_out(site: Site, is_relayed: bool) -> bool:
-    attempt, step = site
-    if isinstance(step, Publish) and _is_wide(attempt.relations, step.topic, is_relayed)[None]:
-        raise FanOutError(step.topic)
-    return True
+    return map_work(iter_all_sites(starts, is_followed, targets, is_relayed=True), targets)
 
 
 @derive_relation()
@@ -78,7 +97,7 @@ def _collect_messages(
     """Return the topic and the literals of each publish of `name`, its callees and its jobs."""
 
     def is_followed(site: Site) -> bool:
-        return not is_relayed or _is_relay(site)
+        return not is_relayed or is_relay(site)
 
     starts = Attempt(relations, name).list_sites()
     sites = iter_reached_sites(starts, lambda s: not isinstance(s.step, Publish) and is_followed(s))
@@ -116,46 +135,3 @@ def _is_wide(relations: Relations, first: str, is_relayed: bool) -> Mapping[None
     except CycleError:
         count *= _CYCLE_FACTOR
     return {None: count > MAX_DELIVERY_COUNT}
-
-
-def _is_relay(site: Site) -> bool:
-    """A receiver that has done work of its own reports that, and does not pass its input on."""
-    attempt, step = site
-    if not is_send(step):
-        return True
-    poll, marks = attempt.operation.poll, list_marks(attempt.flow, step)
-    return site in list_failure_sites(attempt) or all(
-        is_send(each)
-        or each in marks
-        or _maps_identifier(attempt.flow, each)
-        or (poll and poll.table == get_step_target(each))
-        for _, each in attempt.list_sites()
-        if is_marked_as_work(each)
-    )
-
-
-def _maps_identifier(flow: DataFlow, step: Step) -> bool:
-    """Tell whether `step` inserts nothing but generated values."""
-    values = step.values.values() if isinstance(step, Insert) else ()
-    return {type(flow.resolve_binding(value)) for value in values} == {Fresh}
-
-
-def list_failure_sites(attempt: Attempt) -> list[Site]:
-    """Return the steps that cannot run if each call succeeds and each update matches."""
-    known: dict[Expression, str | bool] = {}
-    for step in attempt.flow.steps:
-        if isinstance(step, Call) and step.binding:
-            outcomes = get_outcomes(attempt.relations, step)
-            known[BindingMember(step.binding, "outcome")] = (
-                "ok" if "ok" in outcomes else outcomes[0]
-            )
-        elif isinstance(step, Update) and step.binding:
-            known[Binding(step.binding)] = True
-    reached = collect_reached_steps(attempt.flow, known)
-    return [site for site in attempt.list_sites() if site.step.index not in reached]
-
-
-def get_outcomes(relations: Relations, call: Call) -> tuple[str, ...]:
-    if call.calls_operation:
-        return relations.profiles[get_service_name(call.target)].callees[call.target].outcomes
-    return relations.externals[call.target].outcomes

@@ -40,6 +40,9 @@ from retrycheck.slices.values import Hazard
 
 # Names of the arguments of an increment, which no key column can have.
 AMOUNT, _OPERATOR = "the amount", "the operator"
+# The service of a table, or an empty string for an external, and its name.
+Target = tuple[str, str]
+_Work = Call | Write
 
 
 class Work(NamedTuple):
@@ -76,12 +79,24 @@ def _is_volatile(value: TracedValue) -> bool:
     return isinstance(value, OpaqueValue) and isinstance(value.expression, Fresh | BindingMember)
 
 
-def map_work(sites: Iterable[Site]) -> dict[Hashable, list[Work]]:
+def get_work_target(work: Work) -> Target:
+    return _get_target(*work.site)
+
+
+def _get_target(attempt: Attempt, step: Step) -> Target:
+    return "" if isinstance(step, Call) else attempt.profile.service.name, get_step_target(step)
+
+
+def map_work(
+    sites: Iterable[Site], targets: Container[Target] | None = None
+) -> dict[Hashable, list[Work]]:
     """Return the work of `sites` that a repeat adds to, by its target and its literals."""
     by_label: dict[Hashable, list[Work]] = defaultdict(list)
     for site in sites:
         attempt, step = site
-        if not isinstance(step, Call | Write) or step.bookkeeping or step.compensates:
+        if not isinstance(step, _Work) or step.bookkeeping or step.compensates:
+            continue
+        if targets is not None and _get_target(attempt, step) not in targets:
             continue
         if isinstance(step, Write):
             found, target = list(_iter_additions(site, step)), attempt.profile.service.name

@@ -1,7 +1,7 @@
 """Work that is sent again under another key: see "_Resends" in docs/dependencies.md."""
 
 import functools
-from collections.abc import Iterator
+from collections.abc import Hashable, Iterator
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
@@ -20,18 +20,22 @@ from retrycheck.analysis.reachability import (
     collect_statuses,
 )
 from retrycheck.lints.attempts import Attempt, Row, Site, iter_reached_sites, list_tests
-from retrycheck.lints.fan_out import get_outcomes, guard_fan_out, iter_all_sites
+from retrycheck.lints.fan_out import guard_fan_out, iter_all_sites
 from retrycheck.lints.payments import iter_provider_switches
+from retrycheck.lints.relays import get_outcomes
 from retrycheck.lints.repeated_work import (
     Repeat,
+    Target,
     Work,
     can_be_same_work,
     collect_payload,
+    get_work_target,
     have_different_literals,
     is_generated,
     is_renumbered,
     is_same_work,
     iter_repeats,
+    list_marks,
     map_work,
     settle_repeat,
 )
@@ -43,6 +47,7 @@ from retrycheck.lints.successors import (
     list_callers,
 )
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
+from retrycheck.lints.work_targets import collect_targets
 from retrycheck.model.expressions import Binary, BindingMember, Constant
 from retrycheck.model.steps import (
     Call,
@@ -61,6 +66,8 @@ from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard, HazardKind
 
+_Works = dict[Hashable, list[Work]]
+
 
 def iter_resends(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Hazard]:
     return _Resends(relations, profile).iter_hazards(name)
@@ -74,7 +81,7 @@ class _Resends:
         self._profile = profile
         self._get_timed_tables = functools.cache(functools.partial(collect_timed_tables, profile))
         self._list_row_sends = functools.cache(functools.partial(_list_row_sends, profile))
-        self._map_work = functools.cache(lambda site: map_work(iter_all_sites([site])))
+        self._map_work = functools.cache(_map_sent_work)
 
     def iter_hazards(self, name: str) -> Iterator[Hazard]:
         for step in self._profile.footprints[name].steps:
@@ -222,7 +229,11 @@ class _Resends:
             for first in firsts:
                 if not (successor.is_timed or _can_repeat(first, second)):
                     continue
-                originals = self._map_work(first) if (repeats := self._map_work(second)) else {}
+                if successor.is_timed:
+                    repeats = self._map_work(second)
+                    originals = self._map_work(first) if repeats else {}
+                else:
+                    originals, repeats = self._map_common_work(first, second, row)
                 is_same = can_be_same_work if successor.is_timed else is_same_work
                 switches = iter_provider_switches(originals, repeats) if successor.is_timed else ()
                 for repeat in (*iter_repeats(originals, repeats, is_same), *switches):
@@ -239,6 +250,17 @@ class _Resends:
                         )
                         name = write.attempt.name
                         yield from iter_repeat_hazards(name, cause, repeat, attempts, is_ambiguous)
+
+    def _map_common_work(self, first: Site, second: Site, row: Row) -> tuple[_Works, _Works]:
+        """If `row` marks `second`, a later send that it marks too is compared from its own mark.
+
+        So the first step of a saga does not repeat the work that it leads to in the last.
+        """
+        end = row[:2] if _is_marked_by(second, row[:2]) else None
+        targets = collect_targets(first, False) & collect_targets(second, False)
+        originals = self._map_work(first, targets, end) if targets else {}
+        targets = frozenset(get_work_target(group[0]) for group in originals.values())
+        return originals, self._map_work(second, targets) if targets else {}
 
     def _follows_itself(self, write: Site, successor: Successor) -> bool:
         """Tell whether only `write` starts a poller's next input, which then awaits no reply."""
@@ -261,6 +283,24 @@ class _Resends:
                 return True
         counts = (is_increment(write.attempt.flow, *a) for a in get_assignments(write.step).items())
         return self._follows_itself(write, successor) and not any(counts)
+
+
+def _map_sent_work(
+    send: Site, targets: frozenset[Target] | None = None, end: Target | None = None
+) -> _Works:
+    """Return the work that `send` leads to, but not through a send that the table `end` marks."""
+
+    def is_followed(site: Site) -> bool:
+        return end is None or site == send or not _is_marked_by(site, end)
+
+    return map_work(iter_all_sites([send], is_followed, targets), targets)
+
+
+def _is_marked_by(site: Site, table: Target) -> bool:
+    attempt, step = site
+    return attempt.profile.service.name == table[0] and any(
+        mark.table == table[1] and mark is not step for mark in list_marks(attempt.flow, step)
+    )
 
 
 def _can_replace_work(original: Work, repeat: Work) -> bool:

@@ -1,0 +1,108 @@
+"""The externals and tables on which a send can lead to work, from summaries that queries share.
+
+They are supersets. Two sends can repeat work only on a common target, so a trace of both skips
+each subscriber that leads to none, and an edit of that subscriber repeats no query.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Mapping
+from typing import NamedTuple
+
+from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
+from retrycheck.lints.attempts import Attempt, Site
+from retrycheck.lints.relays import is_relay
+from retrycheck.lints.repeated_jobs import list_subscribers
+from retrycheck.lints.repeated_work import Target, Work, get_work_target, map_work
+from retrycheck.model.expressions import InputField
+from retrycheck.model.steps import Insert, Update
+from retrycheck.relations.index import Relations
+from retrycheck.relations.views import derive_relation
+
+
+class _Summary(NamedTuple):
+    targets: frozenset[Target]
+    outputs: frozenset[Channel]
+
+
+def collect_targets(site: Site, is_relayed: bool) -> frozenset[Target]:
+    """With `is_relayed`, follow only the receivers that pass their input on."""
+    return _close_summary(site.attempt.relations, _summarize_sites([site]), is_relayed)
+
+
+def list_working_subscribers(
+    relations: Relations, topic: str, targets: frozenset[Target], is_relayed: bool
+) -> list[str]:
+    """Return the subscribers of `topic` that can lead to work on one of `targets`."""
+    subscribers = _group_by_target(relations, topic, is_relayed)
+    return sorted({name for target in targets for name in subscribers.get(target, ())})
+
+
+def _summarize_sites(sites: list[Site]) -> _Summary:
+    """A row that a poller can select is a job, but literals can make it work."""
+    works = [work for group in map_work(sites).values() for work in group]
+    works += (Work(site, {}) for site in sites if site.attempt.list_pollers(site.step))
+    outputs = (channel for site in sites for channel in _iter_outputs(site))
+    return _Summary(frozenset(map(get_work_target, works)), frozenset(outputs))
+
+
+def _iter_outputs(site: Site) -> Iterator[Channel]:
+    if is_send(step := site.step):
+        yield get_output_channel(step)
+    elif isinstance(step, Insert | Update):
+        yield from (Channel(name, is_topic=False) for name in site.attempt.list_pollers(step))
+
+
+def _join_summaries(summaries: Iterable[_Summary]) -> _Summary:
+    targets, outputs = set[Target](), set[Channel]()
+    for summary in summaries:
+        targets |= summary.targets
+        outputs |= summary.outputs
+    return _Summary(frozenset(targets), frozenset(outputs))
+
+
+def _close_summary(relations: Relations, summary: _Summary, is_relayed: bool) -> frozenset[Target]:
+    reached = (_close_channel(relations, channel, is_relayed)[None] for channel in summary.outputs)
+    return summary.targets.union(*reached)
+
+
+@derive_relation()
+def _summarize_work(relations: Relations, name: str, is_relayed: bool) -> Mapping[None, _Summary]:
+    """A literal in a tested field can skip the work that keeps an operation from being a relay."""
+    attempt = Attempt(relations, name)
+    sites = attempt.list_sites()
+    if is_relayed and InputField not in map(type, attempt.flow.tested_expressions):
+        sites = list(filter(is_relay, sites))
+    return {None: _summarize_sites(sites)}
+
+
+@derive_relation(level=1)
+def _summarize_receivers(
+    relations: Relations, channel: Channel, is_relayed: bool
+) -> Mapping[None, _Summary]:
+    names = list_subscribers(relations, channel.name) if channel.is_topic else [channel.name]
+    return {None: _join_summaries(_summarize_work(relations, n, is_relayed)[None] for n in names)}
+
+
+@derive_relation(level=2)
+def _close_channel(
+    relations: Relations, first: Channel, is_relayed: bool
+) -> Mapping[None, frozenset[Target]]:
+    channels, visited, targets = [first], {first}, set[Target]()
+    for channel in channels:
+        summary = _summarize_receivers(relations, channel, is_relayed)[None]
+        targets |= summary.targets
+        channels += summary.outputs - visited
+        visited |= summary.outputs
+    return {None: frozenset(targets)}
+
+
+@derive_relation(level=3)
+def _group_by_target(
+    relations: Relations, topic: str, is_relayed: bool
+) -> Mapping[Target, list[str]]:
+    groups = defaultdict[Target, list[str]](list)
+    for name in list_subscribers(relations, topic):
+        summary = _summarize_work(relations, name, is_relayed)[None]
+        for target in _close_summary(relations, summary, is_relayed):
+            groups[target].append(name)
+    return dict(groups)
