@@ -29,7 +29,6 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
@@ -75,36 +74,6 @@ def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> I
             yield from _iter_ignored_deletes(chains, profile, name, step)
         if isinstance(step, Update) and step.where and not (step.bookkeeping or step.required):
             yield from _iter_ignored_rivals(chains, profile, name, step)
-        if isinstance(step, Update) and not (step.where or step.bookkeeping or step.required):
-            yield from _iter_ignored_absences(chains, profile, name, step)
-
-
-def _iter_ignored_absences(
-    chains: Chains, profile: ServiceProfile, name: str, update: Update
-) -> Iterator[Hazard]:
-    """Find a message or a later call that reports the change of a row which need not exist."""
-    operation, flow = profile.service.operations[name], profile.get_data_flow(name)
-    if operation.kind != "request" or profile.service.tables[update.table].initial == "present":
-        return
-    statements = [
-        s for s in flow.steps if isinstance(s, TableStatement) and s.table == update.table
-    ]
-    if update.binding or len(statements) > 1:
-        return
-    for send in filter(is_marked_as_work, flow.steps):
-        is_report = isinstance(send, Publish) or (
-            isinstance(send, Call)
-            and send.index > update.index
-            and can_do_work(send, chains.relations.externals)
-        )
-        if is_report and flow.can_both_run(update, send) and _runs_with(flow, update, send):
-            target = get_step_target(send)
-            reason = (
-                f"The update of {update.table} misses if its row is absent, and the work on "
-                f"{target} is done all the same. Do that work only if the update matched. If "
-                "requests name only rows that exist, declare `initial: present`."
-            )
-            yield Hazard(name, "repeats_test", target, reason)
 
 
 def _iter_ignored_rivals(

@@ -28,7 +28,7 @@ from retrycheck.lints.late_closures import iter_late_closures
 from retrycheck.lints.late_copies import iter_late_copies
 from retrycheck.lints.late_transitions import iter_late_transitions
 from retrycheck.lints.loop_sends import iter_loop_sends
-from retrycheck.lints.message_cycles import iter_early_callbacks, iter_message_cycles
+from retrycheck.lints.message_cycles import iter_message_cycles
 from retrycheck.lints.outdated_replies import iter_late_releases, iter_outdated_replies
 from retrycheck.lints.overtaken_messages import iter_blind_statuses
 from retrycheck.lints.partial_identities import iter_partial_identities
@@ -166,7 +166,6 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         Lint("lock-cycle", iter_lock_cycles),
         Lint("unjoined-sender", iter_unjoined_senders),
         Lint("message-cycle", iter_message_cycles),
-        Lint("early-callback", iter_early_callbacks),
         Lint("returning-message", iter_returning_messages),
         Lint("early-request", iter_early_exclusions),
     ),

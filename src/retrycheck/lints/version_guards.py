@@ -203,8 +203,7 @@ def _iter_unreplaced_work(
 ) -> Iterator[Step]:
     """Yield the increments, and the work under a key that a newer input need not have.
 
-    If the guard keeps the newest fields of its entity, only increments by a field count, and
-    messages with an amount that it does not store.
+    If the guard keeps the newest fields of its entity, only increments by a field count.
     """
     flow, is_ordered = guard.flow, "ordering" in operation.requirements
     key_fields = flow.collect_fields(guard.write.key) | {guard.field}
@@ -223,8 +222,6 @@ def _iter_unreplaced_work(
             else amounts or not flow.collect_fields(write.key) <= row_fields
         ):
             yield write
-    if keeps_fields:
-        yield from _iter_unstored_amounts(relations, operation, guard)
     for step in () if keeps_fields else filter(is_marked_as_work, flow.steps):
         key: Sequence[Expression] = ()
         if is_send(step):
@@ -238,24 +235,6 @@ def _iter_unreplaced_work(
         if not flow.collect_fields(key) <= (
             row_fields if is_send(step) else key_fields
         ) and needs_newer_version(flow, step, guard.column, InputField(guard.field)):
-            yield step
-
-
-def _iter_unstored_amounts(
-    relations: Relations, operation: Operation, guard: VersionGuard
-) -> Iterator[Publish | Call]:
-    """Yield the guarded sends of each input that have an `int` field, and no stored one."""
-    flow = guard.flow
-    row_fields = flow.collect_fields(guard.write.key)
-    state = flow.collect_fields(guard.map_assignments().values()) | {guard.field}
-    for step in filter(is_send, flow.steps):
-        sent = flow.collect_fields(step.values.values()) - row_fields
-        has_amount = any(operation.input.fields[name].kind == "int" for name in sent)
-        if step.bookkeeping or not has_amount or not sent.isdisjoint(state):
-            continue
-        identity = relations.get_message(get_output_channel(step)).identity
-        is_per_input = flow.collect_fields(step.values[name] for name in identity) - row_fields
-        if is_per_input and needs_newer_version(flow, step, guard.column, InputField(guard.field)):
             yield step
 
 
