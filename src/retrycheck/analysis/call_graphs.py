@@ -1,9 +1,16 @@
-"""Which of some operations call each other."""
+"""Which of some operations call each other, or give each other inputs."""
 
 from collections.abc import Iterable
 
+from retrycheck.analysis.footprints import Footprint, get_input_channel
 from retrycheck.model.declarations import Operation
 from retrycheck.model.steps import Call, iter_steps
+
+
+def can_give_input(sender: Footprint, receiver: Operation) -> bool:
+    if receiver.poll is not None:
+        return receiver.poll.table in sender.written_tables
+    return get_input_channel(receiver) in sender.sends
 
 
 def _map_direct_callers(operations: Iterable[Operation]) -> dict[str, set[str]]:

@@ -169,6 +169,12 @@ def _list_found_rows(condition: Expression, is_true: bool) -> _Known:
             return frozenset([condition])
         case Unary("not", operand):
             return _list_found_rows(operand, not is_true)
-        case Binary(operator, left, right) if operator == ("and" if is_true else "or"):
-            return _list_found_rows(left, is_true) | _list_found_rows(right, is_true)
+        case Binary("and" | "or" as operator, left, right):
+            rows = _list_found_rows(left, is_true), _list_found_rows(right, is_true)
+            return rows[0] | rows[1] if (operator == "and") == is_true else rows[0] & rows[1]
+        case Binary(operator, BindingMember(binding), Constant(value)):
+            is_equal = operator == ("==" if is_true else "!=")
+            is_unequal = operator == ("!=" if is_true else "==")
+            if is_unequal if value is None else is_equal or (is_true and not is_unequal):
+                return frozenset([Exists(binding)])
     return frozenset()

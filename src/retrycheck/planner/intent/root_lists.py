@@ -5,15 +5,16 @@ from collections.abc import Iterator, Mapping, Sequence
 from itertools import combinations, combinations_with_replacement, permutations
 from typing import NamedTuple
 
-from retrycheck.analysis.footprints import get_key
+from retrycheck.analysis.call_graphs import can_give_input
+from retrycheck.analysis.footprints import compute_footprint, get_key
 from retrycheck.model.declarations import Operation, Table
+from retrycheck.model.expressions import Constant, Expression
 from retrycheck.model.steps import (
     Call,
     Delete,
     Insert,
     Lookup,
     PrefixRead,
-    Publish,
     Step,
     TableStatement,
     Write,
@@ -26,21 +27,24 @@ from retrycheck.slices.slices import RootList
 _USUAL_SETUP_ROOT_COUNT = 2
 MAX_SETUP_ROOT_COUNT = 4
 MAX_ROOT_LIST_COUNT = 200
+# A table and the literals of its rows, or an external.
+_Target = tuple[str, tuple[Expression, ...]]
 
 
 class _Source(NamedTuple):
     """The operations that receive one root, and the tables and externals of all that it reaches.
 
-    `inserted` has only tables that start empty, and `enabled` those of `written` that it can leave
-    in a state which is not initial. With `names_two_rows`, one of those operations
+    `written` omits the tables whose every content is initial. `inserted` has only tables
+    that start empty, and `enabled` those of `written` that it can leave in a state which is not
+    initial. With `names_two_rows`, one of those operations
     names a table by two different keys.
     """
 
     operations: tuple[str, ...]
-    written: frozenset[str]
-    accessed: frozenset[str]
-    inserted: frozenset[str]
-    enabled: frozenset[str]
+    written: frozenset[_Target]
+    accessed: frozenset[_Target]
+    inserted: frozenset[_Target]
+    enabled: frozenset[_Target]
     names_two_rows: bool
     has_sequence: bool
 
@@ -77,7 +81,8 @@ def list_root_lists(
     for name in roots:
         topic = operations[name].topic
         receivers[topic, "" if topic else name].append(name)
-    sources = [_describe_source(operations, tables, tuple(names)) for names in receivers.values()]
+    describer = _SourceDescriber(operations, tables)
+    sources = [describer.describe_source(tuple(names)) for names in receivers.values()]
     lists = _combine_sources(sources, bounds, MAX_SETUP_ROOT_COUNT)
     return (
         lists if lists.is_complete else _combine_sources(sources, bounds, _USUAL_SETUP_ROOT_COUNT)
@@ -109,37 +114,57 @@ def _combine_sources(
     return RootLists(_sort_lists(limits), is_complete)
 
 
-def _describe_source(
-    operations: Mapping[str, Operation], tables: Mapping[str, Table], names: tuple[str, ...]
-) -> _Source:
-    reached = [operations[name] for name in names]
-    written, accessed, names_two_rows = set[str](), set[str](), False
-    inserted, enabled = set[str](), set[str]()
-    for operation in reached:
-        steps = list(iter_steps(operation.steps))
-        statements = [step for step in steps if isinstance(step, TableStatement | PrefixRead)]
-        rows = {(step.table, get_key(step)) for step in statements}
-        names_two_rows |= len(rows) > len({table for table, _ in rows})
-        accessed.update(table for table, _ in rows)
-        accessed.update(step.target for step in steps if isinstance(step, Lookup))
-        written.update(get_step_target(step) for step in steps if isinstance(step, Write | Call))
-        inserted.update(
-            s.table for s in steps if isinstance(s, Insert) and tables[s.table].initial == "absent"
-        )
-        enabled.update(get_step_target(s) for s in steps if _leaves_initial_state(s, tables))
-        topics = {step.topic for step in steps if isinstance(step, Publish)}
-        callees = {step.target for step in steps if isinstance(step, Call)}
-        reached += [
-            other
-            for other in operations.values()
-            if other.topic in topics
-            or other.name in callees
-            or (other.poll and other.poll.table in written)
-            if not any(other is known for known in reached)
-        ]
-    has_sequence = any(type_.kind == "sequence" for type_ in reached[0].input.fields.values())
-    sets = frozenset(written), frozenset(accessed), frozenset(inserted), frozenset(enabled)
-    return _Source(names, *sets, names_two_rows, has_sequence)
+class _SourceDescriber:
+    """Rows that every statement tells apart by a literal count as different tables."""
+
+    def __init__(self, operations: Mapping[str, Operation], tables: Mapping[str, Table]) -> None:
+        self._operations, self._tables = operations, tables
+        steps = [step for item in operations.values() for step in iter_steps(item.steps)]
+        self._inserted_tables = {step.table for step in steps if isinstance(step, Insert)}
+        self._literal_positions = {name: set(range(len(t.key))) for name, t in tables.items()}
+        for step in (s for s in steps if isinstance(s, TableStatement | PrefixRead)):
+            literals = (i for i, part in enumerate(get_key(step)) if isinstance(part, Constant))
+            self._literal_positions[step.table].intersection_update(literals)
+
+    def describe_source(self, names: tuple[str, ...]) -> _Source:
+        written, accessed, inserted, enabled = (set[_Target]() for _ in range(4))
+        names_two_rows, reached = False, self._list_reached_operations(names)
+        for operation in reached:
+            steps = list(iter_steps(operation.steps))
+            statements = [s for s in steps if isinstance(s, TableStatement | PrefixRead)]
+            rows = {(self._get_target(step), get_key(step)) for step in statements}
+            names_two_rows |= len(rows) > len({target for target, _ in rows})
+            accessed.update(target for target, _ in rows)
+            accessed.update(self._get_target(step) for step in steps if isinstance(step, Lookup))
+            for step in (s for s in steps if isinstance(s, Write | Call)):
+                target, is_enabling = (
+                    self._get_target(step),
+                    _leaves_initial_state(step, self._tables),
+                )
+                enabled.update([target] * is_enabling)
+                # The must semantics starts without the rows of a table that has an insert.
+                written.update([target] * (is_enabling or target[0] in self._inserted_tables))
+                if isinstance(step, Insert) and self._tables[step.table].initial == "absent":
+                    inserted.add(target)
+        has_sequence = any(type_.kind == "sequence" for type_ in reached[0].input.fields.values())
+        sets = frozenset(written), frozenset(accessed), frozenset(inserted), frozenset(enabled)
+        return _Source(names, *sets, names_two_rows, has_sequence)
+
+    def _list_reached_operations(self, names: tuple[str, ...]) -> list[Operation]:
+        reached = list(names)
+        for name in reached:
+            footprint = compute_footprint(self._operations[name])
+            reached += [
+                other.name
+                for other in self._operations.values()
+                if other.name not in reached and can_give_input(footprint, other)
+            ]
+        return [self._operations[name] for name in reached]
+
+    def _get_target(self, step: Step) -> _Target:
+        name = get_step_target(step)
+        positions = self._literal_positions[name] if hasattr(step, "table") else ()
+        return name, tuple(get_key(step)[position] for position in sorted(positions))
 
 
 def _leaves_initial_state(step: Step, tables: Mapping[str, Table]) -> bool:

@@ -1,8 +1,8 @@
 """Removes the steps of one operation that cannot influence a count (docs/flows.md, "The cut")."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Sized
-from typing import NamedTuple
+from collections.abc import Container, Iterable, Iterator, Sized
+from typing import NamedTuple, TypeGuard
 
 from msgspec.structs import replace
 
@@ -45,6 +45,7 @@ from retrycheck.model.steps import (
     Transaction,
     Update,
     Write,
+    get_blocks,
     get_expressions,
     iter_steps,
 )
@@ -53,6 +54,7 @@ from retrycheck.relations.profiles import ServiceProfile
 
 # In place of a column: whether a row exists, and whether a transaction has locked it.
 PRESENCE, ROW_LOCK = "(presence)", "(lock)"
+_LockedRows = frozenset[tuple[str, tuple[Expression, ...]]]
 
 
 class Demands:
@@ -129,6 +131,7 @@ class StepCut:
         self._service, self._name = profile.service, operation.name
         self._externals, self._demands, self._failing_steps = externals, demands, failing_steps
         self._variables: set[Expression] = set()
+        self._relocking_steps = set(_iter_relocking_steps(operation.steps, None))
         self.has_effect = False
         self.fields: set[str] = set()
         self.key_steps: list[Call | Lookup] = []
@@ -261,7 +264,8 @@ class StepCut:
         is_kept = position.keeps_faults or _has_handler(step)
         if members or step.index in self._failing_steps or (is_isolated and not is_new_row):
             observed = {PRESENCE, *members, *(table.columns if is_isolated else ())}
-        if isinstance(step, Write) or (isinstance(step, Read) and step.for_update):
+        is_append = isinstance(step, Insert) and not table.unique
+        if _locks_row(step) and not is_append and step.index not in self._relocking_steps:
             if position.holds_locks and not is_new_row:
                 observed |= {PRESENCE, ROW_LOCK}
             elif ROW_LOCK in self._demands.collect_columns(service, step):
@@ -336,6 +340,23 @@ def _has_handler(step: Step) -> bool:
     """Tell whether a fault of `step` leads to a kept step, other than the failure that it is."""
     handler = getattr(step, "on_error", None) or getattr(step, "on_timeout", None) or ()
     return any(not isinstance(item, Fail) or item.abandoned for item in handler)
+
+
+def _locks_row(step: Step) -> TypeGuard[TableStatement]:
+    return isinstance(step, Write) or (isinstance(step, Read) and step.for_update)
+
+
+def _iter_relocking_steps(steps: tuple[Step, ...], locked: _LockedRows | None) -> Iterator[int]:
+    """Yield the statements on a row that their transaction has locked on each path to them."""
+    for step in steps:
+        if locked is not None and _locks_row(step):
+            if (step.table, step.key) in locked:
+                yield step.index
+            elif not isinstance(step, Insert) and getattr(step, "where", None) is None:
+                locked |= {(step.table, step.key)}
+        for position, block in enumerate(get_blocks(step)):
+            is_body = isinstance(step, Transaction) and position == 0
+            yield from _iter_relocking_steps(block, frozenset() if is_body else locked)
 
 
 def _acts_before_commit(step: Step) -> bool:

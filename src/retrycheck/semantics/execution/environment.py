@@ -2,7 +2,8 @@
 
 from collections.abc import Iterator
 
-from retrycheck.analysis.footprints import compute_footprint, get_input_channel
+from retrycheck.analysis.call_graphs import can_give_input
+from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import resolve_fact
 from retrycheck.model.steps import (
@@ -105,7 +106,7 @@ def sum_windows(slice_: Slice, windows: dict[str, int]) -> dict[str, int]:
     """Return the largest sum of `windows` on the way to each operation, where there is one."""
     operations, sums = list_operations(slice_), dict[str, int]()
     senders = {
-        receiver.name: [item.name for item in operations if _can_give_input(item, receiver)]
+        receiver.name: [item.name for item in operations if _extends_window(item, receiver)]
         for receiver in operations
         if receiver.name in windows
     }
@@ -114,12 +115,10 @@ def sum_windows(slice_: Slice, windows: dict[str, int]) -> dict[str, int]:
     return dict(sorted(sums.items()))
 
 
-def _can_give_input(sender: Operation, receiver: Operation) -> bool:
+def _extends_window(sender: Operation, receiver: Operation) -> bool:
     """The window of a poller includes its own updates of its row."""
-    footprint = compute_footprint(sender)
-    if receiver.poll is not None:
-        return sender is not receiver and receiver.poll.table in footprint.written_tables
-    return get_input_channel(receiver) in footprint.sends
+    is_own_row = sender is receiver and receiver.poll is not None
+    return not is_own_row and can_give_input(compute_footprint(sender), receiver)
 
 
 def find_copy_counters(slice_: Slice, semantics: Semantics) -> frozenset[str]:
