@@ -13,7 +13,7 @@ from retrycheck.checker.engines import create_engine
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.planner.intent import searches
+from retrycheck.planner.intent import data_conditions, searches
 from retrycheck.planner.intent.cuts import Cut, add_counts
 from retrycheck.relations.index import ModelIndex
 from retrycheck.report.verification import replay_counterexample
@@ -22,11 +22,12 @@ from retrycheck.semantics.execution import environment
 from retrycheck.slices.engines import SearchBudget
 from retrycheck.slices.results import create_unknown
 from retrycheck.slices.searches import ScenarioSearch
+from retrycheck.slices.slices import edit_composition
 from tests.differential.test_kernel import BUDGET, RANDOM_STATE_LIMIT, compare_search, list_samples
 from tests.support.kernel_searches import lower_samples, search_list
 from tests.support.models import load_document
 from tests.support.random_flows import generate_flow_model
-from tests.support.random_slices import list_seed_batches
+from tests.support.random_slices import IS_LONG_MODE, list_seed_batches
 from tests.support.runs import InlineExecutor, render_model, run_model
 from tests.support.search_checks import assert_same_summary
 
@@ -51,11 +52,15 @@ def iter_composed_slices(seeds, has_side_steps=False):
         loaded = load_document(generate_flow_model(seed, has_side_steps))
         run_model(loaded, select=SELECT, executor=executor)
         for slice_ in (task.slice for task in executor.tasks if task.slice.composition):
-            lists = tuple(
-                replace(item, fault_limit=min(item.fault_limit, 1))
-                for item in slice_.composition.root_lists
-            )
-            yield seed, replace(slice_, composition=replace(slice_.composition, root_lists=lists))
+            yield seed, limit_faults(slice_)
+
+
+def limit_faults(slice_):
+    lists = (
+        replace(item, fault_limit=min(item.fault_limit, 1))
+        for item in slice_.composition.root_lists
+    )
+    return edit_composition(slice_, root_lists=tuple(lists))
 
 
 def is_finished(record):
@@ -72,10 +77,18 @@ def decide_model(document):
     return obligation
 
 
+def iter_varied_slices(seeds, monkeypatch):
+    """Every fourth has side steps, and their conditions are abstracted."""
+    monkeypatch.setattr(data_conditions, "_MIN_OPERAND_COUNT", 1)
+    yield from iter_composed_slices(seed for seed in seeds if seed % 4)
+    for seed, slice_ in iter_composed_slices((seed for seed in seeds if not seed % 4), True):
+        yield seed, limit_faults(slice_.composition.abstraction or slice_)
+
+
 @pytest.mark.parametrize("seeds", list_seed_batches(48), ids=str)
-def test_kernel_agrees_with_the_interpreter(seeds):
+def test_kernel_agrees_with_the_interpreter(seeds, monkeypatch):
     outcomes = Counter()
-    for seed, slice_ in iter_composed_slices(seeds):
+    for seed, slice_ in iter_varied_slices(seeds, monkeypatch):
         rng, samples = random.Random(seed), list_samples(slice_)
         for semantics in ("may", "must"):
             for sample in (samples[0], *rng.choices(samples, k=2)):
@@ -84,9 +97,9 @@ def test_kernel_agrees_with_the_interpreter(seeds):
 
 
 @pytest.mark.parametrize("seeds", list_seed_batches(48), ids=str)
-def test_reductions_agree_with_the_plain_search(seeds):
+def test_reductions_agree_with_the_plain_search(seeds, monkeypatch):
     compared_count = 0
-    for seed, slice_ in iter_composed_slices(seeds):
+    for seed, slice_ in iter_varied_slices(seeds, monkeypatch):
         for semantics in ("may", "must"):
             search = ScenarioSearch(slice_, semantics, use_reductions=True)
             for sample in random.Random(seed).choices(list_samples(slice_), k=3):
@@ -114,7 +127,7 @@ def find_violations(slice_):
     """Return for each list and semantics whether it has a violation, if its search ends."""
     results = {}
     for item, semantics in product(slice_.composition.root_lists, ("may", "must")):
-        one_list = replace(slice_, composition=replace(slice_.composition, root_lists=(item,)))
+        one_list = edit_composition(slice_, root_lists=(item,), abstraction=None)
         engine = create_engine(ScenarioSearch(one_list, semantics, use_reductions=True))
         if len(item.operations) <= 2 and is_finished(record := search_list(engine, 0, LIST_BUDGET)):
             results[item, semantics] = record.summary.violation is not None
@@ -145,6 +158,22 @@ def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
             assert set(results) <= {has_violation}, (seed, item, semantics)
             compared_count += len(results)
     assert compared_count
+
+
+@pytest.mark.parametrize("seeds", list_seed_batches(32, 16), ids=str)
+def test_abstraction_has_each_violation_of_its_slice(seeds, monkeypatch):
+    monkeypatch.setattr(data_conditions, "_MIN_OPERAND_COUNT", 1)
+    compared_count = 0
+    for seed, slice_ in iter_composed_slices(seeds, has_side_steps=True):
+        if (abstraction := slice_.composition.abstraction) is not None:
+            results = find_violations(limit_faults(abstraction))
+            has_violation = any(
+                v for (_, mode), v in find_violations(slice_).items() if mode == "may"
+            )
+            is_complete = len(results) == 2 * len(abstraction.composition.root_lists)
+            assert any(results.values()) or not (has_violation and is_complete), seed
+            compared_count += is_complete
+    assert compared_count or IS_LONG_MODE
 
 
 @pytest.mark.parametrize("seeds", list_seed_batches(16), ids=str)

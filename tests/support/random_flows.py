@@ -43,7 +43,7 @@ class _FlowGenerator:
     def _create_values(self):
         return {
             "id": self._choose("input.id", "input.order"),
-            "order": "input.order",
+            "order": self._choose(*["input.order"] * 9, "fresh()"),
             "kind": self._choose("input.kind", "a", "b"),
         }
 
@@ -102,6 +102,8 @@ class _FlowGenerator:
                 },
             ],
             [read, {"update": "notes", "set": {"total": f"{binding}.total + 1"}} | row],
+            [{"if": "input.kind == a", "then": self._create_plain_steps(level, "effect")}],
+            [read, {"if": f"{binding}.total + 1 > 2 or input.kind == b", "then": [exit_step]}],
             [{"call": "mail", "key": key, "values": {"to": value}}],
             [{"publish": "log", "values": {"id": value}}],
         )

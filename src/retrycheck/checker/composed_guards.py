@@ -12,10 +12,8 @@ from retrycheck.model.steps import (
     If,
     Lock,
     PrefixRead,
-    Publish,
     Step,
     Transaction,
-    Write,
     get_step_target,
     iter_steps,
 )
@@ -97,17 +95,22 @@ def _has_message_cycle(slice_: Slice) -> bool:
 
 
 def _iter_unreached_steps(slice_: Slice, may: SearchResult) -> Iterator[str]:
-    """A side of an `if` that only ends the attempt matters if a higher count could reach it."""
+    """A step that neither counts nor sends matters only if a higher count could reach it."""
     reached, marks = may.collect_reached_steps(), number_composed_marks(slice_)
     has_limits = any(use.is_limited_counter for use in collect_column_uses(slice_).values())
-    for operation in list_operations(slice_):
+    operations = list_operations(slice_)
+    channels = set(map(get_input_channel, operations))
+    for operation in operations:
         name, steps = operation.name, list(iter_steps(operation.steps))
         has_limit = has_limits or any(isinstance(step, PrefixRead) for step in steps)
         for step in steps:
-            kinds = ("true", "false") if isinstance(step, If) and has_limit else ()
-            for kind in ("performed",) if isinstance(step, Write | Publish | Call) else kinds:
-                if marks[name, step.index, kind] not in reached:
-                    yield f"is `{_describe_step(step)}` {kind} in {name}"
+            kinds: tuple[str, ...] = ("true", "false") if isinstance(step, If) and has_limit else ()
+            if getattr(step, "counts", ()) or (
+                is_send(step) and get_output_channel(step) in channels
+            ):
+                kinds = ("performed",)
+            for kind in (kind for kind in kinds if marks[name, step.index, kind] not in reached):
+                yield f"is `{_describe_step(step)}` {kind} in {name}"
 
 
 def _describe_step(step: Step) -> str:

@@ -17,10 +17,15 @@ from retrycheck.slices.closed_kinds import close_kinds, has_open_kind
 from retrycheck.slices.initial_rows import list_inserted_tables, remove_inserted_rows
 from retrycheck.slices.results import Finding, LocalResult, create_unknown
 from retrycheck.slices.searches import SearchResult
-from retrycheck.slices.slices import Slice
+from retrycheck.slices.slices import Slice, edit_composition
 
 _FIRST_FINDING_ONLY = create_unknown(
     "unconfirmed", "The search of several services ends at its first violation."
+)
+_ABSTRACT_VIOLATION = create_unknown(
+    "unconfirmed",
+    "It is violated if the conditions of its wide handlers can have any values, and too many "
+    "operations can influence those values for an exact search.",
 )
 _NO_FURTHER_FINDING = LocalResult("proven", "search", "It has no other condition.")
 
@@ -29,7 +34,12 @@ def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     """Search on after a finding only while `accept` covers it."""
     assert slice_.composition is not None
     findings, accepted_kinds = list[Finding](), slice_.composition.accepted_kinds
+    abstraction, slice_ = slice_.composition.abstraction, edit_composition(slice_, abstraction=None)
     try:
+        if slice_.composition and slice_.composition.is_abstract:
+            return _search_abstraction(slice_, search)
+        if abstraction and (result := _search_abstraction(abstraction, search)).verdict == "proven":
+            return result
         result = _search_composition(slice_, search)
         while result.findings and result.findings[0].key.kind in accepted_kinds:
             findings += result.findings
@@ -47,12 +57,7 @@ def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
 
 def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     assert slice_.composition is not None
-    # A proof must not rest on the `invariant` of a table, which only its writers can keep.
-    tables = {
-        name: table if name == slice_.composition.table else replace(table, invariant=())
-        for name, table in slice_.tables.items()
-    }
-    widest, narrowest = replace(slice_, tables=tables), remove_inserted_rows(slice_)
+    widest, narrowest = _remove_table_invariants(slice_), remove_inserted_rows(slice_)
     may = search.run_search(widest, "may")
     if is_exhaustive(may):
         return _prove_composition(widest, may, search)
@@ -76,6 +81,23 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     return _describe_initial_rows(slice_) if is_exhaustive(may) else describe_early_end(may)
 
 
+def _search_abstraction(slice_: Slice, search: LayeredSearch) -> LocalResult:
+    widest = _remove_table_invariants(slice_)
+    if is_exhaustive(may := search.run_search(widest, "may")):
+        return _prove_composition(widest, may, search)
+    return _ABSTRACT_VIOLATION if may.find_violation() else describe_early_end(may)
+
+
+def _remove_table_invariants(slice_: Slice) -> Slice:
+    """A proof must not rest on the `invariant` of a table, which only its writers can keep."""
+    assert slice_.composition is not None
+    tables = {
+        name: table if name == slice_.composition.table else replace(table, invariant=())
+        for name, table in slice_.tables.items()
+    }
+    return replace(slice_, tables=tables)
+
+
 def _explain_expiry(finding: Finding) -> Finding:
     """No absent fact explains an expiry that the declared windows admit only together."""
     expiries = [event for event in finding.segment.events if event.kind == "forget"]
@@ -90,9 +112,12 @@ def _explain_expiry(finding: Finding) -> Finding:
 
 def _prove_composition(slice_: Slice, may: SearchResult, search: LayeredSearch) -> LocalResult:
     """The later values of stored counters may reach the steps that `may` does not."""
-    obstacle, composition = find_proof_obstacle(slice_, may), slice_.composition
-    assert composition is not None
-    later = replace(slice_, composition=replace(composition, has_later_rows=True))
+    assert slice_.composition is not None
+    if slice_.composition.obstacle is not None:
+        cause, clause = slice_.composition.obstacle
+        return create_unknown(cause, f"The search found no violation, but {clause}")
+    obstacle = find_proof_obstacle(slice_, may)
+    later = edit_composition(slice_, has_later_rows=True)
     if (
         obstacle is not None
         and obstacle.cause == "low_bounds"

@@ -103,14 +103,16 @@ def _replay_composed_finding(
 ) -> None:
     options = replace(report.options, select=(glob.escape(obligation_id),))
     verdicts = IntentPlanner().decide_obligations(Planner("").plan_run(model, options))
-    if not (verdicts and (check := verdicts[0].check)) or len(finding.segments) != 1:
+    if (
+        not (verdicts and (check := verdicts[0].check) and (cut := verdicts[0].cut))
+        or len(finding.segments) != 1
+    ):
         raise ReplayError("the model has no such search")
     segment = finding.segments[0]
     earlier_kinds = set(takewhile(finding.kind.__ne__, COMPOSED_KINDS))
     slice_ = close_kinds(remove_inserted_rows(check.source), earlier_kinds)
     replayed = replay_trace(slice_, finding.semantics, segment.trace)
-    assert verdicts[0].cut is not None
-    replayed = restore_step_indexes(replayed, verdicts[0].cut)
+    replayed = restore_step_indexes(replayed, cut)
     is_comparable = finding.semantics == "must" and report.checker_version == get_checker_version()
     if replayed.violation.code != finding.kind or (is_comparable and replayed != segment):
         raise ReplayError(f"the description of {obligation_id} differs from its trace")

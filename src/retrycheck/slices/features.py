@@ -28,7 +28,15 @@ Features = frozenset[str]
 # These members select checks or size them, and do not change what an execution means.
 _IGNORED_MEMBERS = frozenset(
     ("Operation.requirements", "Operation.opt_outs", "Operation.bounds", "Slice.bounds")
-).union(("Table.renamed_from", "External.renamed_from", "FieldType.namespace", "If.note"))
+).union(
+    (
+        "Table.renamed_from",
+        "External.renamed_from",
+        "FieldType.namespace",
+        "Composition.abstraction",
+        "If.note",
+    )
+)
 _ENCODER = msgspec.msgpack.Encoder()
 
 
@@ -87,6 +95,7 @@ COMPOSITION_FEATURES = parse_features(
     """
     Slice.composition Composition RootList Count Count.amount Count.when
     Composition.has_later_rows Composition.accepted_kinds Composition.admits_stuck_inputs
+    Composition.obstacle Composition.is_abstract
     Insert.counts Update.counts Delete.counts Publish.counts Call.counts
     """
 )

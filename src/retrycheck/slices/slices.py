@@ -1,6 +1,10 @@
 """Goals, and the slice: the immutable value that holds all that one check may read."""
 
+from __future__ import annotations
+
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from retrycheck.model.declarations import External, Message, Operation, Table
 from retrycheck.model.expressions import Expression
@@ -9,11 +13,15 @@ from retrycheck.schema.facts import Fact
 from retrycheck.schema.goals import Goal
 from retrycheck.schema.requirements import Bounds
 from retrycheck.schema.values import Value
+from retrycheck.schema.verdicts import UnknownCause
 
 # No model can declare these, as they have no service.
 UNNAMED_OUTBOXES = ("first", "second")
 # In a composed slice, the external that generates the values which a root can name later.
 GENERATOR = "fresh()"
+# The external that decides an abstracted condition. The calls of both meet no fault.
+ORACLE = "condition()"
+INTERNAL_TARGETS = {GENERATOR: External("none"), ORACLE: External("by_key", ("true", "false"))}
 
 
 class Callee(Value, frozen=True):
@@ -58,7 +66,9 @@ class Composition(Value, frozen=True):
     the checked conditions, and the members for `before` and `assume` are as in a `Flow`.
     `start_counts` has the counts of the operations themselves. `external` is set for `once_per`.
     With `has_later_rows`, may also starts from the later values of stored counters. The search goes
-    on after a finding of `accepted_kinds`.
+    on after a finding of `accepted_kinds`. `obstacle` has the cause and a clause of an unknown that
+    takes the place of a proof. `abstraction` has all executions of this slice and others, in fewer
+    cases. With `is_abstract`, this slice is such a one, so a violation is no finding.
     """
 
     table: str
@@ -71,6 +81,9 @@ class Composition(Value, frozen=True):
     has_later_rows: bool = False
     accepted_kinds: tuple[str, ...] = ()
     admits_stuck_inputs: bool = False
+    obstacle: tuple[UnknownCause, str] | None = None
+    abstraction: Slice | None = None
+    is_abstract: bool = False
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
         """Return `None` if no list has the roots `operations`."""
@@ -107,3 +120,8 @@ class Slice(Value, frozen=True):
     continuations: tuple[str, ...] = ()
     ignored_rejections: tuple[str, ...] = ()
     composition: Composition | None = None
+
+
+def edit_composition(slice_: Slice, **changes: object) -> Slice:
+    assert slice_.composition is not None
+    return replace(slice_, composition=replace(slice_.composition, **changes))

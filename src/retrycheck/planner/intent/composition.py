@@ -50,7 +50,7 @@ from retrycheck.schema.requirements import Bounds, get_service_name
 from retrycheck.schema.traces import Event, Segment, Violation
 from retrycheck.slices.closed_kinds import COMPOSED_KINDS
 from retrycheck.slices.facts import sort_facts
-from retrycheck.slices.slices import GENERATOR, Callee, Composition, RootList, Slice
+from retrycheck.slices.slices import INTERNAL_TARGETS, Callee, Composition, RootList, Slice
 
 _Located = TypeVar("_Located", Event, Violation)
 
@@ -167,7 +167,7 @@ def build_composed_slice(
                 table, bookkeeping=False, transitions={}, final_state=()
             )
         externals |= {
-            target: External("none") if target == GENERATOR else context.externals[target]
+            target: INTERNAL_TARGETS.get(target) or context.externals[target]
             for target in footprint.externals
         }
         topics |= {

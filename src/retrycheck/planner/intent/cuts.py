@@ -21,6 +21,7 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
+from retrycheck.planner.intent.data_conditions import abstract_conditions
 from retrycheck.planner.intent.null_values import NullAnalysis, NullLocation
 from retrycheck.planner.intent.step_cuts import PRESENCE, Demands, StepCut, can_share_key
 from retrycheck.planner.intent.views import RunView
@@ -46,7 +47,17 @@ class Cut(NamedTuple):
 
 def cut_model(view: RunView, counts: Counts, max_operation_count: int) -> Cut | None:
     """Return `None` if the cut has more than `max_operation_count` operations."""
-    return _ModelCutter(view, counts).compute_cut(max_operation_count)
+    return _ModelCutter(view, counts, is_abstract=False).compute_cut(max_operation_count)
+
+
+def cut_abstract_model(
+    view: RunView, counts: Counts, max_operation_count: int, exact_cut: Cut | None
+) -> Cut | None:
+    """Return the cut without the data conditions of wide operations, if `exact_cut` has any."""
+    operations = exact_cut.operations.values() if exact_cut else ()
+    if operations and all(abstract_conditions(view, item) is item for item in operations):
+        return None
+    return _ModelCutter(view, counts, is_abstract=True).compute_cut(max_operation_count)
 
 
 def add_counts(operation: Operation, counts: Iterable[Count]) -> Operation:
@@ -64,8 +75,8 @@ def add_counts(operation: Operation, counts: Iterable[Count]) -> Operation:
 class _ModelCutter:
     """Cuts each visited operation again until no demand grows."""
 
-    def __init__(self, view: RunView, counts: Counts) -> None:
-        self._view, self._counts = view, counts
+    def __init__(self, view: RunView, counts: Counts, is_abstract: bool) -> None:
+        self._view, self._counts, self._is_abstract = view, counts, is_abstract
         self._demands = Demands()
         self._nulls: set[NullLocation] = set()
         self._visited: dict[str, Operation] = {}
@@ -104,7 +115,10 @@ class _ModelCutter:
     def _visit_operation(self, name: str) -> None:
         if name not in self._visited:
             operation = self._view.get_profile(name).service.operations[name]
-            self._visited[name] = add_counts(operation, self._counts.get(name, ()))
+            operation = add_counts(operation, self._counts.get(name, ()))
+            if self._is_abstract:
+                operation = abstract_conditions(self._view, operation)
+            self._visited[name] = operation
             self._queue.append(name)
 
     def _cut_operation(self, name: str) -> None:

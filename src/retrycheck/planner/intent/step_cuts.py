@@ -51,6 +51,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.planner.intent.null_values import is_arithmetic
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.slices.slices import ORACLE
 
 # In place of a column: whether a row exists, and whether a transaction has locked it.
 PRESENCE, ROW_LOCK = "(presence)", "(lock)"
@@ -104,13 +105,14 @@ class _Position(NamedTuple):
 
     With `is_followed`, a kept step can run after it. With `holds_locks`, its transaction goes on
     to a kept step that others can observe before the commit. With `keeps_faults`, its error
-    differs from a crash.
+    differs from a crash, and with `keeps_timeouts` its timeout.
     """
 
     is_followed: bool = False
     transaction: Transaction | None = None
     holds_locks: bool = False
     keeps_faults: bool = False
+    keeps_timeouts: bool = False
 
 
 class StepCut:
@@ -131,7 +133,13 @@ class StepCut:
         self._service, self._name = profile.service, operation.name
         self._externals, self._demands, self._failing_steps = externals, demands, failing_steps
         self._variables: set[Expression] = set()
-        self._relocking_steps = set(_iter_relocking_steps(operation.steps, None))
+        self._lockless_steps = set(_iter_relocking_steps(operation.steps, None))
+        self._is_abstract = any(
+            getattr(s, "target", "") == ORACLE for s in iter_steps(operation.steps)
+        )
+        self._lockless_steps.update(
+            _iter_optional_steps(operation.steps) if self._is_abstract else ()
+        )
         self.has_effect = False
         self.fields: set[str] = set()
         self.key_steps: list[Call | Lookup] = []
@@ -171,9 +179,10 @@ class StepCut:
             case Publish() | Call() if is_send(step):
                 step, is_kept = self._cut_send(step)
                 is_kept |= position.keeps_faults or _has_handler(step)
+                is_kept |= position.keeps_timeouts and isinstance(step, Call)
             case Call() | Lookup():
                 step, is_kept = self._cut_external_call(step)
-                is_kept |= position.keeps_faults or _has_handler(step)
+                is_kept |= step.target != ORACLE and (position.keeps_timeouts or _has_handler(step))
             case _:
                 assert not isinstance(step, Publish)
                 return self._cut_statement(step, position)
@@ -190,7 +199,7 @@ class StepCut:
                 inner = position
                 if name == "steps":
                     assert isinstance(step, Transaction | Lock)
-                    inner = _enter_block(step, position)
+                    inner = _enter_block(step, position, self._is_abstract)
                 blocks[name] = self._cut_block(block, inner)
         return replace(step, **blocks) if blocks else step
 
@@ -229,6 +238,8 @@ class StepCut:
         if isinstance(step, Lookup):
             self.key_steps += [step] * is_used
             return step, is_used
+        if step.target == ORACLE:
+            return step, is_used
         external = self._externals[step.target]
         has_effect = bool(step.counts) or (self._name, step.index) in self._demands.calls
         self.has_effect |= has_effect
@@ -258,14 +269,14 @@ class StepCut:
     def _cut_statement(self, step: TableStatement | PrefixRead, position: _Position) -> Step | None:
         service, table = self._service.name, self._service.tables[step.table]
         transaction, members = position.transaction, self._list_used_members(step.binding)
-        is_isolated = transaction is not None and transaction.isolation != "read_committed"
+        is_isolated = transaction is not None and _uses_snapshot(transaction)
         is_new_row = any(isinstance(part, Fresh) for part in get_key(step))
         observed = set[str]()
         is_kept = position.keeps_faults or _has_handler(step)
         if members or step.index in self._failing_steps or (is_isolated and not is_new_row):
             observed = {PRESENCE, *members, *(table.columns if is_isolated else ())}
         is_append = isinstance(step, Insert) and not table.unique
-        if _locks_row(step) and not is_append and step.index not in self._relocking_steps:
+        if _locks_row(step) and not is_append and step.index not in self._lockless_steps:
             if position.holds_locks and not is_new_row:
                 observed |= {PRESENCE, ROW_LOCK}
             elif ROW_LOCK in self._demands.collect_columns(service, step):
@@ -359,17 +370,40 @@ def _iter_relocking_steps(steps: tuple[Step, ...], locked: _LockedRows | None) -
             yield from _iter_relocking_steps(block, frozenset() if is_body else locked)
 
 
+def _iter_optional_steps(steps: tuple[Step, ...]) -> Iterator[int]:
+    """Yield those under an abstracted condition. An abstraction can do without their locks."""
+    for step in (step for step in iter_steps(steps) if isinstance(step, If)):
+        nodes = iter_nodes([step.condition])
+        if any(isinstance(n, BindingMember) and n.binding.startswith(ORACLE) for n in nodes):
+            yield from (item.index for item in iter_steps((step,)))
+
+
+def _uses_snapshot(transaction: Transaction) -> bool:
+    if transaction.isolation != "mysql_repeatable_read":
+        return transaction.isolation != "read_committed"
+    reads = (s for s in iter_steps(transaction.steps) if isinstance(s, Read | PrefixRead))
+    return not all(isinstance(read, Read) and read.for_update for read in reads)
+
+
 def _acts_before_commit(step: Step) -> bool:
     is_direct_publish = isinstance(step, Publish) and step.outbox is None
-    return is_direct_publish or isinstance(step, TableStatement | PrefixRead | Call | Lookup | Lock)
+    is_call = isinstance(step, Call | Lookup) and step.target != ORACLE
+    return is_direct_publish or is_call or isinstance(step, TableStatement | PrefixRead | Lock)
 
 
-def _enter_block(step: Transaction | Lock, position: _Position) -> _Position:
+def _enter_block(step: Transaction | Lock, position: _Position, is_abstract: bool) -> _Position:
     """After the loss of its connection, an attempt goes on only to its next statement."""
     send_count = sum(
-        isinstance(item, Call | Lookup) or (isinstance(item, Publish) and item.outbox is None)
+        isinstance(item, Call | Lookup | Publish) and _acts_before_commit(item)
         for item in iter_steps(step.steps)
     )
-    is_special = step.lifetime != "session" if isinstance(step, Lock) else step.on_error is not None
-    position = position._replace(keeps_faults=position.keeps_faults or is_special or send_count > 1)
+    is_special = (
+        step.lifetime == "unlimited" if isinstance(step, Lock) else step.on_error is not None
+    )
+    keeps_faults = position.keeps_faults or is_special or (send_count > 1 and not is_abstract)
+    is_lease = isinstance(step, Lock) and step.lifetime == "ttl"
+    position = position._replace(
+        keeps_faults=keeps_faults,
+        keeps_timeouts=position.keeps_timeouts or keeps_faults or is_lease,
+    )
     return position._replace(transaction=step) if isinstance(step, Transaction) else position

@@ -10,7 +10,7 @@ from retrycheck.semantics.execution.program import Send
 from retrycheck.semantics.execution.providers import get_provider
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME, create_outcome_label
 from retrycheck.semantics.properties.provider_keys import SourceCell
-from retrycheck.slices.slices import GENERATOR
+from retrycheck.slices.slices import GENERATOR, ORACLE
 
 
 class CallLowering:
@@ -71,6 +71,7 @@ class CallLowering:
             storage_kind=Storage[(send.storage or "nothing").upper()],
             is_lookup=send.is_lookup,
             is_generator=step.target == GENERATOR,
+            is_oracle=step.target == ORACLE,
             is_stateful=not step.calls_operation and step.target in context.checks.stateful_targets,
             receives_copies=not step.calls_operation
             and step.target in context.checks.copies.targets,

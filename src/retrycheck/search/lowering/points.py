@@ -16,6 +16,7 @@ from retrycheck.semantics.execution import program as points
 from retrycheck.semantics.execution.dataflow import compute_live_registers
 from retrycheck.semantics.execution.program import Variable, is_silent, uses_connection
 from retrycheck.semantics.execution.providers import runs_callee
+from retrycheck.slices.slices import INTERNAL_TARGETS
 
 _STATEMENT_KINDS = {
     syntax.Read: PointKind.READ,
@@ -262,7 +263,7 @@ class PointLowering:
         )
         return {
             "kind": PointKind.SEND,
-            "shows_disconnection": True,
+            "shows_disconnection": point.step.target not in INTERNAL_TARGETS,
             "target": self._call_indexes[index],
             "key": self.expressions.lower_list(point.key, point.step),
             "values": self.expressions.lower_list(point.values.values(), point.step),

@@ -29,6 +29,7 @@ from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import Attempt, State
 from retrycheck.semantics.execution.transition import AttemptFailedError, Transition
 from retrycheck.semantics.properties.monitors import Monitor
+from retrycheck.slices.slices import INTERNAL_TARGETS
 
 
 def lacks_snapshot(attempt: Attempt, point: Point) -> bool:
@@ -71,6 +72,8 @@ class AttemptActions:
 
     def iter_call_faults(self) -> Iterator[Action]:
         point = self.point
+        if _is_internal_call(point):
+            return
         if isinstance(point, Send):
             for outcome in point.transient_points:
                 yield self._create_action(actions.TRANSIENT, outcome)
@@ -113,7 +116,7 @@ class AttemptActions:
         if not self._environment.loses_connections or operation in self._environment.connected:
             return
         survives = (
-            isinstance(point, Send)
+            (isinstance(point, Send) and not _is_internal_call(point))
             or (isinstance(point, Emit) and point.step.outbox is None)
             or (isinstance(point, Reply) and self._context.checks.monitor == "serialization")
         )
@@ -206,6 +209,8 @@ class AttemptActions:
             is_read = point.step.binding is not None or stored.outcome in point.failed_outcomes
             if is_read and point.step.target in environment.varying_callees:
                 yield from self._iter_outcomes(point)
+        elif _is_internal_call(point):
+            yield self._create_action(actions.STEP)
         elif environment.has_alternatives or None not in request.key:
             yield self._create_action(actions.STEP)
             is_open = environment.has_alternatives and point.on_mismatch is None
@@ -225,6 +230,10 @@ class AttemptActions:
         if not self._state.have_faults_stopped or outcome not in point.failed_outcomes:
             return True
         return point.step.calls_operation and self._environment.has_alternatives
+
+
+def _is_internal_call(point: Point) -> bool:
+    return isinstance(point, Send | Reply) and point.step.target in INTERNAL_TARGETS
 
 
 def _takes_effect_at_once(point: Point) -> bool:

@@ -26,7 +26,7 @@ from retrycheck.semantics.properties.checks import (
     list_operations,
 )
 from retrycheck.slices.facts import replays_result
-from retrycheck.slices.slices import GENERATOR, Slice
+from retrycheck.slices.slices import INTERNAL_TARGETS, Slice
 
 
 class Environment(Value, frozen=True):
@@ -172,7 +172,7 @@ def observes_connection_loss(slice_: Slice) -> bool:
     Any other attempt that loses its connection does nothing that a crash would not.
     """
     return any(
-        isinstance(step, Call | Lookup)
+        (isinstance(step, Call | Lookup) and step.target not in INTERNAL_TARGETS)
         or (isinstance(step, Publish) and step.outbox is None)
         or getattr(step, "on_error", None) is not None
         for operation in list_operations(slice_)
@@ -205,7 +205,7 @@ def find_late_targets(slice_: Slice) -> frozenset[str]:
     """
     if slice_.composition is not None:
         names = (n for n, e in slice_.externals.items() if e.idempotency != "read_only")
-        return frozenset(names) - {GENERATOR}
+        return frozenset(names) - set(INTERNAL_TARGETS)
     monitor, monitored = get_monitor_kind(slice_.goal), (slice_.goal.operation, *slice_.goal.joined)
     steps = [
         s

@@ -87,6 +87,8 @@ from retrycheck.search.native.primitives import compiled, inlined
 @compiled
 def allows_call_faults(machine: Machine, call: Call, is_unapplied: bool) -> bool:
     """`is_unapplied` tells that the fault leaves the call without an effect."""
+    if call.is_generator or call.is_oracle:
+        return False
     if not machine.scenario.is_baseline:
         return not have_faults_stopped(machine)
     is_serial = machine.model.monitor == Monitor.RECOVERABILITY
@@ -201,7 +203,7 @@ def _store_application(
     write_cell(machine, cell_index, application)
     if is_retained:
         set_retainer(machine, machine.dictionary.cells[cell_index].name, machine.actor.input_index)
-    elif _is_stored_for_good(machine, point) and machine.model.has_late_calls:
+    elif _is_stored_for_good(machine, point) and _has_call_flag(machine, point, CallFlag.IS_LATE):
         _remove_late_repeats(machine, point, get_element(store, request, 0))
 
 
@@ -340,10 +342,13 @@ def _deliver_request(machine: Machine, point: Point, request: int) -> int:
         return _look_up_call(machine, point, name, cell_index)
     application = _read_repeated_application(machine, call, cell_index, values)
     if application == NULL:
-        return _answer_call(machine, point, request, cell_index)
+        reply_point = _answer_call(machine, point, request, cell_index)
+        # Whichever attempt asks the oracle first can choose each answer.
+        machine.transition.is_visible = machine.transition.is_visible and not call.is_oracle
+        return reply_point
     if call.calls_operation:
         return _repeat_request(machine, point, request, cell_index)
-    if has_null_key(machine, name):  # Some providers treat it as no key.
+    if not call.is_oracle and has_null_key(machine, name):  # Some providers treat it as no key.
         if not has_alternatives(machine):
             set_status(machine, Status.DISABLED)
         elif choose_alternative(machine, 2) == 1:

@@ -1,0 +1,82 @@
+"""Builds the slice of a cut, with the bound that its counters need (docs/flows.md)."""
+
+from retrycheck.model.intent import DEFAULT_FAULT_BOUND
+from retrycheck.planner.intent.composition import build_composed_slice, lower_operation
+from retrycheck.planner.intent.cuts import Counts, Cut
+from retrycheck.planner.intent.needed_bounds import (
+    MAX_RAISED_INPUT_BOUND,
+    count_needed_roots,
+    find_stored_limits,
+)
+from retrycheck.planner.intent.returned_identifiers import call_generator
+from retrycheck.planner.intent.root_lists import (
+    MAX_ROOT_LIST_COUNT,
+    MAX_SETUP_ROOT_COUNT,
+    RootBounds,
+    list_root_lists,
+)
+from retrycheck.planner.intent.scopes import describe_scope
+from retrycheck.planner.intent.verdicts import IntentGoal
+from retrycheck.planner.intent.views import RunView
+from retrycheck.schema.requirements import Bounds
+from retrycheck.schema.verdicts import UnknownCause
+from retrycheck.semantics.bounds.returned_values import find_returned_values
+from retrycheck.slices.slices import RootList, Slice, edit_composition
+
+_Obstacle = tuple[UnknownCause, str]
+_LOW_BOUNDS: _Obstacle = (
+    "low_bounds",
+    f"a proof needs at least {Bounds().inputs} inputs and {DEFAULT_FAULT_BOUND} faults.",
+)
+_TOO_MANY_ROOTS: _Obstacle = (
+    "limit",
+    f"its roots need more than {MAX_SETUP_ROOT_COUNT} others that set up rows, or form more than "
+    f"{MAX_ROOT_LIST_COUNT} lists. A table without `initial: absent` needs none.",
+)
+
+
+def build_searched_slice(
+    view: RunView, goal: IntentGoal, counts: Counts, cut: Cut
+) -> tuple[Slice, Cut]:
+    """Return the slice, and `cut` with a step for each of its steps."""
+    root_names = describe_scope(view, goal, cut).root_operations
+    operations = {name: lower_operation(item) for name, item in cut.operations.items()}
+    # The analyses of a slice read only which operations have roots.
+    draft = build_composed_slice(view, goal, operations, counts, (RootList(root_names, (), 0),))
+    if fresh_sites := find_returned_values(draft).fresh_sites:
+        converted = {name: call_generator(o, fresh_sites) for name, o in cut.operations.items()}
+        cut = cut._replace(operations=converted)
+        operations = {name: lower_operation(item) for name, item in converted.items()}
+    limits = find_stored_limits(draft, operations)
+    needed_count = count_needed_roots(goal.flow, counts) if goal.flow else 0
+    bounds = declared = RootBounds(goal.input_bound, goal.fault_bound, goal.fault_bound)
+    obstacle = None
+    if goal.input_bound < Bounds().inputs or goal.fault_bound < DEFAULT_FAULT_BOUND:
+        obstacle = _LOW_BOUNDS
+    else:
+        counted = needed_count * (needed_count <= MAX_RAISED_INPUT_BOUND)
+        input_count = max(goal.input_bound, limits.input_count, counted)
+        bounds = RootBounds(
+            input_count, goal.fault_bound, max(goal.fault_bound, limits.fault_count)
+        )
+    roots = list_root_lists(operations, draft.tables, root_names, bounds)
+    if not roots.is_complete and bounds != declared:
+        roots = list_root_lists(operations, draft.tables, root_names, bounds := declared)
+    if not roots.is_complete:
+        obstacle = _TOO_MANY_ROOTS
+    elif needed_count > bounds.input_count:
+        obstacle = _describe_needed_roots(needed_count)
+    has_later_rows = (
+        limits.is_too_far
+        or limits.input_count > bounds.input_count
+        or limits.fault_count > bounds.single_fault_count
+    )
+    slice_ = build_composed_slice(view, goal, operations, counts, roots.lists)
+    return edit_composition(slice_, has_later_rows=has_later_rows, obstacle=obstacle), cut
+
+
+def _describe_needed_roots(root_count: int) -> _Obstacle:
+    return "low_bounds", (
+        f"a counter needs {root_count} inputs to pass a constant of its condition. Give the flow "
+        f"`bounds: {{inputs: {root_count}}}`."
+    )
