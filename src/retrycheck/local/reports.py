@@ -7,6 +7,8 @@ import zstandard
 
 from retrycheck.checker.version import get_checker_version
 from retrycheck.local.cache import read_cached_file, write_cached_file
+from retrycheck.report.header import decode_header
+from retrycheck.schema.dates import get_current_date
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.values import compute_digest
 
@@ -20,13 +22,14 @@ def get_report_path(
 
 
 def read_report(path: Path) -> bytes | None:
-    """Return `None` if the report is absent, truncated or corrupt."""
+    """Return `None` if the report is absent, truncated or corrupt, or has another `date`."""
     decompressor = zstandard.ZstdDecompressor().decompressobj()
     try:
         report_json = decompressor.decompress(read_cached_file(path))
     except zstandard.ZstdError:
         return None
-    return report_json if decompressor.eof else None
+    is_current = decompressor.eof and decode_header(report_json).date in (None, get_current_date())
+    return report_json if is_current else None
 
 
 def write_report(path: Path, report_json: bytes) -> None:

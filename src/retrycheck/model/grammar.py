@@ -27,6 +27,7 @@ class Leaf(Enum):
     BOOLEAN = auto()
     LITERAL = auto()
     DURATION = auto()
+    DATE = auto()
     EXPRESSION = auto()
     STEP = auto()
 
@@ -83,6 +84,7 @@ class Record:
         self.required_keys = tuple(name for name, key in self.keys.items() if key.required)
 
 
+DATE_PATTERN = re.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}")
 DURATION_PATTERN = re.compile(r"([0-9]{1,10}) ?([smhd])")
 
 Shape = Leaf | Choice | IntegerRange | ListOf | MappingOf | AnyOf | Record
@@ -176,6 +178,7 @@ INTENT_BOUNDS = Record(
 _OWN_BOUNDS = Key(INTENT_BOUNDS, "Overrides the bounds of the model, key by key.")
 _ACCEPTED_KIND = Key(Leaf.NAME, "The kind of the finding. Default: every kind.")
 _ACCEPTANCE_REASON = Key(Leaf.NAME, "Why the finding is tolerable.", True)
+_EXPIRY = Key(Leaf.DATE, "The last day, in UTC, on which the entry holds. Default: for ever.")
 _ACCEPT_DESCRIPTION = "The findings that do not set the exit code."
 EFFECT_ACCEPTANCE, FLOW_ACCEPTANCE = (
     Record(
@@ -185,6 +188,7 @@ EFFECT_ACCEPTANCE, FLOW_ACCEPTANCE = (
             "target": Key(Leaf.NAME, "The target of the finding. Default: every target."),
             "kind": _ACCEPTED_KIND,
             "reason": _ACCEPTANCE_REASON,
+            "expires": _EXPIRY,
         },
     )
     for requirement in ("once_per", "invariants")
@@ -453,6 +457,7 @@ ACCEPTANCE = Record(
         "target": Key(Leaf.NAME, "The external, operation, table or topic of the finding.", True),
         "kind": _ACCEPTED_KIND,
         "reason": _ACCEPTANCE_REASON,
+        "expires": _EXPIRY,
     },
 )
 

@@ -21,6 +21,8 @@ class IntentAcceptance(Value, frozen=True, omit_defaults=True):
     target: str
     reason: str
     kind: str | None = None
+    expires: str = ""
+    is_expired: bool = False
 
 
 class Effect(Value, frozen=True, omit_defaults=True):

@@ -25,6 +25,7 @@ _LEAF_SCHEMAS: dict[Leaf, Schema] = {
     Leaf.NAME: {"type": ["string", "integer", "boolean"], "minLength": 1},
     Leaf.BOOLEAN: {"enum": [True, False, "yes", "no", "on", "off"]},
     Leaf.LITERAL: {"type": ["string", "number", "boolean", "null"]},
+    Leaf.DATE: {"type": "string", "pattern": f"^{grammar.DATE_PATTERN.pattern}$"},
     Leaf.DURATION: {"type": "string", "pattern": f"^{grammar.DURATION_PATTERN.pattern}$"},
     Leaf.EXPRESSION: {"type": ["string", "integer", "boolean", "null"]},
     Leaf.STEP: {"$ref": "#/definitions/step"},

@@ -52,6 +52,8 @@ def list_accept_entries(loaded: LoadedModel, operation: str) -> tuple[AcceptEntr
             item.reason,
             location,
             item.namespace,
+            item.expires,
+            item.is_expired,
         )
         for item, location in zip(acceptances, loaded.locations[operation].acceptances, strict=True)
     )

@@ -29,6 +29,7 @@ class ReportHeader(msgspec.Struct, frozen=True):
     summary: dict[str, int]
     effective_summary: dict[str, int] | None = None
     earlier_model_hash: str | None = None
+    date: str | None = None
 
     def __post_init__(self) -> None:
         if not all(set(VERDICTS_BY_SEVERITY) <= s.keys() for s in (self.summary, self.counts)):

@@ -33,7 +33,16 @@ def list_intent_entries(goal: IntentGoal, loaded: LoadedModel) -> list[AcceptEnt
     requirement = goal.id.rpartition("/")[2]
     pairs = zip(goal.acceptances, locate_goal(goal, loaded).acceptances, strict=True)
     return [
-        AcceptEntry(goal.name, requirement, item.target, item.kind, item.reason, location)
+        AcceptEntry(
+            goal.name,
+            requirement,
+            item.target,
+            item.kind,
+            item.reason,
+            location,
+            expires=item.expires,
+            is_expired=item.is_expired,
+        )
         for item, location in pairs
     ]
 
@@ -111,7 +120,7 @@ def _digest_check(verdict: IntentVerdict) -> str:
 def _iter_findings(
     verdict: IntentVerdict, loaded: LoadedModel, matcher: AcceptanceMatcher
 ) -> Iterator[FindingReport]:
-    entries = list_intent_entries(verdict.goal, loaded)
+    entries = [entry for entry in list_intent_entries(verdict.goal, loaded) if not entry.is_expired]
     for question in verdict.questions:
         targets = (verdict.goal.name, question.step.operation)
         covering = [e for e in entries if e.target in targets and e.kind in (None, question.kind)]
@@ -130,7 +139,11 @@ def _iter_findings(
 def _iter_violations(
     goal: IntentGoal, result: LocalResult, loaded: LoadedModel, matcher: AcceptanceMatcher
 ) -> Iterator[FindingReport]:
-    entries = [entry for entry in list_intent_entries(goal, loaded) if entry.target == goal.name]
+    entries = [
+        entry
+        for entry in list_intent_entries(goal, loaded)
+        if entry.target == goal.name and not entry.is_expired
+    ]
     for finding in result.findings:
         covering = [entry for entry in entries if entry.kind in (None, finding.key.kind)]
         matcher.matched.update(covering)

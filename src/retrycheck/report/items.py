@@ -110,7 +110,8 @@ def create_change_item(change: Change) -> Item:
 
 def create_unmatched_item(entry: AcceptEntry) -> Item:
     subject = entry.target if entry.kind is None else f"{entry.target} ({entry.kind})"
-    message = f"The `accept` entry for {subject} matches no finding."
+    state = f"expired after {entry.expires}" if entry.is_expired else "matches no finding"
+    message = f"The `accept` entry for {subject} {state}."
     return Item(entry.obligation_id, "unmatched", entry.location, message)
 
 

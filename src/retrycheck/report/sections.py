@@ -80,6 +80,7 @@ class Section:
                 or current.locations != source.locations
                 or current.table_locations != source.table_locations
                 or current.service.acceptances != source.service.acceptances
+                or (current.owner, current.tier) != (source.owner, source.tier)
             ):
                 return False
         return all(

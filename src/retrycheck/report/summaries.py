@@ -55,6 +55,8 @@ def build_service_summary(
             for n, o in service.operations.items()
             if (digests := list_hazard_digests(plan, o, roles))
         },
+        owner=loaded.compiled_services[service.name].owner,
+        tier=loaded.compiled_services[service.name].tier,
     )
 
 

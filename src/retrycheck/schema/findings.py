@@ -25,7 +25,10 @@ class MissingFact(Record, frozen=True):
 
 
 class AcceptEntry(Record, frozen=True):
-    """One entry of the `accept` of `operation`. A `kind` of `None` matches every kind."""
+    """One entry of the `accept` of `operation`. A `kind` of `None` matches every kind.
+
+    It `is_expired`, and covers nothing, if the `date` of its report is after `expires`.
+    """
 
     operation: str
     requirement: str
@@ -34,6 +37,8 @@ class AcceptEntry(Record, frozen=True):
     reason: str
     location: Location
     namespace: str = ""
+    expires: str = ""
+    is_expired: bool = False
 
     @property
     def finding_key(self) -> FindingKey:
@@ -46,7 +51,8 @@ class AcceptEntry(Record, frozen=True):
     def covers(self, requirement: str, key: FindingKey) -> bool:
         """An entry without `namespace` covers no finding whose target is ambiguous."""
         is_of_kind = self.kind in (None, key.kind) and key.namespace in ("", self.namespace)
-        return is_of_kind and (self.requirement, self.target) == (requirement, key.target)
+        is_of_target = (self.requirement, self.target) == (requirement, key.target)
+        return is_of_kind and is_of_target and not self.is_expired
 
 
 class FindingStep(Record, frozen=True):

@@ -140,7 +140,8 @@ class Report(Record, frozen=True):
     obligations by their effective verdict, and is `None` in a report without findings.
     `earlier_model_hash` is the hash that earlier releases gave the model, if it differs. Each of
     `blocker_sets` lists keys of `shared_blockers`. `blocker_set_ids` has the set of each obligation
-    whose JSON lacks its blockers, and `report.reading` restores them.
+    whose JSON lacks its blockers, and `report.reading` restores them. `date` is the day of the run,
+    if an entry of `accept` has `expires`.
     """
 
     format: int
@@ -157,6 +158,7 @@ class Report(Record, frozen=True):
     unmatched_acceptances: tuple[AcceptEntry, ...] = ()
     unreachable_steps: tuple[UnreachableStep, ...] = ()
     earlier_model_hash: str | None = None
+    date: str | None = None
     exposed_steps: ExposedSteps = {}
     exempt_steps: ExposedSteps = {}
     unchecked_steps: ExposedSteps = {}

@@ -92,6 +92,7 @@ def _compile_acceptances(
                 reader.read_name(members.get("target")) or name,
                 reader.read_name(members.get("reason")).strip(),
                 reader.read_name(members.get("kind")) or None,
+                reader.read_date(members.get("expires")),
             )
         )
     return tuple(acceptances)

@@ -100,6 +100,7 @@ def compile_acceptance(context: ServiceContext, operation: str, node: Node) -> A
         reader.read_name(entries.get("reason")).strip(),
         reader.read_name(entries.get("kind")) or None,
         namespace,
+        reader.read_date(entries.get("expires")),
     )
 
 

@@ -3,6 +3,8 @@
 A method that reports an error returns a placeholder, so that validation continues.
 """
 
+import contextlib
+import datetime
 import difflib
 import re
 import unicodedata
@@ -11,7 +13,15 @@ from typing import Any
 
 from retrycheck.model.errors import Diagnostic, ErrorCode, InvalidModelError, format_location
 from retrycheck.model.facts import SECONDS_BY_UNIT
-from retrycheck.model.grammar import DURATION_PATTERN, INTEGER, STEPS, Choice, IntegerRange, Record
+from retrycheck.model.grammar import (
+    DATE_PATTERN,
+    DURATION_PATTERN,
+    INTEGER,
+    STEPS,
+    Choice,
+    IntegerRange,
+    Record,
+)
 from retrycheck.model.limits import MAX_DIAGNOSTICS, MAX_INTEGER, MAX_ITEM_COUNT, MAX_NAME_LENGTH
 from retrycheck.model.syntax.nodes import (
     Fragment,
@@ -306,6 +316,17 @@ class NodeReader:
             self.report(node, "invalid-value", message, hint)
             return minimum
         return int(match[1]) * SECONDS_BY_UNIT[match[2]]
+
+    def read_date(self, node: Node | None) -> str:
+        """Return a date such as `2027-03-31`, or an empty string if it is absent or invalid."""
+        if node is None:
+            return ""
+        if type(node) is ScalarNode and DATE_PATTERN.fullmatch(node.text):
+            with contextlib.suppress(ValueError):
+                return datetime.date.fromisoformat(node.text).isoformat()
+        hint = "write the year, the month and the day, such as `2027-03-31`"
+        self.report(node, "invalid-value", f"{describe_node(node)} is not a date", hint)
+        return ""
 
     def read_integer(self, node: Node, allowed: IntegerRange) -> int:
         expected = f"an integer from {allowed.minimum:,} to {allowed.maximum:,}"

@@ -219,7 +219,10 @@ def build_composed_slice(
             accepted_kinds=tuple(
                 kind
                 for kind in COMPOSED_KINDS
-                if any(a.target == goal.name and a.kind in (None, kind) for a in goal.acceptances)
+                if any(
+                    a.target == goal.name and a.kind in (None, kind) and not a.is_expired
+                    for a in goal.acceptances
+                )
             ),
         ),
     )

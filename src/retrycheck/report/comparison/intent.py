@@ -17,6 +17,7 @@ from retrycheck.report.comparison.issues import (
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.changes import Change
+from retrycheck.schema.dates import is_extended
 from retrycheck.schema.findings import FindingReport
 from retrycheck.schema.intent import (
     EFFECT_REQUIREMENT,
@@ -322,10 +323,15 @@ def _format_names(once_per: list[str] | str | None) -> str:
 
 
 def _iter_new_acceptances(old: _Members, new: _Members) -> Iterator[str]:
-    known = {(item["target"], item.get("kind")) for item in old.get("acceptances", ())}
     for item in new.get("acceptances", ()):
-        if known.isdisjoint((item["target"], kind) for kind in (None, item.get("kind"))):
-            yield f"`accept` has a new entry for {item['target']}"
+        ends = [
+            known.get("expires", "")
+            for known in old.get("acceptances", ())
+            if known["target"] == item["target"] and known.get("kind") in (None, item.get("kind"))
+        ]
+        if all(is_extended(end, item.get("expires", "")) for end in ends):
+            subject = "a later `expires`" if ends else "a new entry"
+            yield f"`accept` has {subject} for {item['target']}"
 
 
 def _iter_flow_weakenings(old: _Members, new: _Members) -> Iterator[str]:

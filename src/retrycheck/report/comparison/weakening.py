@@ -34,6 +34,7 @@ from retrycheck.report.comparison.step_flags import (
 )
 from retrycheck.report.facts import format_names
 from retrycheck.report.reading import LazyReport, get_operation_name
+from retrycheck.schema.dates import is_extended
 from retrycheck.schema.findings import FindingReport
 from retrycheck.schema.locations import Location
 from retrycheck.schema.report import ObligationReport
@@ -124,8 +125,12 @@ class WeakeningFinder:
         # An earlier release has no namespace for an entry that names its table as `service.table`.
         for entry in () if self._report.header.has_model_of(self._base.header) else new.acceptances:
             key = self._renames.qualify_finding(entry.obligation_id, entry.finding_key)
-            if not any(old_entry.covers(entry.requirement, key) for old_entry in old_entries):
-                text = f"new `accept` of {entry.requirement} on {entry.target}: {entry.reason}"
+            ends = [old.expires for old in old_entries if old.covers(entry.requirement, key)]
+            if not entry.is_expired and all(is_extended(end, entry.expires) for end in ends):
+                subject = "a later `expires` of the" if ends else "new"
+                text = (
+                    f"{subject} `accept` of {entry.requirement} on {entry.target}: {entry.reason}"
+                )
                 yield text.rstrip("."), entry.location
         # An existing operation that opts out has a removed obligation.
         opt_outs = [r for r in new.opt_outs if r not in old.opt_outs]

@@ -111,6 +111,7 @@ class RemoteReports:
             "finished",
             model_hash=report.model_hash,
             is_reusable=report.is_complete,
+            report_date=report.date or None,
             pages=pages,
             chunks=compress_blobs((digest, contents[digest]) for digest in sent_digests),
         )
