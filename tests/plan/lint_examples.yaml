@@ -1,6 +1,7 @@
 # For the code of each lint, a faulty model whose `obligation` is proven without that lint.
 # `rewrite` is one of tests/support/rewrites.py.
 aliased-row: {model: bugs/races/transfer_to_same_account/two_reads_bug, obligation: bank.transfer/race_freedom}
+aliased-table: {model: constructs/cases/unique_index_two_keys_bug, obligation: port.record_payment/race_freedom}
 blind-compensation: {model: bugs/lost_work/effect_without_fence_row/hold_bug, obligation: orders.place/recoverability}
 blind-status: {model: bugs/races/overwritten_status_variants/status_from_field_bug, obligation: shop.record/race_freedom}
 call-cycle: {model: bugs/dependencies/endless_call_cycle/endless_call_cycle_bug, obligation: orders.update/recoverability}

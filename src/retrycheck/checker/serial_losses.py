@@ -3,17 +3,38 @@
 from msgspec.structs import replace
 
 from retrycheck.lints.losses.candidates import Candidates, find_candidates
+from retrycheck.lints.losses.patterns import describe_loss_pattern
 from retrycheck.lints.losses.unanswered_calls import describe_unanswered_call
+from retrycheck.model.plain_forms import build_plain_operation
 from retrycheck.semantics.execution.runtime import resolve_facts
+from retrycheck.slices.normalization import convert_operations, normalize_slice
 from retrycheck.slices.results import LocalResult, create_unknown
 from retrycheck.slices.slices import Slice
+
+
+def _describe_plain_loss(slice_: Slice) -> str | None:
+    """A history or an index hides the patterns of losses that need no retry, and prevents none."""
+    if (plain := convert_operations(slice_, build_plain_operation)) is slice_:
+        return None
+    plain = normalize_slice(plain)
+    if reason := describe_loss_pattern(plain) or describe_unanswered_call(plain):
+        return reason
+    found = find_candidates(plain)
+    candidates = Candidates(
+        rivals=found.rivals, coarse_keys=found.coarse_keys, insert_pairs=found.insert_pairs
+    )
+    if candidates == Candidates():
+        return None
+    from retrycheck.solver.serial_losses import describe_serial_loss
+
+    return describe_serial_loss(plain, candidates)
 
 
 def cover_serial_losses(slice_: Slice, result: LocalResult) -> LocalResult:
     """Return `result` unless it is a proof that a comparison of serial runs contradicts."""
     if result.verdict != "proven":
         return result
-    if reason := describe_unanswered_call(slice_):
+    if reason := describe_unanswered_call(slice_) or _describe_plain_loss(slice_):
         return create_unknown("unconfirmed", reason)
     if (candidates := find_candidates(slice_)) == Candidates():
         return result

@@ -88,6 +88,8 @@ def _list_row_tests(site: Site, row: Row) -> list[Step]:
     """Return the statements on `row` before `site`, up to the first that can change it."""
     tests: list[Step] = []
     for step in site.attempt.flow.steps[: site.step.index]:
+        if not site.attempt.flow.can_both_run(step, site.step):
+            continue
         if isinstance(step, Read | Write) and Site(site.attempt, step).get_row() == row:
             tests.append(step)
             if isinstance(step, Write):

@@ -205,7 +205,8 @@ def _has_same_key(analysis: AccessAnalysis, reader: Step, work: Step) -> bool:
     """Compare keys that come from rows. No other check can tell whether a lock has such a key."""
     keys = [set(map(analysis.flow.resolve_binding, get_key(step))) for step in (reader, work)]
     is_locked = any(None in lock.key for lock in analysis.collect_locks(reader, work))
-    return bool(keys[0]) and keys[0] == keys[1] and not is_locked
+    is_same = all(isinstance(part, Constant) for part in keys[0] ^ keys[1])
+    return bool(keys[0] & keys[1]) and is_same and not is_locked
 
 
 def _is_same_entity(source: Cell, target: Cell) -> bool:

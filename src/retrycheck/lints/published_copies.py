@@ -225,6 +225,11 @@ def _admits_older_value(copy: StageWrite) -> bool:
     )
 
 
+def _is_same_entity(stored: Key, sent: Key) -> bool:
+    """A literal in a stored key, such as the name of a derived value, is in no message."""
+    return {*sent} <= {*stored} and all(type(part) is Constant for part in {*stored} - {*sent})
+
+
 def _list_publishes(chains: Chains, topic: str, key: Key) -> list[tuple[Stage, Publish, Key]]:
     """Return each publish to `topic`, with the fields of `key` in terms of its own input."""
     feeders = chains.relations.feeders.get(Channel(topic, is_topic=True), ())
@@ -251,7 +256,8 @@ def _summarize_publishes(relations: Relations, field: _TopicField) -> Mapping[st
         origins += (
             _Origin(stage.name, source.cell.table)
             for source in sources
-            if {*source.cell.key} == {*key} and (len(publishes) > 1 or _can_repeat(chains, source))
+            if _is_same_entity(source.cell.key, key)
+            and (len(publishes) > 1 or _can_repeat(chains, source))
         )
         topic = stage.analysis.operation.topic
         value = stage.analysis.flow.resolve_value(publish.values[field.name])
@@ -345,7 +351,7 @@ def _iter_literal_sources(chains: Chains, copy: StageWrite) -> Iterator[tuple[_S
             if (
                 write.cell.column
                 and write.value
-                and {*write.cell.key} == {*key}
+                and _is_same_entity(write.cell.key, key)
                 and stage.analysis.flow.can_both_run(write.step, publish)
             ):
                 yield _Source(stage, publish, write.step, write.cell), write.value

@@ -6,6 +6,7 @@ from typing import Any, Generic, NamedTuple, TypeVar
 from msgspec.structs import replace
 
 from retrycheck.lints.aliased_rows import iter_aliased_rows
+from retrycheck.lints.aliased_tables import iter_aliased_tables
 from retrycheck.lints.call_cycles import iter_call_cycles, iter_lock_cycles
 from retrycheck.lints.chains import Chains
 from retrycheck.lints.compensations import iter_blind_compensations
@@ -183,6 +184,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
     Analysis(
         _get_relations,
         Lint("large-expression", iter_large_expressions),
+        Lint("aliased-table", iter_aliased_tables),
         Lint("unwritten-row", iter_unwritten_rows),
         Lint("repeated-transition", iter_repeated_transitions),
         Lint("recurring-payment", iter_recurring_payments),

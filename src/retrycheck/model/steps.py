@@ -192,6 +192,7 @@ class If(Value, frozen=True, tag="if"):
     owes a `required` step of the iteration only if it has the element.
 
     A lowering sets `note`. A trace then has it in place of `condition`, and only if that is true.
+    With `is_transparent`, the user has written `then_steps` without a condition: see `plain_forms`.
     """
 
     index: int
@@ -200,6 +201,7 @@ class If(Value, frozen=True, tag="if"):
     else_steps: tuple[Step, ...] = ()
     iteration: Iteration | None = None
     note: str | None = None
+    is_transparent: bool = False
 
 
 class Return(Value, frozen=True, tag="return"):

@@ -26,6 +26,7 @@ from retrycheck.analysis.republished_fields import Republication, iter_republica
 from retrycheck.analysis.terms import Guard, StepGuards, Term, create_term
 from retrycheck.model.declarations import External, Operation, Service, Table
 from retrycheck.model.expressions import Expression
+from retrycheck.model.plain_forms import build_plain_service
 from retrycheck.model.steps import Call, Lookup, PrefixRead, Read
 from retrycheck.relations.collisions import ProviderKey, is_key_stored
 from retrycheck.slices.normalization import normalize_service
@@ -77,7 +78,7 @@ class ServiceProfile:
 
     @functools.cached_property
     def _other_normal_profile(self) -> "ServiceProfile | None":
-        if (service := normalize_service(self.service)) is self.service:
+        if (service := normalize_service(build_plain_service(self.service))) is self.service:
             return None
         profile = ServiceProfile(service)
         profile._other_normal_profile = None

@@ -29,7 +29,16 @@ _CODE_MEMBERS = frozenset(
     {"index", "table", "topic", "target", "outbox", "name", "binding", "bindings", "iteration"}
     | {"key", "prefix", "values", "where", "assignments", "summand", "condition", "status"}
     | {"steps", "then_steps", "else_steps", "on_error", "on_timeout", "on_busy", "on_conflict"}
-    | {"for_update", "isolation", "lifetime", "retry", "rollback", "reason", "note"}
+    | {
+        "for_update",
+        "isolation",
+        "lifetime",
+        "retry",
+        "rollback",
+        "reason",
+        "note",
+        "is_transparent",
+    }
     | {"required", "lagging", "rejected"}
 )
 

@@ -35,6 +35,8 @@ _IGNORED_MEMBERS = frozenset(
         "FieldType.namespace",
         "Composition.abstraction",
         "If.note",
+        "If.is_transparent",
+        "Table.role",
     )
 )
 _ENCODER = msgspec.msgpack.Encoder()

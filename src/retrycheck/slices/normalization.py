@@ -3,13 +3,13 @@
 No step is added, moved or removed, so indexes and traces hold for the model as it is written.
 """
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import can_reach_end, compute_footprint, intern_steps
 from retrycheck.analysis.preconditions import MAX_NODE_COUNT
-from retrycheck.model.declarations import Operation, Poll, Service
+from retrycheck.model.declarations import Operation, Poll, Service, Table
 from retrycheck.model.expressions import (
     Binary,
     BinaryOperator,
@@ -25,6 +25,7 @@ from retrycheck.model.expressions import (
     iter_nodes,
     iter_subexpressions,
 )
+from retrycheck.model.plain_forms import remove_history
 from retrycheck.model.rewriting import map_expressions
 from retrycheck.model.steps import (
     BLOCK_MEMBERS,
@@ -60,7 +61,20 @@ def normalize_service(service: Service) -> Service:
     return service if is_unchanged else replace(service, operations=operations)
 
 
+def convert_operations(
+    slice_: Slice, convert: Callable[[Operation, Mapping[str, Table]], Operation]
+) -> Slice:
+    """Apply one of `plain_forms`. Return `slice_` itself if no table has a `role`."""
+    if not any(table.role for table in slice_.tables.values()):
+        return slice_
+    operation, *peers = (convert(o, slice_.tables) for o in (slice_.operation, *slice_.peers))
+    return replace(slice_, operation=operation, peers=tuple(peers))
+
+
 def normalize_slice(slice_: Slice) -> Slice:
+    if slice_.goal.property == "race_freedom":
+        # A race is judged within one attempt, and a history spreads one run over several.
+        slice_ = convert_operations(slice_, remove_history)
     normalized = map(_normalize_operation, (slice_.operation, *slice_.peers))
     operation, *peers = (intern_steps(each, compute_footprint(each)) for each in normalized)
     return replace(slice_, operation=operation, peers=tuple(peers))

@@ -18,9 +18,16 @@ from retrycheck.model.compiler.requirements import (
     compile_requirements,
 )
 from retrycheck.model.compiler.rows import add_assertions, compile_poll
-from retrycheck.model.compiler.steps import CompiledSteps, compile_steps
+from retrycheck.model.compiler.steps import CompiledSteps, compile_steps, finish_steps
 from retrycheck.model.compiler.value_types import UNKNOWN, get_value_type
 from retrycheck.model.constructs.dead_letters import check_merged_consumer, collect_merged_consumers
+from retrycheck.model.constructs.index_layouts import (
+    IndexedSteps,
+    IndexLayout,
+    build_tables,
+    choose_layout,
+    compile_indexes,
+)
 from retrycheck.model.constructs.row_loops import check_enumerated_columns
 from retrycheck.model.constructs.runtime_facts import (
     NO_FACT_LOWERING,
@@ -28,7 +35,6 @@ from retrycheck.model.constructs.runtime_facts import (
     describe_fact_lowering,
 )
 from retrycheck.model.constructs.topics import get_topic_name, get_topic_node
-from retrycheck.model.constructs.unique_indexes import compile_indexes, iter_entry_tables
 from retrycheck.model.constructs.workflows import check_signals
 from retrycheck.model.declarations import (
     Acceptance,
@@ -109,7 +115,7 @@ def compile_service(
         _compile_input(context, nodes[key])
         check_merged_consumer(context, key)
     nodes = {key: item for key, item in nodes.items() if key not in merged}
-    bodies = _compile_bodies(context, nodes)
+    bodies, layouts = _compile_bodies(context, nodes, table_nodes)
     inputs = {key: body.input for key, body in bodies.items()}
     check_signals(context, inputs)
     check_enumerated_columns(context)
@@ -122,7 +128,7 @@ def compile_service(
         for key, types in table_types.items()
         if types
     }
-    generated = _collect_generated_tables(context, bodies, table_nodes)
+    generated = _add_generated_tables(context, tables, bodies, layouts, table_nodes)
     if generated:
         tables = dict(
             sorted((tables | {key: item for key, (item, _) in generated.items()}).items())
@@ -178,13 +184,21 @@ def compile_service(
     )
 
 
-def _collect_generated_tables(
-    context: ServiceContext, bodies: dict[str, _Body], table_nodes: dict[str, Node]
+def _add_generated_tables(
+    context: ServiceContext,
+    declared: dict[str, Table],
+    bodies: dict[str, _Body],
+    layouts: dict[str, IndexLayout],
+    table_nodes: dict[str, Node],
 ) -> dict[str, tuple[Table, Location]]:
-    tables = {
-        name: (table, table_nodes[indexed].get_key_location())
-        for indexed, name, table in iter_entry_tables(context)
-    }
+    """Return the tables that lowerings add, and put `declared` under the keys of `layouts`."""
+    tables: dict[str, tuple[Table, Location]] = {}
+    for name, layout in layouts.items():
+        lowered = build_tables(context, layout, declared[name])
+        declared[name] = lowered.pop(name)
+        tables |= {
+            key: (item, table_nodes[name].get_key_location()) for key, item in lowered.items()
+        }
     for body in bodies.values():
         tables.update(body.compiled.generated_tables)
     for name in sorted(tables.keys() & table_nodes.keys()):
@@ -225,9 +239,11 @@ def _compile_table_types(reader: NodeReader, name: str, node: Node) -> TableType
     )
 
 
-def _compile_bodies(context: ServiceContext, nodes: dict[str, Node]) -> dict[str, _Body]:
+def _compile_bodies(
+    context: ServiceContext, nodes: dict[str, Node], table_nodes: dict[str, Node]
+) -> tuple[dict[str, _Body], dict[str, IndexLayout]]:
     """Pollers come last, as the types of their key columns follow from the other operations."""
-    bodies, topic_item_counts = {}, _map_topic_item_counts(context, nodes)
+    headers, drafts, topic_item_counts = {}, {}, _map_topic_item_counts(context, nodes)
     for name in sorted(nodes, key=lambda name: "poll" in get_entries(nodes[name])):
         node = nodes[name]
         context.reader.check_name(name, node, "an operation", forbidden="/")
@@ -237,8 +253,19 @@ def _compile_bodies(context: ServiceContext, nodes: dict[str, Node]) -> dict[str
             topic = get_topic_name(get_entries(node))
             item_count = topic_item_counts.get(topic, item_count)
             message = resize_lists(message, item_count or context.item_count)
-        bodies[name] = _Body(message, poll, bounds, compile_steps(context, name, node, message))
-    return bodies
+        headers[name] = message, poll, bounds
+        if (draft := compile_steps(context, name, node, message)) is not None:
+            drafts[name] = draft
+    layouts = {}
+    for name, types in context.tables.items():
+        if types is not None and types.indexes:
+            operations = [
+                IndexedSteps(steps, blocks.indexed_steps, blocks.locations, headers[key][1])
+                for key, (blocks, steps) in drafts.items()
+            ]
+            layouts[name] = choose_layout(context, name, types, table_nodes[name], operations)
+    compiled = {name: finish_steps(draft, layouts) for name, draft in drafts.items()}
+    return {n: _Body(*h, compiled.get(n, CompiledSteps())) for n, h in headers.items()}, layouts
 
 
 def _map_topic_item_counts(context: ServiceContext, nodes: dict[str, Node]) -> dict[str, int]:

@@ -21,9 +21,10 @@ from retrycheck.model.compiler.value_types import (
 from retrycheck.model.constructs import procedures, workflows
 from retrycheck.model.constructs.bodies import compile_body
 from retrycheck.model.constructs.dead_letters import check_owed_work
+from retrycheck.model.constructs.index_layouts import IndexLayout
 from retrycheck.model.constructs.messages import check_field_reads
 from retrycheck.model.constructs.topics import get_topic_name
-from retrycheck.model.constructs.unique_indexes import add_index_accesses
+from retrycheck.model.constructs.unique_indexes import lower_statements
 from retrycheck.model.declarations import Message, Table
 from retrycheck.model.expressions import Expression
 from retrycheck.model.facts import OperationKind
@@ -60,30 +61,42 @@ class CompiledSteps(NamedTuple):
     has_derived_values: bool = False
 
 
+class DraftSteps(NamedTuple):
+    """The steps of an operation before `finish_steps`, which needs those of all the service."""
+
+    blocks: BlockCompiler
+    steps: tuple[Step, ...]
+
+
 def compile_steps(
     context: ServiceContext, name: str, operation: Node, message: Message | None
-) -> CompiledSteps:
+) -> DraftSteps | None:
+    """Return `None` beyond the limits."""
     try:
         blocks, steps = _compile_operation(context, name, operation, message)
-        if any(table and table.indexes for table in context.tables.values()):
-            steps = add_index_accesses(blocks, steps)
-        if blocks.frame.let_names or blocks.generated_steps or blocks.has_frames():
-            _check_limits(steps)
     except StepLimitError:
-        text = (
-            f"the operation has more than {MAX_STEPS_PER_OPERATION:,} steps or {MAX_LET_BINDINGS} "
-            f"`let` bindings, or nests steps more than {MAX_NESTING_DEPTH} deep"
-        )
-        hint = "split it; a `for_each` counts for each of `bounds.items`, and a `use` or case nests"
-        context.reader.report(operation.get_key_location(), "limit-exceeded", text, hint)
-        return CompiledSteps()
+        _report_step_limit(context, operation.get_key_location())
+        return None
     options = context.imports.get_topic(get_topic_name(get_entries(operation))).get_options()
     if options.messages:
         check_field_reads(blocks, steps, blocks.counts.build_counts(), options)
-    check_owed_work(blocks, blocks.counts.build_counts())
+    check_owed_work(blocks)
+    return DraftSteps(blocks, steps)
+
+
+def finish_steps(draft: DraftSteps, layouts: Mapping[str, IndexLayout]) -> CompiledSteps:
+    blocks, steps = draft
+    # After an error, a statement can lack its key, and a step another that it refers to.
+    is_valid = not blocks.reader.diagnostics
+    try:
+        if layouts and is_valid:
+            steps = lower_statements(blocks, steps, layouts)
+        if blocks.frame.let_names or blocks.generated_steps or blocks.has_frames():
+            _check_binding_count(steps)
+    except StepLimitError:
+        _report_step_limit(blocks.context, blocks.location)
     locations, generated_steps = blocks.locations, []
-    # After an error, a step can be missing that another refers to.
-    if blocks.generated_steps and not context.reader.diagnostics:
+    if blocks.generated_steps and is_valid:
         steps, indexes = renumber_steps(steps)
         blocks.counts.renumber_steps(indexes)
         locations = [locations[index] for index in indexes]
@@ -97,6 +110,15 @@ def compile_steps(
         blocks.consumers,
         blocks.scope.has_derived_values,
     )
+
+
+def _report_step_limit(context: ServiceContext, location: Location) -> None:
+    text = (
+        f"the operation has more than {MAX_STEPS_PER_OPERATION:,} steps or {MAX_LET_BINDINGS} "
+        f"`let` bindings, or nests steps more than {MAX_NESTING_DEPTH} deep"
+    )
+    hint = "split it; a `for_each` counts for each of `bounds.items`, and a `use` or case nests"
+    context.reader.report(location, "limit-exceeded", text, hint)
 
 
 def _compile_operation(
@@ -127,7 +149,7 @@ def _compile_operation(
     return blocks, steps
 
 
-def _check_limits(steps: tuple[Step, ...]) -> None:
+def _check_binding_count(steps: tuple[Step, ...]) -> None:
     lets = (step for step in iter_steps(steps) if isinstance(step, Let))
     if len({name for step in lets for name, _ in step.bindings}) > MAX_LET_BINDINGS:
         raise StepLimitError

@@ -16,12 +16,17 @@ def compile_body(blocks: BlockCompiler, operation: Node) -> Block:
         hint = "let the subscriber call a `durable` operation"
         blocks.report_option(entries["durable"], "conflicting-keys", message, hint)
     steps = messages.build_filter(blocks, entries, subscription)
+    last_delivery: Block = ()
     if subscription.dead_letters:
-        steps += dead_letters.build_last_delivery(blocks, entries, subscription, compile_body)
+        last_delivery = dead_letters.build_last_delivery(
+            blocks, entries, subscription, compile_body
+        )
     blocks.scope.operand_types = {} if is_durable else None
     body = blocks.compile_block(entries.get("steps"))
     if is_durable:
         body = workflows.record_activities(blocks, body)
     elif subscription.is_transactional:
         body = kafka_transactions.defer_publishes(blocks, entries, subscription, body)
-    return steps + body
+    if last_delivery:
+        dead_letters.check_required_steps(blocks, last_delivery, body)
+    return steps + last_delivery + body

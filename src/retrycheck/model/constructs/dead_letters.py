@@ -15,9 +15,8 @@ from retrycheck.model.compiler.frames import build_frame
 from retrycheck.model.constructs.topics import Subscription, get_topic_name, read_subscription
 from retrycheck.model.declarations import Message
 from retrycheck.model.expressions import Constant, Expired, Expression, InputField
-from retrycheck.model.intent import OperationCounts
 from retrycheck.model.lists import resize_lists
-from retrycheck.model.steps import If, Publish, Return, Step, iter_steps
+from retrycheck.model.steps import If, Publish, Return, Step, get_step_target, iter_steps
 from retrycheck.model.syntax.nodes import Node, get_entries
 from retrycheck.model.syntax.reader import NodeReader
 
@@ -100,11 +99,26 @@ def build_last_delivery(
     return (If(blocks.add_generated_step(location), Expired(), tuple(steps), note=note),)
 
 
-def check_owed_work(blocks: BlockCompiler, counts: OperationCounts) -> None:
+def check_required_steps(blocks: BlockCompiler, last_delivery: Block, body: Block) -> None:
+    """An input executes the step of the source or that of the consumer, so neither is `required`.
+
+    If only the source has such a step, a dead letter rightly violates that.
+    """
+    consumer_steps = list(filter(blocks.context.is_work, iter_steps(last_delivery)))
+    targets = set(map(get_step_target, consumer_steps))
+    shared = [step for step in iter_steps(body) if get_step_target(step) in targets]
+    for step in (step for step in consumer_steps + shared if getattr(step, "required", False)):
+        message = "a step cannot be `required` if the consumer of dead letters has its target"
+        hint = "remove `required`; a `final_state` of a table or a flow can state what is owed"
+        blocks.reader.report(blocks.locations[step.index], "unsupported-construct", message, hint)
+
+
+def check_owed_work(blocks: BlockCompiler) -> None:
     """Only a `final_state` can tell whether consumers that no slice holds finish the work."""
-    imports = blocks.context.imports
-    flows = (imports.get_flow(count.flow) for count in counts.counts)
-    if blocks.abandoned_at is not None and all(flow and not flow.final_state for flow in flows):
+    if blocks.abandoned_at is None:
+        return
+    flows = (blocks.context.imports.get_flow(c.flow) for c in blocks.counts.build_counts().counts)
+    if all(flow and not flow.final_state for flow in flows):
         message = "the dead letters need one subscriber in this service, or a flow"
         hint = (
             "give this operation `counts` for a flow whose `final_state` says what is owed; "

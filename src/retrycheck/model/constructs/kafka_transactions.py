@@ -6,6 +6,8 @@ only if no message has two offsets. Otherwise it would hide the second one, so e
 publishes.
 """
 
+from collections.abc import Callable
+
 from msgspec.structs import replace
 
 from retrycheck.model.compiler.arguments import Entries
@@ -15,37 +17,47 @@ from retrycheck.model.declarations import Table
 from retrycheck.model.expressions import (
     Binary,
     Binding,
+    BindingMember,
     Constant,
     Expression,
     is_stable,
     join_conditions,
 )
 from retrycheck.model.rewriting import map_blocks
-from retrycheck.model.steps import If, Insert, Let, Publish, Return, Step, Transaction, iter_steps
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Insert,
+    Let,
+    Lookup,
+    Publish,
+    Return,
+    Step,
+    Transaction,
+    iter_steps,
+)
 from retrycheck.model.syntax.nodes import get_entries
 
 
 def defer_publishes(
     blocks: BlockCompiler, operation: Entries, subscription: Subscription, steps: Block
 ) -> Block:
-    deferrer = _Deferrer(blocks)
-    body = deferrer.convert_block(steps, is_conditional=False)
-    if not deferrer.publishes:
-        return steps
     location = get_entries(operation["subscribe"])["transactional"].get_key_location()
-    commit = tuple(deferrer.publishes)
-    if blocks.context.imports.get_topic(subscription.topic).get_options().has_single_offsets:
-        name = f"offsets of {blocks.operation_name}"
-        key = blocks.add_generated_table(
-            name, Table((), initial="absent", bookkeeping=True), location
-        )
-        binding = blocks.generate_name("is_uncommitted")
-        index = blocks.add_generated_step(location)
-        commit = (
-            Insert(index, name, key, on_conflict="ignore", binding=binding, bookkeeping=True),
-            If(blocks.add_generated_step(location), Binding(binding), commit, note=""),
-        )
-    return (*body, Transaction(blocks.add_generated_step(location), commit), *deferrer.returns)
+    options = blocks.context.imports.get_topic(subscription.topic).get_options()
+
+    def build_commit(publishes: Block) -> Step:
+        if options.has_single_offsets:
+            name, table = f"offsets of {blocks.operation_name}", Table((), {}, "absent")
+            key = blocks.add_generated_table(name, replace(table, bookkeeping=True), location)
+            binding = blocks.generate_name("is_uncommitted")
+            index = blocks.add_generated_step(location)
+            publishes = (
+                Insert(index, name, key, on_conflict="ignore", binding=binding, bookkeeping=True),
+                If(blocks.add_generated_step(location), Binding(binding), publishes, note=""),
+            )
+        return Transaction(blocks.add_generated_step(location), publishes)
+
+    return _Deferrer(blocks, build_commit).convert_to_end(steps)
 
 
 class _Deferrer:
@@ -54,14 +66,27 @@ class _Deferrer:
     Such a `return` binds one of `_endings` instead, which skips the remaining steps.
     """
 
-    def __init__(self, blocks: BlockCompiler) -> None:
+    def __init__(self, blocks: BlockCompiler, build_commit: Callable[[Block], Step]) -> None:
+        self._build_commit = build_commit
+        self._is_enclosed = False
         self.publishes: list[Step] = []
         self.returns: list[Step] = []
         self._blocks = blocks
         self._endings: list[Binding] = []
         self._has_published = False
 
+    def convert_to_end(self, steps: Block) -> Block:
+        """The attempt returns at the end of `steps`, if not before."""
+        ending = steps[-1:] if steps and isinstance(steps[-1], Return) else ()
+        body = self.convert_block(steps[: len(steps) - len(ending)], is_conditional=False)
+        commit = (self._build_commit(tuple(self.publishes)),) if self.publishes else ()
+        return (*body, *commit, *self.returns, *ending)
+
     def convert_block(self, steps: Block, is_conditional: bool = True) -> Block:
+        is_final = is_conditional and bool(steps) and isinstance(steps[-1], Return)
+        if is_final and not (self._has_published or self._is_enclosed):
+            # No other path has these publishes, so they need no flags.
+            return _Deferrer(self._blocks, self._build_commit).convert_to_end(steps)
         converted: list[Step] = []
         for position, step in enumerate(steps):
             return_count = len(self.returns)
@@ -87,13 +112,33 @@ class _Deferrer:
             else_steps = self.convert_block(step.else_steps)
             self._has_published |= has_published
             return [replace(step, then_steps=then_steps, else_steps=else_steps)]
+        if isinstance(step, Call | Lookup) and step.on_timeout:
+            return [self._convert_timeout(step)]
+        for item in iter_steps(getattr(step, "on_error", None) or ()):
+            if isinstance(item, Publish) and item.outbox is None:
+                self._report(item, "a publish cannot be among the steps of an `on_error`")
         return_count = len(self.returns)
+        was_enclosed, self._is_enclosed = self._is_enclosed, True
         converted = map_blocks(step, self.convert_block)
+        self._is_enclosed = was_enclosed
         if isinstance(step, Transaction) and step.on_error is not None:
             deferred = {item.index for item in iter_steps(tuple(self.returns[return_count:]))}
             for item in (item for item in iter_steps(step.steps) if item.index in deferred):
                 self._report(item, "a `return` after a publish cannot be under an `on_error`")
         return [converted]
+
+    def _convert_timeout(self, call: Call | Lookup) -> Step:
+        """A publish after a timeout also tests the outcome, as the lints follow no flag there."""
+        count, binding = (
+            len(self.publishes),
+            call.binding or self._blocks.generate_name(call.target),
+        )
+        converted = map_blocks(call, self.convert_block)
+        has_timed_out = Binary("==", BindingMember(binding, "outcome"), Constant("timeout"))
+        self.publishes[count:] = [
+            self._build_if(call, has_timed_out, (publish,)) for publish in self.publishes[count:]
+        ]
+        return replace(converted, binding=binding) if self.publishes[count:] else converted
 
     def _defer_publish(self, step: Publish, is_conditional: bool) -> list[Step]:
         blocks = self._blocks

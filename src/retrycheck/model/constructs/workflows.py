@@ -214,21 +214,26 @@ class _Recorder:
             columns[text]: build_field_type(self._types.get(result, BOOLEAN))
             for text, result in results.items()
         }
-        history = Table((), dict(sorted(types.items())), "absent", bookkeeping=True)
+        history = Table((), dict(sorted(types.items())), "absent", bookkeeping=True, role="history")
         key = blocks.add_generated_table(table, history, location)
-        row, is_recorded = map(blocks.generate_name, (f"{subject} has ended", "is_recorded"))
+        row = blocks.generate_name(f"history of {subject}")
         values = dict(sorted((columns[text], result) for text, result in results.items()))
-        discard = Fail(add_step(), "another attempt has completed this activity")
         first_run = (
             activity,
-            Insert(add_step(), table, key, values, "ignore", binding=is_recorded, bookkeeping=True),
-            If(add_step(), Unary("not", Binding(is_recorded)), (discard,), note=""),
+            Insert(add_step(), table, key, values, bookkeeping=True),
             *bind_values({t: r for t, r in results.items() if not isinstance(r, Binding)}),
         )
         replay = bind_values({text: BindingMember(row, columns[text]) for text in results})
         return [
             Read(add_step(), table, key, binding=row, bookkeeping=True),
-            If(add_step(), Unary("not", Exists(row)), first_run, replay, note=""),
+            If(
+                add_step(),
+                Unary("not", Exists(row)),
+                first_run,
+                replay,
+                note="",
+                is_transparent=True,
+            ),
         ]
 
     def _report(self, step: Step, message: str, hint: str) -> None:

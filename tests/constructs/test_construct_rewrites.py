@@ -1,0 +1,92 @@
+"""A faulty model must not become proven when it is written with a construct.
+
+A lowering can hide a pattern from a lint, and the search then finds nothing.
+"""
+
+import zlib
+
+import pytest
+
+from retrycheck.model.errors import InvalidModelError
+from tests.bugs.test_rewritten_cases import (
+    FAULTY_VERDICTS,
+    check_obligations,
+    list_case_paths,
+    list_faulty_obligations,
+)
+from tests.support import construct_rewrites
+from tests.support.models import load_document, read_expected_verdicts
+from tests.support.random_slices import IS_LONG_MODE
+from tests.support.rewrites import read_case
+
+SAMPLE_SIZE = 60
+# The models that an earlier lowering has proven. Outside the long mode, a sample accompanies them.
+PINNED_NAMES = {
+    "extract_procedures": "",
+    "add_message_types": "",
+    "add_surrogate_keys": "race_skipped_join_bug status_twin ignored_conflict_bug echo_loop_bug",
+    "add_queries_by_key": "early_unassign_bug shared_inbox_with_log_bug",
+    "add_updates_by_key": (
+        "race_skipped_join_bug test_in_where_bug charge_then_ignored_insert_bug"
+    ),
+    "derive_provider_keys": "",
+    "derive_row_keys": "copy_twin key_read_from_row_bug",
+    "add_dead_letters": "retry_topic_same_inbox_bug",
+    "make_transactional": "refund_bug retry_topic_control",
+    "make_durable": (
+        "cache_refresh_bug cas_miss_only_logged ship_after_check_no_write_bug two_providers_bug "
+        "coarse_key_from_row_bug null_through_branch_bug job_before_commit_via_callee_bug "
+        "eight_columns_block_bug operator_resends_late_bug same_event_bug"
+    ),
+}
+# Outside the pinned models, these constructs can repair the faults of other requirements.
+KEPT_REQUIREMENTS = {"make_durable": "/race_freedom", "make_transactional": "/idempotency"}
+
+
+def iter_sampled_paths(rewrite):
+    for path in list_case_paths():
+        is_pinned = path.stem in PINNED_NAMES[rewrite].split()
+        checksum = zlib.crc32(f"{rewrite}{path.stem}".encode())
+        if is_pinned or IS_LONG_MODE or checksum % SAMPLE_SIZE == 0:
+            yield path, is_pinned
+
+
+def check_rewritten_case(rewrite, path, names):
+    """Return the verdicts of `names`, or none if `rewrite` does not apply to the model."""
+    case = read_case(path)
+    if not (names and getattr(construct_rewrites, rewrite)(case)):
+        return []
+    try:
+        load_document(case.document)
+    except InvalidModelError as error:
+        assert {item.code for item in error.diagnostics} <= {
+            "unsupported-construct",
+            "type-mismatch",
+        }
+        return []
+    return check_obligations(case, names)
+
+
+@pytest.mark.parametrize("rewrite", PINNED_NAMES)
+def test_rewritten_fault_is_not_proven(rewrite):
+    checked_names = set()
+    for path, is_pinned in iter_sampled_paths(rewrite):
+        names = list_faulty_obligations(read_expected_verdicts(path), FAULTY_VERDICTS)
+        suffix = "" if is_pinned else KEPT_REQUIREMENTS.get(rewrite, "")
+        verdicts = check_rewritten_case(rewrite, path, [n for n in names if n.endswith(suffix)])
+        assert "proven" not in verdicts, path
+        checked_names.update([path.stem] if verdicts else [])
+    assert checked_names and checked_names >= set(PINNED_NAMES[rewrite].split())
+
+
+@pytest.mark.parametrize(
+    "rewrite",
+    ["extract_procedures", "add_message_types", "derive_provider_keys", "derive_row_keys"],
+)
+def test_equivalent_model_stays_proven(rewrite):
+    verdicts = set()
+    for path, _ in iter_sampled_paths(rewrite):
+        names = list_faulty_obligations(read_expected_verdicts(path), ("proven",))
+        verdicts.update(check_rewritten_case(rewrite, path, names))
+        assert verdicts <= {"proven"}, path
+    assert verdicts

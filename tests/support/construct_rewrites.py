@@ -1,0 +1,188 @@
+"""Rewrites a model with a construct of the language, without repairing its faults.
+
+Each rewrite edits a `Case` in place, and returns whether it has changed something.
+"""
+
+import copy
+import json
+import re
+
+from tests.support.mutated_models import convert_to_list
+from tests.support.rewrites import Case
+
+_STATEMENTS = ("read", "insert", "update", "delete")
+
+
+def _list_steps(operation):
+    return Case({"services": {"": {"operations": {"": operation}}}}, {}).list_steps()
+
+
+def _iter_tables(case):
+    """Yield each table with its service and the statements on it."""
+    for service in case.list_services():
+        operations = service.get("operations", {}).values()
+        steps = [step for operation in operations for step in _list_steps(operation)]
+        polled = {operation["poll"]["table"] for operation in operations if "poll" in operation}
+        for name, table in (service.get("tables") or {}).items():
+            own = [step for step in steps if name in map(step.get, _STATEMENTS)]
+            if own and name not in polled and not any("prefix" in step for step in own):
+                yield table, service, own
+
+
+def _get_subscription(operation):
+    if isinstance(operation["subscribe"], str):
+        operation["subscribe"] = {"topic": operation["subscribe"]}
+    return operation["subscribe"]
+
+
+def _format_operand(value):
+    if not isinstance(value, str):
+        return json.dumps(value)
+    return f"'{value}'" if re.fullmatch(r"\w+( \w+)+", value) else value
+
+
+def extract_procedures(case):
+    """Move the steps of each operation into a procedure, which passes them on to a second one."""
+    procedures = case.document.setdefault("procedures", {})
+    procedures["run_body"] = {"parameters": {"body": "steps"}, "steps": {"use": "body"}}
+    for operation in case.list_operations():
+        tables, name = {}, case.create_name()
+        for step in _list_steps(operation):
+            for kind in filter(step.__contains__, _STATEMENTS):
+                step[kind] = tables.setdefault(step[kind], case.create_name())
+        procedures[name] = {
+            "parameters": dict.fromkeys(tables.values(), "table"),
+            "steps": {"use": "run_body", "arguments": {"body": operation["steps"]}},
+        }
+        operation["steps"] = {"use": name, "arguments": {new: old for old, new in tables.items()}}
+    return True
+
+
+def add_message_types(case):
+    """Give each topic a second type, which no subscriber handles."""
+    topics = {
+        name: topic
+        for name, topic in case.document.get("topics", {}).items()
+        if "message" not in topic["fields"]
+    }
+    for topic in topics.values():
+        fields, identity = topic["fields"], convert_to_list(topic["identity"])
+        own = {name: fields.pop(name) for name in list(fields) if name not in identity}
+        topic["messages"] = {"handled": own, "ignored": {"remark": "string", "weight_x": "int"}}
+    for step in case.list_steps():
+        step.update({"message": "handled"} if step.get("publish") in topics else {})
+    for operation in case.list_operations():
+        if "subscribe" in operation and _get_subscription(operation)["topic"] in topics:
+            operation["subscribe"]["messages"] = "handled"
+    return bool(topics)
+
+
+def add_surrogate_keys(case):
+    """Give each table that allows it a generated key, and make its key a unique index."""
+    is_changed = False
+    for table, _, steps in _iter_tables(case):
+        key, columns = convert_to_list(table["key"]), table.get("columns") or {}
+        if (
+            table.get("initial") != "absent"
+            or not {"unique", "retention"}.isdisjoint(table)
+            or any("delete" in step or step.get("on_conflict") == "update" for step in steps)
+        ):
+            continue
+        is_changed = True
+        table.update(key="surrogate_x", unique_indexes={"natural": key})
+        table["columns"] = dict.fromkeys(key, "string") | columns
+        for step in steps:
+            if "insert" in step:
+                values = dict(zip(key, convert_to_list(step["key"]), strict=True))
+                step.update(key="fresh()", values=values | (step.get("values") or {}))
+            else:
+                step["index"] = "natural"
+    return is_changed
+
+
+def add_queries_by_key(case):
+    """Apply `add_surrogate_keys`, and add a request that reads each row by its generated key."""
+    return _add_surrogate_users(
+        case, lambda table: {"read": table, "key": "input.id", "as": "found"}
+    )
+
+
+def add_updates_by_key(case):
+    """The rows then stay under the generated key, so each other step goes through the index."""
+    return _add_surrogate_users(case, lambda table: {"update": table, "key": "input.id", "set": {}})
+
+
+def _add_surrogate_users(case, build_step):
+    is_changed = add_surrogate_keys(case)
+    for service in case.list_services():
+        for name, table in (service.get("tables") or {}).items():
+            if "unique_indexes" in table:
+                service["operations"][case.create_name()] = {
+                    "request": {"fields": {"id": "string"}, "identity": "id"},
+                    "steps": build_step(name),
+                }
+    return is_changed
+
+
+def derive_provider_keys(case):
+    steps = [s for s in case.list_steps() if s.get("key") and ("call" in s or "lookup" in s)]
+    for step in steps:
+        step["key"] = (
+            f"derive(hash, {', '.join(map(_format_operand, convert_to_list(step['key'])))})"
+        )
+    return bool(steps)
+
+
+def derive_row_keys(case):
+    """Replace the key of each table by its hash, if no expression reads a key column."""
+    is_changed = False
+    for table, service, steps in _iter_tables(case):
+        key, text = convert_to_list(table["key"]), json.dumps(service)
+        owners = "|".join(["row", *(step["as"] for step in steps if "as" in step)])
+        if re.search(rf"\b({owners})\.({'|'.join(key)})\b", text) or set(key) & set(
+            table.get("columns") or ()
+        ):
+            continue
+        is_changed, table["key"] = True, "hash_x"
+        for step in steps:
+            parts = map(_format_operand, convert_to_list(step["key"]))
+            step["key"] = f"derive(row_hash, {', '.join(parts)})"
+    return is_changed
+
+
+def add_dead_letters(case):
+    """Give each subscriber a topic of dead letters, whose consumer has the same steps and facts."""
+    is_changed = False
+    facts = (case.document.get("runtime") or {}).get("operations") or {}
+    for name, operation in case.map_operations().items():
+        if "subscribe" not in operation:
+            continue
+        is_changed, subscription, topic = True, _get_subscription(operation), case.create_name()
+        topics, service = case.document["topics"], name.partition(".")[0]
+        topics[topic] = {k: v for k, v in topics[subscription["topic"]].items() if k != "open"}
+        consumer = {"subscribe": subscription | {"topic": topic}, "steps": operation["steps"]}
+        case.document["services"][service]["operations"][topic] = copy.deepcopy(consumer)
+        subscription["dead_letters"] = topic
+        if name in facts:
+            facts[f"{service}.{topic}"] = facts[name]
+    return is_changed
+
+
+def make_durable(case):
+    """This repairs some faults of retries, but no race."""
+    for operation in case.list_operations():
+        operation["durable"] = True
+    return True
+
+
+def make_transactional(case):
+    """This repairs a publish that precedes a failure."""
+    operations = [
+        operation
+        for operation in case.list_operations()
+        if "subscribe" in operation
+        and any("publish" in step and "outbox" not in step for step in _list_steps(operation))
+    ]
+    for operation in operations:
+        _get_subscription(operation)["transactional"] = True
+    return bool(operations)
