@@ -40,10 +40,13 @@ def poll_forks(
     timeout_seconds: float | None,
     core_count: int | None = None,
     max_process_count: int = _MAX_PROCESS_COUNT,
+    *,
+    must_fork: bool = False,
 ) -> Generator[bytes | None, None, None]:
     """Like `map_in_forks`, but also yield `None` whenever a wait times out.
 
-    A result that no process has delivered is empty, and left to the caller.
+    A result that no process has delivered is empty, and left to the caller. So are all, if only one
+    process would compute them, unless `must_fork`.
     """
     process_count = min(core_count or count_usable_cores(), max_process_count, count)
     parent_pid, pids = os.getpid(), list[int]()
@@ -51,7 +54,7 @@ def poll_forks(
     pending: dict[Connection, Iterator[int]] = {}
     results: dict[int, bytes] = {}
     try:
-        for offset in range(process_count if process_count > 1 else 0):
+        for offset in range(process_count if process_count > 1 or must_fork else 0):
             try:
                 pids.append(_start_process(function, range(offset, count, process_count), pending))
             except OSError:

@@ -10,10 +10,10 @@ import random
 
 import pytest
 
-from retrycheck.local import snapshots
-from retrycheck.local.snapshots import decode_pipeline, encode_pipeline, is_worth_encoding
 from retrycheck.model.loader import ModelLoader
+from retrycheck.pipeline import snapshots
 from retrycheck.pipeline.run import Pipeline
+from retrycheck.pipeline.snapshots import decode_pipeline, encode_pipeline, is_worth_encoding
 from retrycheck.schema.options import RunOptions
 from tests.differential.test_edit_sequences import DelayingExecutor, ForgetfulCache, load_files
 from tests.support.edit_sequences import ModelHistory
@@ -32,7 +32,6 @@ def test_reports_do_not_depend_on_the_snapshot(seeds):
         encoded = b""
 
         def run_model(pipeline, loaded):
-            pipeline.invalidate_sections(loaded)
             executor = DelayingExecutor(results, rng)  # noqa: B023
             report = asyncio.run(pipeline.run(loaded, RunOptions(), ForgetfulCache(), executor))
             return report.join_chunks().splitlines()
@@ -59,7 +58,6 @@ def encoded_example():
 def test_an_unchanged_model_needs_no_plan_and_no_check(encoded_example):
     loaded, executor = load_path(EXAMPLE_PATH), InlineExecutor()
     pipeline = decode_pipeline(encoded_example[0], loaded)
-    pipeline.invalidate_sections(loaded)
     report = render_model(loaded, pipeline=pipeline, executor=executor)
     assert report.join_chunks() == encoded_example[1]
     assert not executor.tasks

@@ -4,10 +4,10 @@ import random
 import pytest
 import yaml
 
-from retrycheck.local.snapshots import decode_pipeline, encode_pipeline
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
+from retrycheck.pipeline.snapshots import decode_pipeline, encode_pipeline
 from retrycheck.planner.intent import planner
 from retrycheck.report.reading import LazyReport
 from tests.support.intent_models import (
@@ -248,7 +248,6 @@ def test_warm_pipeline_gives_the_report_of_a_new_one(uses_snapshots):
         if uses_snapshots and pipeline.latest_plan is not None:
             pipeline = decode_pipeline(encode_pipeline(pipeline), loaded)
             assert pipeline.latest_plan is not None
-            pipeline.invalidate_sections(loaded)
         warm = render_model(loaded, pipeline=pipeline, **options)
         assert (
             warm.join_chunks() == render_model(ModelLoader().load(files), **options).join_chunks()

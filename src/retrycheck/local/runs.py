@@ -17,7 +17,6 @@ from retrycheck.local.models import is_worth_caching, load_models
 from retrycheck.local.reports import get_report_path, read_report, write_report
 from retrycheck.local.signals import run_until_signal
 from retrycheck.local.slow_checks import skip_slow_checks
-from retrycheck.local.snapshots import decode_pipeline, encode_pipeline, is_worth_encoding
 from retrycheck.model.linking.memo import pause_garbage_collection
 from retrycheck.model.loader import LoadedModel
 from retrycheck.paths import ModelSource
@@ -26,6 +25,7 @@ from retrycheck.pipeline.interfaces import ResultCache
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.rollouts import add_rollout, check_rollout
 from retrycheck.pipeline.run import Pipeline
+from retrycheck.pipeline.snapshots import decode_pipeline, encode_pipeline, is_worth_encoding
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.options import RunOptions
@@ -185,7 +185,6 @@ class _Runner:
         runs = list[asyncio.Task[RenderedReport]]()
         try:
             for model, control in zip(models, controls, strict=True):
-                self.pipeline.invalidate_sections(model)
                 run = self.pipeline.run(model, self.options, self.cache, self.executor, control)
                 runs.append(asyncio.create_task(run))
                 await _wait_until_planned(runs[-1], control)

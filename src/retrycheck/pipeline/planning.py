@@ -3,11 +3,10 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import Generator
 
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.resolver import Resolver
-from retrycheck.planner.planner import RunPlan, ServicePlan
+from retrycheck.planner.planner import PlanningSteps, RunPlan, ServicePlan
 from retrycheck.premises.checks import Check
 from retrycheck.slices.results import LocalResult, create_unknown
 
@@ -19,8 +18,6 @@ _STEP_SECONDS = 0.05
 _PAUSE_SECONDS = 0.001
 # The checks of a large run start in batches of this size, while its other services are planned.
 _EARLY_BATCH_SIZE = 256
-
-PlanningSteps = Generator[RunPlan | ServicePlan | None, None, None]
 
 
 class PlanningStoppedError(Exception):
@@ -49,7 +46,11 @@ async def plan_run(steps: PlanningSteps, control: RunControl, resolver: Resolver
     grace_end_time = None
     with contextlib.closing(steps):
         while not isinstance(step := next(steps), RunPlan):
-            if step is not None:
+            if isinstance(step, list):
+                await resolver.request_checks(
+                    [c for draft in step for c in list_open_checks(draft)]
+                )
+            elif step is not None:
                 services.append(step)
                 checks += list_open_checks(step)
             await pacer.pause_if_due()

@@ -25,6 +25,7 @@ from retrycheck.premises.contexts import (
     ServiceContext,
     Subject,
     build_service_context,
+    collect_hazards,
     find_changes,
 )
 from retrycheck.premises.groups import Group, Member
@@ -41,7 +42,7 @@ from retrycheck.premises.slicing import (
     is_slice_adapted,
 )
 from retrycheck.premises.static_premises import StaticPremises
-from retrycheck.relations.index import ModelIndex, Relations
+from retrycheck.relations.index import ModelIndex
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import DerivedRelations, create_view
 from retrycheck.schema.goals import Goal
@@ -49,11 +50,13 @@ from retrycheck.schema.options import RunOptions, is_selected
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import compute_digest
 from retrycheck.slices.slices import Slice
+from retrycheck.slices.values import Hazard
 
 _MIN_SERVICE_CAPACITY = 500
 _VERSIONS_PER_SERVICE = 2
 # Each pull request undoes the edit of the one before, so an earlier plan has its other contexts.
 _RECENT_PLAN_COUNT = 4
+_MAX_DRAFT_COUNT = 4
 
 
 class ServicePlan:
@@ -204,13 +207,18 @@ class RunPlan:
         return [get_service_name(channel.name)]
 
 
+PlanningSteps = Generator[RunPlan | ServicePlan | list[ServicePlan] | None, None, None]
+# The context of a service without its hazards, and the reads from which it was built.
+_Draft = tuple[ServiceContext, set[Subject]]
+
+
 class Planner:
     """Plans runs. `key_salt` enters every cache key and identifies the checker version."""
 
     def __init__(self, key_salt: str) -> None:
         self._key_salt = key_salt
         self._recent_plans: list[RunPlan] = []
-        self._base_plan: RunPlan | None = None
+        self.base_plan: RunPlan | None = None
         self._unfinished_plan: RunPlan | None = None
         self._profiles: Memo[tuple[str, bytes], ServiceProfile] = Memo()
         self._members = WeakValueDictionary[Hashable, Member]()
@@ -225,11 +233,11 @@ class Planner:
         assert isinstance(plan, RunPlan)
         return plan
 
-    def iter_planning_steps(
-        self, model: Model, options: RunOptions
-    ) -> Generator[RunPlan | ServicePlan | None, None, None]:
+    def iter_planning_steps(self, model: Model, options: RunOptions) -> PlanningSteps:
         """Yield after each operation and each service that needs work, and last yield the plan.
 
+        A list holds drafts of the edited services, with the hazards that they had. No check depends
+        on a hazard, so the workers can run theirs while the lints run here.
         Other runs may be planned between two steps. If the generator is closed early, a later run
         continues from the services that it has planned.
         """
@@ -269,15 +277,26 @@ class Planner:
         ]
         new_queries = iter_new_queries(derived, new_names)
         try:
+            edited = replaced & stale & parent.services.keys()
+            drafts = {
+                name: _build_draft(plan, name)
+                for name in (edited if len(edited) <= _MAX_DRAFT_COUNT else ())
+            }
+            yield [
+                self._get_service_plan(plan, name, context, parent.services[name].context.hazards)
+                for name, (context, _) in drafts.items()
+            ]
             for name, queries in old_queries.items():
-                yield from self._plan_service(plan, name, queries, new_queries, changes)
+                yield from self._plan_service(
+                    plan, name, queries, new_queries, changes, drafts.get(name)
+                )
         except GeneratorExit:
             self._unfinished_plan = plan
             raise
         finally:
             new_queries.close()
         self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
-        self._base_plan = self._base_plan or plan
+        self.base_plan = self.base_plan or plan
         if parent is self._unfinished_plan:
             self._unfinished_plan = None
         yield plan
@@ -289,11 +308,12 @@ class Planner:
         old_queries: ServiceQueries,
         new_queries: Iterator[tuple[Query, ...] | None],
         changes: set[Subject],
+        draft: _Draft | None,
     ) -> Iterator[ServicePlan | None]:
         """`new_queries` has those of the operations that `old_queries` lacks, in their order."""
-        relations, reads = plan.index.relations, set[Subject]([("profiles", name)])
+        context, reads = draft or _build_draft(plan, name)
         queries = plan.queries[name] = {}
-        for operation in relations.profiles[name].footprints:
+        for operation in plan.index.relations.profiles[name].footprints:
             old = old_queries.get(operation)
             updated = old and update_operation_queries(plan.derived, name, operation, old, changes)
             while not (updated := updated or next(new_queries)):
@@ -301,22 +321,22 @@ class Planner:
             queries[operation] = updated
             reads.update(*(query.reads for query in updated))
             yield None
-        plan.services[name] = self._get_service_plan(
-            create_view(plan.derived, reads), plan.index.profiles[name], plan.options, queries
+        hazards = collect_hazards(
+            create_view(plan.derived, reads), plan.index.profiles[name], queries
         )
+        plan.services[name] = self._get_service_plan(plan, name, context, hazards)
         plan.subjects[name] = reads
-        hazards = plan.services[name].context.hazards
         if ids := {each for hazard in hazards for each in hazard.obligations}:
             plan.settling_ids[name] = ids
         yield plan.services[name]
 
     def pin_base(self, plan: RunPlan) -> None:
         """Keep `plan` as a parent, so that a run need not undo another run's edit."""
-        self._base_plan = plan
+        self.base_plan = plan
 
     def _select_parent(self, model: Model, options: RunOptions) -> RunPlan | None:
         """Return the plan whose model is closest to `model`. Any choice gives the same result."""
-        plans = filter(None, (self._base_plan, *self._recent_plans, self._unfinished_plan))
+        plans = filter(None, (self.base_plan, *self._recent_plans, self._unfinished_plan))
         return min(
             plans,
             key=lambda plan: (plan.options != options, _count_changes(plan, model)),
@@ -325,7 +345,7 @@ class Planner:
 
     def forget_earlier_runs(self) -> None:
         del self._recent_plans[1:]
-        self._base_plan, self._unfinished_plan = self.latest_plan, None
+        self.base_plan, self._unfinished_plan = self.latest_plan, None
         if self.latest_plan is not None:
             self._profiles.retain(self.latest_plan.index.profiles.values())
             self._service_plans.retain(self.latest_plan.services.values())
@@ -335,24 +355,20 @@ class Planner:
         return self._profiles.get_or_create(key, lambda: ServiceProfile(service))
 
     def _get_service_plan(
-        self,
-        relations: Relations,
-        profile: ServiceProfile,
-        options: RunOptions,
-        queries: ServiceQueries,
+        self, plan: RunPlan, name: str, context: ServiceContext, hazards: tuple[Hazard, ...]
     ) -> ServicePlan:
-        context = build_service_context(
-            relations, profile, options.operation_bounds, queries=queries
-        )
+        profile, options = plan.index.profiles[name], plan.options
+        context = replace(context, hazards=hazards)
         return self._service_plans.get_or_create(
-            (
-                profile.service.name,
-                profile.service.digest,
-                compute_digest(options),
-                context.compute_key(),
-            ),
+            (name, profile.service.digest, compute_digest(options), context.compute_key()),
             lambda: ServicePlan(profile, context, options, self._key_salt, self._members),
         )
+
+
+def _build_draft(plan: RunPlan, name: str) -> _Draft:
+    reads = set[Subject]([("profiles", name)])
+    view, profile = create_view(plan.derived, reads), plan.index.profiles[name]
+    return build_service_context(view, profile, plan.options.bounds, finds_hazards=False), reads
 
 
 def _count_changes(plan: RunPlan, new: Model) -> tuple[int, bool]:

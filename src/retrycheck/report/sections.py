@@ -100,9 +100,9 @@ class SectionBuilder:
     def has_obligations(self, verdicts: ServiceVerdicts, inputs: SectionInputs) -> bool:
         """Tell whether `get_obligations` need not read `verdicts`, whatever the blockers are."""
         section = self._obligations.get(verdicts)
-        if section is None:
-            return not verdicts.obligations
-        return not section.disproofs and section.is_valid_for(inputs)
+        if section is None or section.disproofs:
+            return False
+        return section.select == inputs.select and section.is_valid_for(inputs)
 
     def has_summary(self, plan: ServicePlan) -> bool:
         return plan in self._summaries

@@ -233,4 +233,6 @@ class RunExecution:
             self._outages.measure_seconds(),
             is_large_model(lease.manifest)
             and (lease.details.is_publication or lease.details.base is None),
+            # The snapshot may be what crashes the planner.
+            may_use_snapshot=lease.crash_count <= 1,
         )

@@ -40,6 +40,7 @@ class ExecuteRun(Request, frozen=True):
     head_manifest: bytes = b""
     total_outage_seconds: float = 0.0
     is_base: bool = False
+    may_use_snapshot: bool = True
 
 
 class PreloadModel(Request, frozen=True):

@@ -35,6 +35,7 @@ def _run_planner(sockets: PlannerSockets) -> None:
         session.channel.close()
         sockets.descriptor_socket.close()
         memory.pipeline.forget_executions()
+        memory.snapshots.forget_tasks()
         sockets = fork_sockets
 
 

@@ -1,4 +1,4 @@
-"""Carries a warm pipeline over to the next `check`, which then plans only what its edit affects.
+"""Carries a warm pipeline over to another process, which then plans only what its edit affects.
 
 The snapshot has the decided graph, the verdicts and the report's sections. Profiles, plans and
 checks are too large to restore, so each becomes a proxy that builds it again on first use.
@@ -196,21 +196,20 @@ def encode_pipeline(pipeline: Pipeline) -> bytes:
     file, plan = io.BytesIO(), pipeline.latest_plan
     assert plan is not None
     pipeline.forget_earlier_runs()
+    pipeline.forget_executions()
     with pause_garbage_collection():
         _Pickler(file, plan).dump(pipeline)
     return _build_header(file.getbuffer()) + file.getvalue()
 
 
 def decode_pipeline(encoded: bytes, loaded: LoadedModel) -> Pipeline:
-    """Return a new pipeline if `encoded` is corrupt or of another checker version.
-
-    Call `invalidate_sections` before each run.
-    """
+    """Return a new pipeline if `encoded` is corrupt or of another checker version."""
     file, pipeline = io.BytesIO(encoded), Pipeline()
     header = file.read(len(_build_header(b"")))
     if header == _build_header(memoryview(encoded)[len(header) :]):
-        with contextlib.suppress(pickle.UnpicklingError):
+        with contextlib.suppress(pickle.UnpicklingError), pause_garbage_collection():
             pipeline = _Unpickler(file, loaded.compiled_services).load()
+            pipeline.is_restored = True
     return pipeline
 
 
