@@ -33,9 +33,9 @@ def edge_counts(monkeypatch):
     counts = []
 
     class CountedFlow(value_flow.ValueFlow):
-        def __init__(self, graph):
+        def __init__(self, graph, groups):
             counts.append(graph.edge_count)
-            super().__init__(graph)
+            super().__init__(graph, groups)
 
     monkeypatch.setattr(value_flow, "ValueFlow", CountedFlow)
     return counts
@@ -89,6 +89,7 @@ def test_each_collision_of_an_execution_is_found():
 @pytest.mark.parametrize("max_edge_count", [value_flow.MAX_EDGE_COUNT, 40])
 def test_collisions_after_edits_equal_those_of_a_new_index(monkeypatch, max_edge_count):
     monkeypatch.setattr(value_flow, "MAX_EDGE_COUNT", max_edge_count)
+    monkeypatch.setattr(value_flow, "_MAX_UNSPLIT_SERVICE_COUNT", 1)
     rng, loader, partners = random.Random(1), ModelLoader(), set()
     document = generate_route_model(1, topic_count=10, service_count=14)
     indexes = [None]

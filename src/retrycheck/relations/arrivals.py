@@ -9,7 +9,9 @@ import operator
 from collections import defaultdict
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, replace
+from itertools import accumulate
 from typing import NamedTuple, cast
+from weakref import WeakValueDictionary
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import Channel
@@ -21,6 +23,8 @@ from retrycheck.schema.identity_memo import memoize_by_identity
 # A literal, or in a value also a local one, that a step further downstream supplies.
 FIXED = Constant("\0fixed")
 VALUE_POSITION = -1
+_MAX_GROWTH_FACTOR = 2
+_SPARE_ARRIVAL_COUNT = 256
 
 
 class ConflictKind(NamedTuple):
@@ -37,7 +41,7 @@ class ConflictKind(NamedTuple):
 Conflicts = dict[ConflictKind, int]
 
 
-@dataclass(slots=True)
+@dataclass(slots=True, weakref_slot=True)
 class Arrival:
     """`route` has at most one value, and is in terms of an input on `channel`.
 
@@ -56,6 +60,10 @@ class Arrival:
     namespaces: tuple[str, ...]
 
 
+# Equal arrivals are mostly one object, by which the groups of earlier runs are found.
+_ARRIVALS = WeakValueDictionary[Hashable, Arrival]()
+
+
 def create_arrival(finder: RouteFinder, route: Route, received_key: tuple[Term, ...]) -> Arrival:
     name, profile = route.operation, finder.get_profile(route.operation)
     operation = profile.service.operations[name]
@@ -72,9 +80,8 @@ def create_arrival(finder: RouteFinder, route: Route, received_key: tuple[Term, 
     # The cells of two tables are assumed to differ, as no declaration could say so.
     table = f"{profile.service.name}.{poll.table}" if (poll := operation.poll) else ""
     namespaces = tuple(type_.namespace or table if type_ else "" for type_ in types)
-    return Arrival(
-        route, received_key, channel, alternatives, has_whole_identity, is_root, namespaces
-    )
+    members = route, received_key, channel, alternatives, has_whole_identity, is_root, namespaces
+    return _ARRIVALS.setdefault(members, Arrival(*members))
 
 
 @memoize_by_identity(max_entry_count=2**12)
@@ -107,16 +114,20 @@ def _list_aliases(route: Route) -> list[Hashable]:
 
 
 class _Group:
-    """Indexes `arrivals`, whose bits begin at `offset`. The bit sets in here begin at 0."""
+    """Indexes `arrivals`. `indexes` and the memo `conflicts` are keyed by the `id` of each."""
 
-    def __init__(self, arrivals: list[Arrival], offset: int) -> None:
-        self.arrivals, self.offset = arrivals, offset
+    def __init__(self, arrivals: Iterable[Arrival]) -> None:
+        self.arrivals = arrivals = sorted(arrivals, key=lambda each: each.route.operation)
+        self.indexes = {id(arrival): index for index, arrival in enumerate(arrivals)}
+        self.conflicts: dict[int, Conflicts] = {}
+        self.local_bits = _join_bits(1 << i for i, a in enumerate(arrivals) if _has_local_key(a))
         self._masks = defaultdict[Hashable, int](int)
         self._steps = defaultdict[str, set[int]](set)
         self._guards = defaultdict[Term, set[Guard]](set)
         self._literals = defaultdict[int, set[Constant]](set)
         self._excluded: dict[Guard, int] = {}
         self._conflicts: dict[Hashable, Conflicts] = {}
+        self._inputs: dict[Route, tuple[int, _Group]] = {}
         classes = defaultdict[Hashable, int](int)
         examples: dict[Hashable, Arrival] = {}
         for index, arrival in enumerate(arrivals):
@@ -173,7 +184,7 @@ class _Group:
                     self.get_mask("received", position, t) for t in (term, FIXED)
                 )
         excluded |= alternatives & self._find_exclusive_scope(arrival)
-        return {kind: bits & ~excluded for kind, bits in conflicts.items()}
+        return {kind: rest for kind, bits in conflicts.items() if (rest := bits & ~excluded)}
 
     def _find_exclusive_scope(self, arrival: Arrival) -> int:
         """Return the routes with which only one input can share the key of `arrival`."""
@@ -213,6 +224,13 @@ class _Group:
                 equal |= self.get_mask(position, FIXED)
             bits &= equal
         return bits & ~_join_bits(self.get_mask("alias", each) for each in _list_aliases(route))
+
+    def match_input(self, received: Route) -> "tuple[int, _Group]":
+        """Return `match_route` of an input's own key and field, and a group of that route alone."""
+        if received not in self._inputs:
+            own_input = _Group([replace(self.arrivals[0], route=received)])
+            self._inputs[received] = self.match_route(received), own_input
+        return self._inputs[received]
 
     def find_root_conflicts(self, arrival: Arrival) -> Conflicts:
         """Return the roots on other channels that have the key of `arrival`, and another value."""
@@ -257,7 +275,8 @@ class _Group:
 def _get_class(arrival: Arrival) -> Hashable:
     route = arrival.route
     terms = route.key, route.values, arrival.received_key
-    return arrival.channel, terms, route.guards, not route.length
+    types = arrival.has_whole_identity, arrival.is_root, arrival.namespaces
+    return arrival.channel, terms, types, route.guards, not route.length
 
 
 def _has_local_key(arrival: Arrival) -> bool:
@@ -266,39 +285,67 @@ def _has_local_key(arrival: Arrival) -> bool:
     return any(type(part) is not Fresh for part in parts)
 
 
+class ArrivalGroups:
+    """The group of each channel, and for `None` that of all roots, for all versions of a model.
+
+    A group serves any subset of its arrivals, as a conflict counts only with an arrival that
+    reaches a step. So an edit of a send indexes again only the senders that have the same input.
+    """
+
+    def __init__(self) -> None:
+        self._groups: dict[Channel | None, _Group] = {}
+
+    def __reduce__(self) -> tuple[type, tuple[()]]:
+        return type(self), ()
+
+    def get_group(self, channel: Channel | None, arrivals: dict[int, Arrival]) -> _Group:
+        """`arrivals` is keyed by `id`."""
+        group = self._groups.get(channel)
+        if group is None or not group.indexes.keys() >= arrivals.keys():
+            # Those of the base stay while edits come and go, until most of the group is unused.
+            known = group.arrivals if group else []
+            is_kept = len(known) < _MAX_GROWTH_FACTOR * len(arrivals) + _SPARE_ARRIVAL_COUNT
+            members = {id(each): each for each in (known if is_kept else ())} | arrivals
+            group = self._groups[channel] = _Group(members.values())
+        return group
+
+
 class ArrivalIndex:
-    """Gives each of `arrivals` a bit. Those of one channel are adjacent, and so are all roots."""
+    """Gives each of `arrivals` a bit in the group of its channel, and a root a second one."""
 
-    def __init__(self, arrivals: Iterable[Arrival]) -> None:
-        by_channel = defaultdict[Channel, list[Arrival]](list)
-        for arrival in sorted(arrivals, key=lambda each: each.route.operation):
-            by_channel[arrival.channel].append(arrival)
-        with_roots = {c: v for c, v in by_channel.items() if any(each.is_root for each in v)}
-        self._groups: dict[Channel, _Group] = {}
-        self._indexes: dict[int, int] = {}  # By `id`, as equal arrivals are different edges.
-        for channel, members in (with_roots | by_channel).items():
-            self._groups[channel] = _Group(members, offset := len(self._indexes))
-            self._indexes.update((id(each), offset + index) for index, each in enumerate(members))
-        self._outside = _Group([each for members in with_roots.values() for each in members], 0)
-        indexed = [arrival for members in by_channel.values() for arrival in members]
-        self.local_bits = self.collect_bits(filter(_has_local_key, indexed))
-
-    def collect_bits(self, arrivals: Iterable[Arrival]) -> int:
-        return _join_bits(1 << self._indexes[id(arrival)] for arrival in arrivals)
-
-    def collect_conflicts(self, arrivals: Iterable[Arrival]) -> Conflicts:
-        by_group = defaultdict[tuple[_Group, ConflictKind], int](int)
+    def __init__(self, arrivals: Iterable[Arrival], groups: ArrivalGroups) -> None:
+        members = defaultdict[Channel | None, dict[int, Arrival]](dict)
+        roots = members[None]
         for arrival in arrivals:
-            group = self._groups[arrival.channel]
-            for kind, bits in group.find_derived_conflicts(arrival).items():
-                by_group[group, kind] |= bits
+            members[arrival.channel][id(arrival)] = arrival
             if arrival.is_root:
-                for kind, bits in self._outside.find_root_conflicts(arrival).items():
-                    by_group[self._outside, kind] |= bits
-        conflicts = defaultdict[ConflictKind, int](int)
-        for (group, kind), bits in by_group.items():
-            conflicts[kind] |= bits << group.offset
-        return conflicts
+                roots[id(arrival)] = arrival
+        self._groups = {channel: groups.get_group(channel, v) for channel, v in members.items()}
+        sizes = (len(group.arrivals) for group in self._groups.values())
+        self._offsets = dict(zip(self._groups.values(), accumulate(sizes, initial=0), strict=False))
+        self.local_bits = _join_bits(g.local_bits << offset for g, offset in self._offsets.items())
+
+    def summarize_arrivals(self, arrivals: Iterable[Arrival]) -> tuple[int, Conflicts]:
+        """Return the bits of `arrivals`, and of those that conflict with one."""
+        members = defaultdict[Channel | None, list[Arrival]](list)
+        for arrival in arrivals:
+            members[arrival.channel].append(arrival)
+            if arrival.is_root:
+                members[None].append(arrival)
+        all_bits, all_conflicts = 0, Conflicts()
+        for channel, channel_arrivals in members.items():
+            group, bits, conflicts = self._groups[channel], 0, Conflicts()
+            for arrival in channel_arrivals:
+                bits |= 1 << group.indexes[key := id(arrival)]
+                if (found := group.conflicts.get(key)) is None:
+                    find = group.find_derived_conflicts if channel else group.find_root_conflicts
+                    found = group.conflicts[key] = find(arrival)
+                for kind, others in found.items():
+                    conflicts[kind] = conflicts.get(kind, 0) | others
+            all_bits |= bits << (offset := self._offsets[group])
+            for kind, others in conflicts.items():
+                all_conflicts[kind] = all_conflicts.get(kind, 0) | others << offset
+        return all_bits, all_conflicts
 
     def find_replacing_operation(
         self, bits: int, channel: Channel, received: Route, resolve_route: Callable[[Route], Route]
@@ -306,8 +353,8 @@ class ArrivalIndex:
         """Return the first operation of `bits` whose route conflicts with its input, `received`."""
         if (group := self._groups.get(channel)) is None:
             return None
-        bits = group.match_route(received) & (bits >> group.offset)
-        own_input = _Group([replace(group.arrivals[0], route=received)], 0)
+        candidates, own_input = group.match_input(received)
+        bits = candidates & (bits >> self._offsets[group])
         while bits:
             route = group.arrivals[(bits & -bits).bit_length() - 1].route
             if own_input.match_route(resolve_route(route)):

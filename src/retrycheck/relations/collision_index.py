@@ -4,6 +4,7 @@ import contextlib
 from collections.abc import Callable, Iterable
 from typing import Any
 
+from retrycheck.relations.arrivals import ArrivalGroups
 from retrycheck.relations.route_collisions import IdentityComparison, KeyComparison
 from retrycheck.relations.routes import Senders
 from retrycheck.relations.value_flow import Target, TargetViews, iter_value_flows
@@ -24,6 +25,7 @@ class RouteDependencies:
 
     def __init__(self) -> None:
         self._dependents: dict[Subject | Target, set[Target]] = {}
+        self.groups = ArrivalGroups()
 
     def collect_affected_targets(self, changes: Iterable[Subject]) -> set[Target]:
         pending: list[Subject | Target] = list(changes)
@@ -54,7 +56,7 @@ def find_route_collisions(
     }
     starts = {target: comparison.starts for target, comparison in comparisons.items()}
     collisions: dict[Target, Any] = {}
-    for target, flow in iter_value_flows(views, starts):
+    for target, flow in iter_value_flows(views, starts, dependencies.groups):
         collisions[target] = comparisons[target].assume_collisions()
         with contextlib.suppress(WorkLimitError), limit_work(_MAX_COMPARISON_COUNT):
             if flow is not None:

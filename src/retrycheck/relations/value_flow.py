@@ -8,16 +8,19 @@ fixpoint of unions over the edges. No path is listed, and no two are compared.
 
 import itertools
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping
+from typing import ClassVar, NamedTuple, cast
+from weakref import WeakValueDictionary
 
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.terms import LocalValue, Term
+from retrycheck.graphs import iter_components
 from retrycheck.model.expressions import InputField
 from retrycheck.relations.arrivals import (
     FIXED,
     VALUE_POSITION,
     Arrival,
+    ArrivalGroups,
     ArrivalIndex,
     ConflictKind,
     Conflicts,
@@ -30,6 +33,8 @@ from retrycheck.relations.work_limit import WorkLimitError
 
 # The most edges that may lie upstream of the steps of one target. About three CPU-seconds.
 MAX_EDGE_COUNT = 200_000
+# The edges of a topic with more publishers are derived for each of them.
+_MAX_UNSPLIT_SERVICE_COUNT = 16
 
 # A channel, or the name of an external.
 Target = Channel | str
@@ -38,9 +43,35 @@ Starts = Mapping[Route, tuple[Term, ...]]
 KindFilter = Callable[[ConflictKind], bool]
 
 
-class _Edge(NamedTuple):
-    arrival: Arrival
-    upstream: Flow | None
+class _Node:
+    """Stands for a flow or a start. Equal ones are one object, whose hash takes no time."""
+
+    __slots__ = ("__weakref__", "key", "subject")
+    _instances: ClassVar = WeakValueDictionary[Hashable, "_Node"]()
+    subject: Flow | Route
+    key: tuple[Term, ...]
+
+    def __new__(cls, subject: Flow | Route, key: tuple[Term, ...]) -> "_Node":
+        """`key` is that of `subject` in terms of its receiver."""
+        if (node := cls._instances.get((subject, key))) is None:
+            node = cls._instances[subject, key] = super().__new__(cls)
+            node.subject, node.key = subject, key
+        return node
+
+    def __reduce__(self) -> tuple[type, tuple[object, ...]]:
+        return _Node, (self.subject, self.key)
+
+
+class _Edges(NamedTuple):
+    """The sends into a node, the flows that they continue, and the channels of those.
+
+    `fixed_terms` has each position of a route with a term that `FIXED` replaces upstream.
+    """
+
+    arrivals: list[Arrival]
+    upstream: tuple[_Node, ...]
+    channels: frozenset[Channel]
+    fixed_terms: frozenset[tuple[int, Term]]
 
 
 class Origins(NamedTuple):
@@ -71,19 +102,44 @@ class TargetViews:
         return self._views[target]
 
 
+@derive_relation(level=2)
+def _list_edges(senders: Senders, node: _Node) -> Mapping[None, _Edges]:
+    """Return the edges into `node`. An edit that keeps them repeats no fixpoint."""
+    subject = node.subject
+    if not (isinstance(subject, Flow) and subject.channel.is_topic):
+        return {None: _follow_sends(senders, node, "")}
+    services = sorted(senders.sending_services.get(subject.channel, ()))
+    if len(services) <= _MAX_UNSPLIT_SERVICE_COUNT:
+        return {None: _follow_sends(senders, node, "")}
+    parts = [_list_service_edges(senders, node, service)[None] for service in services]
+    edges = _Edges(
+        [arrival for part in parts for arrival in part.arrivals],
+        tuple(dict.fromkeys(each for part in parts for each in part.upstream)),
+        frozenset[Channel]().union(*(part.channels for part in parts)),
+        frozenset[tuple[int, Term]]().union(*(part.fixed_terms for part in parts)),
+    )
+    return {None: edges}
+
+
 @derive_relation(level=1)
-def _list_edges(
-    senders: Senders, node: Flow | Route, received_key: tuple[Term, ...]
-) -> Mapping[None, list[_Edge]]:
-    """Return the edges into a flow or a start. An edit that keeps them repeats no fixpoint."""
-    finder = RouteFinder(senders.profiles, senders.sending_services)
-    routes = finder.list_sources(node) if isinstance(node, Flow) else finder.list_local_routes(node)
-    return {
-        None: [
-            _Edge(create_arrival(finder, route, received_key), _abstract_flow(finder, route))
-            for route in routes
-        ]
-    }
+def _list_service_edges(senders: Senders, node: _Node, service: str) -> Mapping[None, _Edges]:
+    return {None: _follow_sends(senders, node, service)}
+
+
+def _follow_sends(senders: Senders, node: _Node, service: str) -> _Edges:
+    finder, subject = RouteFinder(senders.profiles, senders.sending_services), node.subject
+    if isinstance(subject, Flow):
+        routes = finder.list_sources(subject, service=service)
+    else:
+        routes = finder.list_local_routes(subject)
+    flows = list(filter(None, (_abstract_flow(finder, route) for route in routes)))
+    positions = (position for route in routes for position in iter_positions(route))
+    return _Edges(
+        [create_arrival(finder, route, node.key) for route in routes],
+        tuple(dict.fromkeys(_Node(flow, flow.key) for flow in flows)),
+        frozenset(flow.channel for flow in flows),
+        frozenset((p, t) for p, t in positions if type(t) is not InputField and t != FIXED),
+    )
 
 
 class _FlowGraph:
@@ -91,52 +147,50 @@ class _FlowGraph:
 
     def __init__(self, views: TargetViews) -> None:
         self._views = views
-        # Upstream nodes come first, as far as cycles allow.
-        self.nodes: dict[Flow, list[_Edge]] = {}
-        self.starts: dict[Route, list[_Edge]] = {}
+        self.nodes: dict[_Node, _Edges] = {}
+        self.starts: dict[Route, _Edges] = {}
         self.edge_count = 0
-        self._overflowed_flows = set[Flow]()
+        self._overflowed_nodes = set[_Node]()
 
     def add_starts(self, target: Target, starts: Starts) -> None:
         """Add all that is upstream of `starts`, or raise `WorkLimitError` and add nothing."""
-        edges = {start: self._get_edges(target, start, key) for start, key in starts.items()}
-        nodes: dict[Flow, list[_Edge]] = {}
+        edges = {s: self._get_edges(target, _Node(s, key)) for s, key in starts.items()}
+        nodes: dict[_Node, _Edges] = {}
         edge_count = 0
-        for flow in _iter_upstream(edge for each in edges.values() for edge in each):
-            edge_count += self._explore_flow(flow, nodes)
+        for node in (node for each in edges.values() for node in each.upstream):
+            edge_count += self._explore_node(node, nodes)
             if edge_count > MAX_EDGE_COUNT:
                 raise WorkLimitError
         self.nodes |= nodes
         self.starts |= edges
         self.edge_count += edge_count
 
-    def _get_edges(self, target: Target, node: Flow | Route, key: tuple[Term, ...]) -> list[_Edge]:
-        edges = _list_edges(self._views.get_view(target), node, key)[None]
-        self._views.channels[target].update(flow.channel for flow in _iter_upstream(edges))
+    def _get_edges(self, target: Target, node: _Node) -> _Edges:
+        edges = _list_edges(self._views.get_view(target), node)[None]
+        self._views.channels[target] |= edges.channels
         return edges
 
-    def _explore_flow(self, root: Flow, nodes: dict[Flow, list[_Edge]]) -> int:
-        """Add the new nodes upstream of `root` to `nodes` in postorder, and count their edges."""
-        stack: list[tuple[Flow, Iterator[Flow]]] = [(root, iter([root]))]
-        open_nodes: dict[Flow, list[_Edge]] = {}
-        edge_count = 0
-        while stack:
-            flow = next(stack[-1][1], None)
-            if flow is None:
-                if (finished := stack.pop()[0]) in open_nodes:
-                    nodes[finished] = open_nodes.pop(finished)
-            elif flow not in self.nodes and flow not in nodes and flow not in open_nodes:
-                edges = open_nodes[flow] = self._get_edges(flow.channel, flow, flow.key)
-                edge_count += len(edges)
-                if edge_count > MAX_EDGE_COUNT or flow in self._overflowed_flows:
-                    self._overflowed_flows.add(root)
+    def _explore_node(self, root: _Node, nodes: dict[_Node, _Edges]) -> int:
+        """Add the new nodes upstream of `root` to `nodes`, and count their edges."""
+        pending, edge_count = [root], 0
+        while pending:
+            if (node := pending.pop()) not in self.nodes and node not in nodes:
+                edges = nodes[node] = self._get_edges(cast(Flow, node.subject).channel, node)
+                edge_count += len(edges.arrivals)
+                if edge_count > MAX_EDGE_COUNT or node in self._overflowed_nodes:
+                    self._overflowed_nodes.add(root)
                     raise WorkLimitError
-                stack.append((flow, _iter_upstream(edges)))
+                pending += edges.upstream
         return edge_count
 
-
-def _iter_upstream(edges: Iterable[_Edge]) -> Iterator[Flow]:
-    return (edge.upstream for edge in edges if edge.upstream is not None)
+    def count_upstream_edges(self, starts: Iterable[Route]) -> int:
+        pending = [node for start in starts for node in self.starts[start].upstream]
+        found = set[_Node]()
+        while pending:
+            if (node := pending.pop()) not in found:
+                found.add(node)
+                pending += self.nodes[node].upstream
+        return sum(len(self.nodes[node].arrivals) for node in found)
 
 
 def _abstract_flow(finder: RouteFinder, route: Route) -> Flow | None:
@@ -153,45 +207,49 @@ def _abstract_flow(finder: RouteFinder, route: Route) -> Flow | None:
 class ValueFlow:
     """The fixpoint of `graph`."""
 
-    def __init__(self, graph: _FlowGraph) -> None:
-        self._graph = graph
-        edges = (e for each in (graph.nodes, graph.starts) for v in each.values() for e in v)
-        self._index = ArrivalIndex(edge.arrival for edge in edges)
-        self._term_indexes: dict[tuple[int, Term], int] = {}
+    def __init__(self, graph: _FlowGraph, groups: ArrivalGroups) -> None:
+        self._graph, nodes = graph, graph.nodes
+        edges = (*nodes.values(), *graph.starts.values())
+        self._index = ArrivalIndex((a for each in edges for a in each.arrivals), groups)
+        self._term_bits: dict[tuple[int, Term], int] = {}
         self._terms: list[Term] = []
         self._position_masks = defaultdict[int, int](int)
-        own = {flow: self._summarize_edges(edges) for flow, edges in graph.nodes.items()}
-        self._origins = _compute_fixpoint(own, graph.nodes)
+        self._origins: dict[_Node, Origins] = {}
+        self._start_origins: dict[Route, Origins] = {}
+        for component in iter_components(nodes, lambda node: nodes[node].upstream):
+            origins = self._join_edges([nodes[node] for node in component])
+            self._origins |= dict.fromkeys(component, origins)
 
-    def _summarize_edges(self, edges: list[_Edge]) -> Origins:
-        arrivals = [edge.arrival for edge in edges]
+    def _join_edges(self, members: list[_Edges]) -> Origins:
+        """Return the origins of nodes that reach each other. Those of all others are known."""
         fixed_terms = 0
-        for arrival in arrivals:
-            for position, term in iter_positions(arrival.route):
-                if type(term) is not InputField and term != FIXED:
-                    index = self._term_indexes.setdefault((position, term), len(self._terms))
-                    if index == len(self._terms):
-                        self._terms.append(term)
-                    bit = 1 << index
-                    self._position_masks[position] |= bit
-                    fixed_terms |= bit
-        conflicts = self._index.collect_conflicts(arrivals)
-        return Origins(self._index.collect_bits(arrivals), conflicts, fixed_terms)
+        for item in (item for edges in members for item in edges.fixed_terms):
+            if (bit := self._term_bits.get(item)) is None:
+                bit = self._term_bits[item] = 1 << len(self._terms)
+                self._terms.append(item[1])
+                self._position_masks[item[0]] |= bit
+            fixed_terms |= bit
+        arrivals = (arrival for edges in members for arrival in edges.arrivals)
+        own = Origins(*self._index.summarize_arrivals(arrivals), fixed_terms)
+        known = (self._origins.get(node) for edges in members for node in edges.upstream)
+        upstream = {id(origins): origins for origins in known if origins}
+        return join_origins((own, *upstream.values())) if upstream else own
 
     def get_origins(self, start: Route) -> Origins:
-        edges = self._graph.starts[start]
-        upstream = map(self._origins.__getitem__, _iter_upstream(edges))
-        return join_origins((self._summarize_edges(edges), *upstream))
+        if (origins := self._start_origins.get(start)) is None:
+            origins = self._start_origins[start] = self._join_edges([self._graph.starts[start]])
+        return origins
 
     def has_local_key(self, origins: Origins) -> bool:
         return bool(origins.arrivals & self._index.local_bits)
 
     def is_within_limit(self, starts: Iterable[Route]) -> bool:
         """Tell whether a graph of `starts` alone would have been built."""
-        arrivals = 0
-        for flow in {f for start in starts for f in _iter_upstream(self._graph.starts[start])}:
-            arrivals |= self._origins[flow].arrivals
-        return arrivals.bit_count() <= MAX_EDGE_COUNT
+        graph = self._graph
+        return (
+            graph.edge_count <= MAX_EDGE_COUNT
+            or graph.count_upstream_edges(starts) <= MAX_EDGE_COUNT
+        )
 
     def can_conflict(self, first: Origins, second: Origins, is_counted: KindFilter) -> bool:
         """Tell whether two steps can use one key with different values.
@@ -231,7 +289,7 @@ class ValueFlow:
 
 
 def iter_value_flows(
-    views: TargetViews, starts: Mapping[Target, Starts]
+    views: TargetViews, starts: Mapping[Target, Starts], groups: ArrivalGroups
 ) -> Iterator[tuple[Target, ValueFlow | None]]:
     """Yield each target with an analysis of its `starts`, or with `None` beyond the limit."""
     pending = list(starts)[::-1]
@@ -243,7 +301,7 @@ def iter_value_flows(
                 targets.append(target)
             except WorkLimitError:
                 yield target, None
-        flow = ValueFlow(graph)
+        flow = ValueFlow(graph, groups)
         yield from ((t, flow if flow.is_within_limit(starts[t]) else None) for t in targets)
 
 
@@ -255,20 +313,3 @@ def join_origins(members: Iterable[Origins]) -> Origins:
         for kind, bits in origins.conflicts.items():
             conflicts[kind] |= bits
     return Origins(arrivals, conflicts, fixed_terms)
-
-
-def _compute_fixpoint(
-    origins: dict[Flow, Origins], nodes: dict[Flow, list[_Edge]]
-) -> dict[Flow, Origins]:
-    """Join each of `origins` with those upstream. Postorder needs few passes."""
-    upstream = {flow: {*_iter_upstream(edges)} for flow, edges in nodes.items()}
-    changed = set(nodes)
-    while changed:
-        earlier, changed = changed, set()
-        for flow, sources in upstream.items():
-            if news := [origins[each] for each in sources if each in earlier or each in changed]:
-                joined = join_origins((origins[flow], *news))
-                if joined != origins[flow]:
-                    origins[flow] = joined
-                    changed.add(flow)
-    return origins
