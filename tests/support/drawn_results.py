@@ -10,8 +10,11 @@ from retrycheck.schema.values import compute_digest
 from retrycheck.slices.results import Finding, LocalResult, create_unknown
 from tests.support.executors import TaskExecutor
 
+# The share of sends that a search repeats, and that a rule does.
+REPEAT_RATES = (0.1, 0.7)
 
-def draw_result(task_key, task, failure_rate):
+
+def draw_result(task_key, task, failure_rate, repeat_rates=REPEAT_RATES):
     rng, slice_ = random.Random(task_key), task.slice
     if rng.random() < (0.7 if slice_.goal.repeat_step else failure_rate):
         if rng.random() < 0.3:
@@ -25,7 +28,7 @@ def draw_result(task_key, task, failure_rate):
         for step in iter_steps(slice_.operation.steps)
         if isinstance(step, Publish) or (isinstance(step, Call) and step.calls_operation)
     ]
-    repeat_rate = 0.7 if task.use_rules else 0.1
+    repeat_rate = repeat_rates[task.use_rules]
     return LocalResult(
         "proven",
         "rule" if task.use_rules and rng.random() < 0.9 else "search",
@@ -38,11 +41,11 @@ def draw_result(task_key, task, failure_rate):
 class DrawingExecutor(TaskExecutor):
     """Records each task in `tasks`. Equal tasks get equal results in any checker version."""
 
-    def __init__(self, failure_rate):
+    def __init__(self, failure_rate, repeat_rates=REPEAT_RATES):
         super().__init__(self)
         self.tasks = []
-        self._failure_rate = failure_rate
+        self._rates = failure_rate, repeat_rates
 
     async def run_check(self, task_key, task):
         self.tasks.append(task)
-        return draw_result(compute_digest(task), task, self._failure_rate)
+        return draw_result(compute_digest(task), task, *self._rates)

@@ -10,7 +10,7 @@ import io
 import pickle
 import zlib
 from collections.abc import Callable
-from typing import Any
+from typing import Any, cast
 from weakref import WeakKeyDictionary, WeakValueDictionary
 
 import msgspec
@@ -97,11 +97,14 @@ class _PlanProxy(_Proxy):
     def profile(self) -> object:
         return self.arguments[0]
 
+    @functools.cached_property
+    def context(self) -> Any:
+        return _Unpickler(io.BytesIO(cast(bytes, self.arguments[1])), {}).load()
+
     def create(self, *arguments: Any) -> ServicePlan:
-        profile, encoded_context, options = arguments
-        context = _Unpickler(io.BytesIO(encoded_context), {}).load()
+        profile, _, options = arguments
         return ServicePlan(
-            profile.target, context, options, get_checker_version(), WeakValueDictionary()
+            profile.target, self.context, options, get_checker_version(), WeakValueDictionary()
         )
 
 

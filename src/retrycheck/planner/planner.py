@@ -290,6 +290,8 @@ class Planner:
                 yield from self._plan_service(
                     plan, name, queries, new_queries, changes, drafts.get(name)
                 )
+                is_new = plan.services[name] is not parent.services.get(name)
+                yield plan.services[name] if is_new else None
         except GeneratorExit:
             self._unfinished_plan = plan
             raise
@@ -309,7 +311,7 @@ class Planner:
         new_queries: Iterator[tuple[Query, ...] | None],
         changes: set[Subject],
         draft: _Draft | None,
-    ) -> Iterator[ServicePlan | None]:
+    ) -> Iterator[None]:
         """`new_queries` has those of the operations that `old_queries` lacks, in their order."""
         context, reads = draft or _build_draft(plan, name)
         queries = plan.queries[name] = {}
@@ -328,7 +330,6 @@ class Planner:
         plan.subjects[name] = reads
         if ids := {each for hazard in hazards for each in hazard.obligations}:
             plan.settling_ids[name] = ids
-        yield plan.services[name]
 
     def pin_base(self, plan: RunPlan) -> None:
         """Keep `plan` as a parent, so that a run need not undo another run's edit."""

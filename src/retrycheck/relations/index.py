@@ -8,7 +8,7 @@ from retrycheck.analysis.republished_fields import Republication
 from retrycheck.model.declarations import External, Message, Model, Service
 from retrycheck.model.intent import Effect, Flow
 from retrycheck.model.linking.indexes import (
-    find_replaced_facts,
+    find_changed_facts,
     find_replaced_keys,
     update_entries,
     update_sorted,
@@ -122,7 +122,7 @@ class ModelIndex:
         topics = set(list_replaced_keys(old.topics, model.topics))
         source_topics = topics | changed["outboxes"] | changed["subscribers"]
         source_topics.update(
-            self._iter_reordered_topics(find_replaced_facts(old.facts, model.facts))
+            self._iter_reordered_topics(find_changed_facts(old.facts, model.facts))
         )
         has_other_externals = bool(list_replaced_keys(old.externals, model.externals))
         self._dependencies: RouteDependencies = (

@@ -6,7 +6,7 @@ from dataclasses import dataclass, field, replace
 import msgspec
 
 from retrycheck.model.declarations import External, Message
-from retrycheck.model.linking.indexes import find_replaced_facts, find_replaced_keys, update_entries
+from retrycheck.model.linking.indexes import find_changed_facts, find_replaced_keys, update_entries
 from retrycheck.model.loader import LoadedModel
 from retrycheck.relations.index import ModelIndex
 from retrycheck.report.chunks import EncodedObject, ReportChunk, create_chunk
@@ -45,7 +45,7 @@ class ModelMembers:
     def update(self, loaded: LoadedModel, index: ModelIndex) -> "ModelMembers":
         """Return the members of `loaded`. Only those entries are encoded that may differ."""
         model = loaded.model
-        paths = find_replaced_facts(self.facts, model.facts)
+        paths = find_changed_facts(self.facts, model.facts)
         groups = self._regroup_facts(paths, model.facts)
         new = replace(
             self,

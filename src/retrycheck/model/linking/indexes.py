@@ -93,10 +93,14 @@ def find_replaced_keys(old: Mapping[_K, object], new: Mapping[_K, object]) -> se
     return _find_keys(old, new, operator.is_not)
 
 
-# The loader, the index and the report compare the same two mappings, the largest of a model.
-find_replaced_facts: Callable[
-    [Mapping[FactPath, object], Mapping[FactPath, object]], Set[FactPath]
-] = memoize_by_identity(4)(find_replaced_keys)
+@memoize_by_identity(4)
+def find_changed_facts(
+    old: Mapping[FactPath, object], new: Mapping[FactPath, object]
+) -> Set[FactPath]:
+    """The loader, the index and the report all ask this. Equality would confuse `1` and `true`."""
+    return {
+        path for path in find_replaced_keys(old, new) if repr(old.get(path)) != repr(new.get(path))
+    }
 
 
 def _find_keys(

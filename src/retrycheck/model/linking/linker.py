@@ -37,8 +37,8 @@ from retrycheck.model.linking.fact_index import FactIndex, PoolIndex, update_fac
 from retrycheck.model.linking.indexes import (
     Index,
     SortedSection,
+    find_changed_facts,
     find_changed_keys,
-    find_replaced_facts,
     find_replaced_keys,
     update_entries,
     update_index,
@@ -186,7 +186,7 @@ class Linker:
 
     def _collect_affected_callers(self) -> set[str]:
         old, new = self._old, self._new
-        paths = find_replaced_facts(old.facts.facts, new.facts.facts)
+        paths = find_changed_facts(old.facts.facts, new.facts.facts)
         names = {path[1] for path in paths if path[0] == "operations"}
         services = find_replaced_keys(old.services.values, new.services.values)
         services.update(map(get_service_name, names))

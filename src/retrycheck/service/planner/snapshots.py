@@ -67,10 +67,12 @@ class SnapshotStore:
         self._tasks = set[asyncio.Task[None]]()
 
     async def read_snapshot(
-        self, cache: ResultCache, file_names: Collection[str], options: RunOptions
+        self, cache: ResultCache, files: Mapping[str, bytes], options: RunOptions
     ) -> Snapshot | None:
         """Return `None` if there is none, or if a part of it is lost or damaged."""
-        listing = await _read_listing(cache, _get_listing_key(file_names, options))
+        if _is_small(files):
+            return None
+        listing = await _read_listing(cache, _get_listing_key(files, options))
         keys = listing.loader_keys, listing.pipeline_keys
         parts = await _read_entries(cache, {key for group in keys for key in group})
         if not parts or not all(key in parts for group in keys for key in group):
@@ -93,7 +95,7 @@ class SnapshotStore:
         assert pipeline.latest_plan is not None
         services = pipeline.latest_plan.index.model.services.values()
         digests = frozenset(service.digest[:_SERVICE_DIGEST_BYTES] for service in services)
-        if sum(map(len, files.values())) <= MIN_MODEL_BYTES or self._listing.is_similar(digests):
+        if _is_small(files) or self._listing.is_similar(digests):
             return
         self._listing = _Listing(digests)
 
@@ -131,6 +133,10 @@ class SnapshotStore:
         """Leave the snapshot in progress to the parent of this fork."""
         for task in self._tasks:
             task.cancel()
+
+
+def _is_small(files: Mapping[str, bytes]) -> bool:
+    return sum(map(len, files.values())) < MIN_MODEL_BYTES
 
 
 def _get_listing_key(file_names: Collection[str], options: RunOptions) -> bytes:

@@ -1,0 +1,102 @@
+"""The work of a one-line edit does not depend on the size of the company."""
+
+import asyncio
+import contextlib
+from collections import Counter
+from unittest import mock
+
+import msgspec
+
+from benchmarks.company import generate_company
+from retrycheck.lints import queries
+from retrycheck.model.loader import ModelLoader
+from retrycheck.pipeline.memory_cache import MemoryCache
+from retrycheck.pipeline.rollouts import check_rollout
+from retrycheck.pipeline.run import Pipeline
+from retrycheck.planner import planner, verdicts
+from retrycheck.report import sections
+from retrycheck.schema.options import RunOptions
+from retrycheck.service.storage.blobs import compress_blobs
+from retrycheck.service.storage.reports import build_pages
+from tests.support.drawn_results import DrawingExecutor
+
+SCALES = (0.03, 0.12)
+MAX_STORED_BYTES = 30_000
+SERVICE = """
+services:
+  edited:
+    tables:
+      inbox: {key: id}
+      totals: {key: id, columns: {total: int}, initial: present}
+    operations:
+      count:
+        subscribe: TOPIC
+        steps:
+          - transaction:
+              - {insert: inbox, key: input.event_id, on_conflict: ignore, as: is_new}
+              - if: is_new
+                then: [{update: totals, key: input.event_id, set: {total: row.total + AMOUNT}}]
+      query:
+        request: {fields: {id: string}, identity: id}
+        steps: [{read: totals, key: input.id, as: found}, {return: ok}]
+"""
+COUNTED_FUNCTIONS = {
+    "lint queries": (queries, "_run_query"),
+    "contexts": (planner, "build_service_context"),
+    "slices": (planner, "build_slice"),
+    "decided obligations": (verdicts, "_decide_obligation"),
+    "encoded obligations": (sections, "build_obligation_report"),
+    "encoded summaries": (sections, "build_service_summary"),
+}
+
+
+def count_work(scale):
+    """Edit a subscriber of the busiest topic. Return the counts, and the bytes that are stored."""
+    company = generate_company(5, scale, wide_share=0)
+    source = SERVICE.replace("TOPIC", company.topics[0].name)
+    loader, pipeline, cache, options = ModelLoader(), Pipeline(), MemoryCache(), RunOptions()
+    executor = DrawingExecutor(failure_rate=0, repeat_rates=(0, 0))
+
+    def load_model(amount, is_base=False):
+        text = source.replace("AMOUNT", str(amount)).encode()
+        return loader.load(company.files | {"edited.yaml": text}, is_base)
+
+    async def run_model(loaded, is_base=False):
+        return await pipeline.run(loaded, options, cache, executor, is_base=is_base)
+
+    async def run_edit():
+        report = await run_model(edit := load_model(2))
+        await check_rollout(run_model, base, edit, options, report)
+        return report
+
+    base = load_model(1, is_base=True)
+    base_report = asyncio.run(run_model(base, is_base=True))
+    executor.tasks.clear()
+    with contextlib.ExitStack() as patches:
+        spies = {
+            label: patches.enter_context(mock.patch.object(owner, name, wraps=getattr(owner, name)))
+            for label, (owner, name) in COUNTED_FUNCTIONS.items()
+        }
+        report = asyncio.run(run_edit())
+    counts = Counter({label: spy.call_count for label, spy in spies.items()})
+    counts["checks"] = len(executor.tasks)
+    counts["sent kilobytes"] = len(msgspec.msgpack.encode(executor.tasks)) // 1000
+    known_digests = {chunk.digest for chunk in base_report.chunks}
+    chunks = [(c.digest, c.content) for c in report.chunks if c.digest not in known_digests]
+    counts["stored chunks"] = len(chunks)
+    base_pages, pages = (build_pages([c.digest for c in r.chunks]) for r in (base_report, report))
+    stored = [
+        *(blob.frame for blob in compress_blobs(chunks)),
+        *(listing for digest, listing in pages if (digest, listing) not in base_pages),
+        *(digest for digest, _ in pages),
+    ]
+    return counts, sum(map(len, stored))
+
+
+def test_work_of_an_edit_does_not_grow_with_the_company():
+    (small, small_bytes), (large, large_bytes) = map(count_work, SCALES)
+    assert min(small.values()) > 0
+    assert {label: count for label, count in large.items() if count > small[label]} == {}
+    assert large["encoded summaries"] == 1
+    # The pages that list the new chunks have random sizes.
+    assert large_bytes <= min(2 * small_bytes, MAX_STORED_BYTES)
