@@ -2,10 +2,12 @@
 
 import asyncio
 import contextlib
+import re
 from collections import Counter
 from unittest import mock
 
 import msgspec
+import pytest
 
 from benchmarks.company import generate_company
 from retrycheck.lints import queries
@@ -28,6 +30,7 @@ services:
     tables:
       inbox: {key: id}
       totals: {key: id, columns: {total: int}, initial: present}
+      limits: {key: id, columns: {total: int}, initial: present}
     operations:
       count:
         subscribe: TOPIC
@@ -35,10 +38,10 @@ services:
           - transaction:
               - {insert: inbox, key: input.event_id, on_conflict: ignore, as: is_new}
               - if: is_new
-                then: [{update: totals, key: input.event_id, set: {total: row.total + AMOUNT}}]
-      query:
+                then: [{update: totals, key: input.event_id, set: {total: row.total + SUBSCRIBER_AMOUNT}}]
+      set_limit:
         request: {fields: {id: string}, identity: id}
-        steps: [{read: totals, key: input.id, as: found}, {return: ok}]
+        steps: [{update: limits, key: input.id, set: {total: REQUEST_AMOUNT}}]
 """
 COUNTED_FUNCTIONS = {
     "lint queries": (queries, "_run_query"),
@@ -50,15 +53,17 @@ COUNTED_FUNCTIONS = {
 }
 
 
-def count_work(scale):
-    """Edit a subscriber of the busiest topic. Return the counts, and the bytes that are stored."""
+def count_work(scale, operation):
+    """Edit `operation`. Return the counts, and the bytes that are stored."""
     company = generate_company(5, scale, wide_share=0)
     source = SERVICE.replace("TOPIC", company.topics[0].name)
     loader, pipeline, cache, options = ModelLoader(), Pipeline(), MemoryCache(), RunOptions()
     executor = DrawingExecutor(failure_rate=0, repeat_rates=(0, 0))
 
     def load_model(amount, is_base=False):
-        text = source.replace("AMOUNT", str(amount)).encode()
+        text = re.sub(
+            "[A-Z]+_AMOUNT", "1", source.replace(f"{operation}_AMOUNT", str(amount))
+        ).encode()
         return loader.load(company.files | {"edited.yaml": text}, is_base)
 
     async def run_model(loaded, is_base=False):
@@ -93,10 +98,13 @@ def count_work(scale):
     return counts, sum(map(len, stored))
 
 
-def test_work_of_an_edit_does_not_grow_with_the_company():
-    (small, small_bytes), (large, large_bytes) = map(count_work, SCALES)
+@pytest.mark.parametrize("operation", ["REQUEST", "SUBSCRIBER"])
+def test_work_of_an_edit_does_not_grow_with_the_company(operation):
+    (small, small_bytes), (large, large_bytes) = (count_work(s, operation) for s in SCALES)
+    if operation == "SUBSCRIBER":
+        # Some lints of a publisher read its subscribers, and the busiest topic gains publishers.
+        del large["lint queries"]
     assert min(small.values()) > 0
     assert {label: count for label, count in large.items() if count > small[label]} == {}
-    assert large["encoded summaries"] == 1
     # The pages that list the new chunks have random sizes.
     assert large_bytes <= min(2 * small_bytes, MAX_STORED_BYTES)

@@ -16,7 +16,8 @@ LOG_PLANS = """
 from retrycheck.planner.planner import ServicePlan
 from retrycheck.service.planner import snapshots
 
-snapshots.MIN_MODEL_BYTES, create_plan, write_parts = 0, ServicePlan.__init__, snapshots._write_parts
+snapshots.MIN_MODEL_BYTES = 0
+create_plan, write_parts = ServicePlan.__init__, snapshots._write_parts
 
 def append_line(text):
     with open({log_path!r}, "a") as log:

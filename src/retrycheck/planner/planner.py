@@ -5,8 +5,10 @@ produces new keys, and the cost of planning a run is proportional to what its ed
 """
 
 import itertools
-from collections.abc import Collection, Generator, Hashable, Iterator, Sequence
+import operator
+from collections.abc import Collection, Generator, Hashable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 import msgspec
@@ -14,7 +16,12 @@ from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.analysis.memo import Memo
-from retrycheck.lints.queries import Query, ServiceQueries, update_operation_queries
+from retrycheck.lints.queries import (
+    Query,
+    ServiceQueries,
+    iter_query_hazards,
+    update_operation_queries,
+)
 from retrycheck.model.declarations import Model, Service
 from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.model.lists import is_padding
@@ -180,20 +187,30 @@ class ServicePlan:
         return member
 
 
+class _Derivation(NamedTuple):
+    """What the plan of one service follows from.
+
+    `context_reads` decide its context but for the hazards of `queries`, whose reads are a subset of
+    `query_reads`.
+    """
+
+    context_reads: Set[Subject] = frozenset()
+    queries: ServiceQueries = {}
+    query_reads: Set[Subject] = frozenset()
+
+
 @dataclass(frozen=True, eq=False)
 class RunPlan:
     """The service plans of one run.
 
-    `subjects` holds the reads from which the context of each was built. `settling_ids` has
-    the obligations that can settle a hazard, for each service with such a hazard.
+    `settling_ids` has the obligations that can settle a hazard, for each service with such a hazard.
     """
 
     index: ModelIndex
     options: RunOptions
-    services: dict[str, ServicePlan]
-    subjects: dict[str, set[Subject]]
-    queries: dict[str, ServiceQueries]
     derived: DerivedRelations
+    services: dict[str, ServicePlan] = field(default_factory=dict)
+    derivations: dict[str, _Derivation] = field(default_factory=dict)
     settling_ids: dict[str, set[str]] = field(default_factory=dict)
 
     def list_member_services(self, premise: Premise) -> Collection[str]:
@@ -253,31 +270,37 @@ class Planner:
         index = ModelIndex(model, self._get_profile, parent.index if parent else None)
         changes = find_changes(parent.index.relations, index.relations) if parent else set()
         derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
-        parent = parent or RunPlan(index, options, {}, {}, {}, derived)
-        stale = set(model.services)
-        if parent.options == options:
-            is_current = map(changes.isdisjoint, parent.subjects.values())
-            stale.difference_update(itertools.compress(parent.subjects, is_current))
+        parent = parent or RunPlan(index, options, derived)
         plan = RunPlan(
             index,
             options,
-            parent.services.copy(),
-            parent.subjects.copy(),
-            parent.queries.copy(),
             derived,
+            parent.services.copy(),
+            parent.derivations.copy(),
             parent.settling_ids.copy(),
         )
-        for name in stale | (replaced - model.services.keys()):
-            for member in (plan.services, plan.subjects, plan.queries, plan.settling_ids):
-                member.pop(name, None)
-        old_queries = {name: parent.queries.get(name, {}) for name in sorted(stale)}
-        profiles = index.relations.profiles
+        # The contexts of `stale` are built again, and only the lints of the others in `names`.
+        stale = model.services.keys() - (parent.services if parent.options == options else ())
+        stale.update(_select_readers(parent.derivations, "context_reads", changes))
+        names = stale.union(_select_readers(parent.derivations, "query_reads", changes))
+        for name in names:
+            plan.services.pop(name, None)
+            plan.derivations.pop(name, None)
+        for name in stale:
+            plan.settling_ids.pop(name, None)
+        old = {
+            n: parent.derivations.get(n, _Derivation())
+            for n in sorted(names & model.services.keys())
+        }
         new_names = [
-            o for n, old in old_queries.items() for o in profiles[n].footprints if o not in old
+            operation
+            for name, derivation in old.items()
+            for operation in index.relations.profiles[name].footprints
+            if operation not in derivation.queries
         ]
         new_queries = iter_new_queries(derived, new_names)
         try:
-            edited = replaced & stale & parent.services.keys()
+            edited = replaced & stale & old.keys() & parent.services.keys()
             drafts = {
                 name: _build_draft(plan, name)
                 for name in (edited if len(edited) <= _MAX_DRAFT_COUNT else ())
@@ -286,10 +309,13 @@ class Planner:
                 self._get_service_plan(plan, name, context, parent.services[name].context.hazards)
                 for name, (context, _) in drafts.items()
             ]
-            for name, queries in old_queries.items():
-                yield from self._plan_service(
-                    plan, name, queries, new_queries, changes, drafts.get(name)
-                )
+            for name, derivation in old.items():
+                updated = yield from _update_queries(plan, name, derivation, new_queries, changes)
+                if name in stale or _have_other_hazards(derivation.queries, updated.queries):
+                    draft = drafts.get(name) or _build_draft(plan, name)
+                    self._plan_service(plan, name, draft, updated)
+                else:
+                    plan.services[name], plan.derivations[name] = parent.services[name], updated
                 is_new = plan.services[name] is not parent.services.get(name)
                 yield plan.services[name] if is_new else None
         except GeneratorExit:
@@ -304,32 +330,16 @@ class Planner:
         yield plan
 
     def _plan_service(
-        self,
-        plan: RunPlan,
-        name: str,
-        old_queries: ServiceQueries,
-        new_queries: Iterator[tuple[Query, ...] | None],
-        changes: set[Subject],
-        draft: _Draft | None,
-    ) -> Iterator[None]:
-        """`new_queries` has those of the operations that `old_queries` lacks, in their order."""
-        context, reads = draft or _build_draft(plan, name)
-        queries = plan.queries[name] = {}
-        for operation in plan.index.relations.profiles[name].footprints:
-            old = old_queries.get(operation)
-            updated = old and update_operation_queries(plan.derived, name, operation, old, changes)
-            while not (updated := updated or next(new_queries)):
-                yield None
-            queries[operation] = updated
-            reads.update(*(query.reads for query in updated))
-            yield None
-        hazards = collect_hazards(
-            create_view(plan.derived, reads), plan.index.profiles[name], queries
-        )
+        self, plan: RunPlan, name: str, draft: _Draft, derivation: _Derivation
+    ) -> None:
+        context, reads = draft
+        view, profile = create_view(plan.derived, reads), plan.index.profiles[name]
+        hazards = collect_hazards(view, profile, derivation.queries)
         plan.services[name] = self._get_service_plan(plan, name, context, hazards)
-        plan.subjects[name] = reads
-        if ids := {each for hazard in hazards for each in hazard.obligations}:
-            plan.settling_ids[name] = ids
+        plan.derivations[name] = derivation._replace(context_reads=reads)
+        plan.settling_ids[name] = {each for hazard in hazards for each in hazard.obligations}
+        if not plan.settling_ids[name]:
+            del plan.settling_ids[name]
 
     def pin_base(self, plan: RunPlan) -> None:
         """Keep `plan` as a parent, so that a run need not undo another run's edit."""
@@ -364,6 +374,44 @@ class Planner:
             (name, profile.service.digest, compute_digest(options), context.compute_key()),
             lambda: ServicePlan(profile, context, options, self._key_salt, self._members),
         )
+
+
+def _select_readers(
+    derivations: dict[str, _Derivation], member: str, changes: set[Subject]
+) -> Iterator[str]:
+    """Yield the services whose `member` has one of `changes`. No Python code runs for the others."""
+    reads = map(operator.attrgetter(member), derivations.values() if changes else ())
+    return itertools.compress(derivations, map(operator.not_, map(changes.isdisjoint, reads)))
+
+
+def _update_queries(
+    plan: RunPlan,
+    name: str,
+    old: _Derivation,
+    new_queries: Iterator[tuple[Query, ...] | None],
+    changes: set[Subject],
+) -> Generator[None, None, _Derivation]:
+    """`new_queries` has those of the operations that `old` lacks, in their order."""
+    queries, reads = ServiceQueries(), set[Subject]()
+    changes = changes & old.query_reads
+    for operation in plan.index.relations.profiles[name].footprints:
+        known = updated = old.queries.get(operation, ())
+        if known and changes:
+            updated = update_operation_queries(plan.derived, name, operation, known, changes)
+        while not updated:
+            updated = next(new_queries) or ()
+            yield None
+        queries[operation] = updated
+        reads.update(
+            *(q.reads for q, other in itertools.zip_longest(updated, known) if q is not other)
+        )
+        yield None
+    all_reads = old.query_reads if reads <= old.query_reads else reads.union(old.query_reads)
+    return old._replace(queries=queries, query_reads=all_reads)
+
+
+def _have_other_hazards(old: ServiceQueries, new: ServiceQueries) -> bool:
+    return list(iter_query_hazards(old)) != list(iter_query_hazards(new))
 
 
 def _build_draft(plan: RunPlan, name: str) -> _Draft:
