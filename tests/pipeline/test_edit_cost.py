@@ -38,7 +38,10 @@ services:
           - transaction:
               - {insert: inbox, key: input.event_id, on_conflict: ignore, as: is_new}
               - if: is_new
-                then: [{update: totals, key: input.event_id, set: {total: row.total + SUBSCRIBER_AMOUNT}}]
+                then:
+                  - update: totals
+                    key: input.event_id
+                    set: {total: row.total + SUBSCRIBER_AMOUNT}
       set_limit:
         request: {fields: {id: string}, identity: id}
         steps: [{update: limits, key: input.id, set: {total: REQUEST_AMOUNT}}]

@@ -1,9 +1,9 @@
 """Checks an edit against its base, by further runs of the pipeline that checked the edit."""
 
 from collections.abc import Awaitable, Callable
+from dataclasses import replace
 
 import msgspec
-from msgspec.structs import replace
 
 from retrycheck.model.loader import LoadedModel
 from retrycheck.report.build import RenderedReport

@@ -203,7 +203,7 @@ class _Derivation(NamedTuple):
 class RunPlan:
     """The service plans of one run.
 
-    `settling_ids` has the obligations that can settle a hazard, for each service with such a hazard.
+    `settling_ids` has the obligations that can settle a hazard, by the service of that hazard.
     """
 
     index: ModelIndex
@@ -379,7 +379,7 @@ class Planner:
 def _select_readers(
     derivations: dict[str, _Derivation], member: str, changes: set[Subject]
 ) -> Iterator[str]:
-    """Yield the services whose `member` has one of `changes`. No Python code runs for the others."""
+    """Yield the services whose `member` has one of `changes`. The others cost no Python code."""
     reads = map(operator.attrgetter(member), derivations.values() if changes else ())
     return itertools.compress(derivations, map(operator.not_, map(changes.isdisjoint, reads)))
 
@@ -399,7 +399,8 @@ def _update_queries(
         if known and changes:
             updated = update_operation_queries(plan.derived, name, operation, known, changes)
         while not updated:
-            updated = next(new_queries) or ()
+            found = next(new_queries)
+            updated = found or ()
             yield None
         queries[operation] = updated
         reads.update(
