@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 import re
 from collections import Counter
 from unittest import mock
@@ -10,12 +11,11 @@ import msgspec
 import pytest
 
 from benchmarks.company import generate_company
-from retrycheck.lints import queries
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.rollouts import check_rollout
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.planner import planner, verdicts
+from retrycheck.planner import forked_queries, planner, verdicts
 from retrycheck.report import sections
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.storage.blobs import compress_blobs
@@ -47,7 +47,7 @@ services:
         steps: [{update: limits, key: input.id, set: {total: REQUEST_AMOUNT}}]
 """
 COUNTED_FUNCTIONS = {
-    "lint queries": (queries, "_run_query"),
+    "lint queries": (forked_queries, "run_query"),
     "contexts": (planner, "build_service_context"),
     "slices": (planner, "build_slice"),
     "decided obligations": (verdicts, "_decide_obligation"),
@@ -102,7 +102,8 @@ def count_work(scale, operation):
 
 
 @pytest.mark.parametrize("operation", ["REQUEST", "SUBSCRIBER"])
-def test_work_of_an_edit_does_not_grow_with_the_company(operation):
+def test_work_of_an_edit_does_not_grow_with_the_company(operation, monkeypatch):
+    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", math.inf)
     (small, small_bytes), (large, large_bytes) = (count_work(s, operation) for s in SCALES)
     if operation == "SUBSCRIBER":
         # Some lints of a publisher read its subscribers, and the busiest topic gains publishers.

@@ -1,6 +1,7 @@
 """Keeps the hazards of each analysis of each operation, with the subjects that it has read."""
 
-from collections.abc import Iterator, Mapping
+import time
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from retrycheck.lints.collection import create_fault_hazard
@@ -13,48 +14,31 @@ from retrycheck.relations.work_limit import (
     limit_work,
     spend_work,
 )
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard, merge_hazards
 
 
 class Query(NamedTuple):
-    """The result of one of `ANALYSES` for one operation, valid while `reads` are unchanged."""
+    """The result of one of `ANALYSES` for one operation, valid while `reads` are unchanged.
+
+    `seconds` decides only whether it is repeated in a fork.
+    """
 
     hazards: tuple[Hazard, ...]
     reads: tuple[Subject, ...]
     has_fault: bool
+    seconds: float
 
 
 # For each operation of a service, a query for each of `ANALYSES`.
 ServiceQueries = dict[str, tuple[Query, ...]]
 
 
-def update_queries(
-    derived: DerivedRelations,
-    profile: ServiceProfile,
-    old: Mapping[str, tuple[Query, ...]],
-    changes: set[Subject],
-) -> ServiceQueries:
-    """`changes` holds the subjects that differ between the models of `derived` and of `old`."""
-    service = profile.service.name
+def run_service_queries(derived: DerivedRelations, profile: ServiceProfile) -> ServiceQueries:
+    indexes = range(len(ANALYSES))
     return {
-        name: update_operation_queries(derived, service, name, old.get(name), changes)
-        for name in profile.footprints
+        name: tuple(run_query(derived, name, i) for i in indexes) for name in profile.footprints
     }
-
-
-def update_operation_queries(
-    derived: DerivedRelations,
-    service: str,
-    name: str,
-    old: tuple[Query, ...] | None,
-    changes: set[Subject],
-) -> tuple[Query, ...]:
-    return tuple(
-        old[index]
-        if old is not None and changes.isdisjoint(old[index].reads)
-        else _run_query(derived, service, name, index)
-        for index in range(len(ANALYSES))
-    )
 
 
 def iter_query_hazards(queries: ServiceQueries) -> Iterator[Hazard]:
@@ -65,16 +49,20 @@ def iter_query_hazards(queries: ServiceQueries) -> Iterator[Hazard]:
                 break
 
 
-def _run_query(derived: DerivedRelations, service: str, name: str, index: int) -> Query:
+def run_query(derived: DerivedRelations, name: str, index: int) -> Query:
+    """Run `ANALYSES[index]` for the operation `name`."""
+    start_time, has_fault = time.perf_counter(), False
     reads: set[Subject] = {("exists", name)}
     view, hazards = create_view(derived, reads), list[Hazard]()
     try:
         with limit_work():
-            for hazard in ANALYSES[index](view, view.profiles[service], name):
+            for hazard in ANALYSES[index](view, view.profiles[get_service_name(name)], name):
                 spend_work()
                 hazards.append(hazard)
     except WorkLimitError:
-        return Query((create_limit_hazard(name),), intern_subjects(reads), False)
+        found: tuple[Hazard, ...] = (create_limit_hazard(name),)
     except Exception as error:  # A defect must cost only the proofs of this operation.
-        return Query((*hazards, create_fault_hazard(name, error)), intern_subjects(reads), True)
-    return Query(merge_hazards(hazards), intern_subjects(reads), False)
+        found, has_fault = (*hazards, create_fault_hazard(name, error)), True
+    else:
+        found = merge_hazards(hazards)
+    return Query(found, intern_subjects(reads), has_fault, time.perf_counter() - start_time)

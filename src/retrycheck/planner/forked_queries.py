@@ -1,28 +1,51 @@
-"""Runs the lints of many new operations in forked processes, as they are most of a cold plan."""
+"""Runs the lints that a plan needs, in forked processes if they take long."""
 
 import contextlib
 import gc
 import pickle
-from collections.abc import Generator, Sequence
+from collections.abc import Generator, Iterator, Sequence
+from typing import NamedTuple
 
 from retrycheck.forks import poll_forks
-from retrycheck.lints.queries import Query, update_operation_queries
-from retrycheck.relations.views import DerivedRelations, intern_subjects
-from retrycheck.schema.requirements import get_service_name
+from retrycheck.lints.queries import Query, ServiceQueries, run_query
+from retrycheck.lints.registry import ANALYSES
+from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import DerivedRelations, Subject, intern_subjects
 
-# Fewer operations take less time than the forks, each of which derives the shared relations again.
-MIN_OPERATION_COUNT = 200
-_POLL_SECONDS = 0.01
+# Each fork takes 20 ms, derives the shared relations again, and keeps what it has memoized.
+MIN_FORKED_SECONDS = 0.4
+_NEW_QUERY_SECONDS = 0.0002
+_POLL_SECONDS = 0.005
 
 
-def iter_new_queries(
-    derived: DerivedRelations, names: Sequence[str]
-) -> Generator[tuple[Query, ...] | None, None, None]:
-    """Yield the queries of each of the operations `names`, and `None` while it waits for them."""
+class QueryJob(NamedTuple):
+    """The queries `indexes` of `operation`, and the time that they are expected to take."""
 
-    def run_queries(index: int) -> tuple[Query, ...]:
-        service = get_service_name(names[index])
-        return update_operation_queries(derived, service, names[index], None, set())
+    operation: str
+    indexes: Sequence[int]
+    seconds: float
+
+
+def iter_query_jobs(
+    profile: ServiceProfile, old: ServiceQueries, changes: set[Subject]
+) -> Iterator[QueryJob]:
+    """Yield the queries that `old` lacks, and those that have read one of `changes`."""
+    for name in profile.footprints:
+        if (queries := old.get(name)) is None:
+            yield QueryJob(name, range(len(ANALYSES)), _NEW_QUERY_SECONDS * len(ANALYSES))
+        elif indexes := [
+            i for i, q in enumerate(queries) if changes and not changes.isdisjoint(q.reads)
+        ]:
+            yield QueryJob(name, indexes, sum(queries[index].seconds for index in indexes))
+
+
+def iter_query_results(
+    derived: DerivedRelations, jobs: Sequence[QueryJob]
+) -> Generator[list[Query] | None, None, None]:
+    """Yield the queries of each of `jobs`, and `None` while it waits for them."""
+
+    def run_queries(job: QueryJob) -> list[Query]:
+        return [run_query(derived, job.operation, index) for index in job.indexes]
 
     def encode_queries(index: int) -> bytes:
         if not gc.isenabled():
@@ -31,18 +54,19 @@ def iter_new_queries(
             gc.enable()
         # A later edit finds the queries to repeat through the entries that they have read.
         derived.take_new_entries()
-        return pickle.dumps((run_queries(index), derived.take_new_entries()))
+        return pickle.dumps((run_queries(jobs[index]), derived.take_new_entries()))
 
-    if len(names) < MIN_OPERATION_COUNT:
-        yield from map(run_queries, range(len(names)))
+    seconds = [job.seconds for job in jobs]
+    if sum(seconds) - max(seconds, default=0) < MIN_FORKED_SECONDS:
+        yield from map(run_queries, jobs)
         return
-    with contextlib.closing(poll_forks(encode_queries, len(names), _POLL_SECONDS)) as results:
-        for index in range(len(names)):
+    with contextlib.closing(poll_forks(encode_queries, len(jobs), _POLL_SECONDS)) as results:
+        for job in jobs:
             while (content := next(results)) is None:
                 yield None
             if not content:
-                yield run_queries(index)
+                yield run_queries(job)
                 continue
             queries, entries = pickle.loads(content)
             derived.adopt_entries(entries)
-            yield tuple(query._replace(reads=intern_subjects(query.reads)) for query in queries)
+            yield [query._replace(reads=intern_subjects(query.reads)) for query in queries]

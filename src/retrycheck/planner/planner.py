@@ -20,12 +20,11 @@ from retrycheck.lints.queries import (
     Query,
     ServiceQueries,
     iter_query_hazards,
-    update_operation_queries,
 )
 from retrycheck.model.declarations import Model, Service
 from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.model.lists import is_padding
-from retrycheck.planner.forked_queries import iter_new_queries
+from retrycheck.planner.forked_queries import QueryJob, iter_query_jobs, iter_query_results
 from retrycheck.premises.checks import Check, Layers, SharedSlice
 from retrycheck.premises.composed_checks import ComposedCheck
 from retrycheck.premises.contexts import (
@@ -292,13 +291,12 @@ class Planner:
             n: parent.derivations.get(n, _Derivation())
             for n in sorted(names & model.services.keys())
         }
-        new_names = [
-            operation
-            for name, derivation in old.items()
-            for operation in index.relations.profiles[name].footprints
-            if operation not in derivation.queries
-        ]
-        new_queries = iter_new_queries(derived, new_names)
+        profiles = index.relations.profiles
+        jobs = {
+            name: list(iter_query_jobs(profiles[name], each.queries, changes & each.query_reads))
+            for name, each in old.items()
+        }
+        results = iter_query_results(derived, [job for group in jobs.values() for job in group])
         try:
             edited = replaced & stale & old.keys() & parent.services.keys()
             drafts = {
@@ -310,7 +308,9 @@ class Planner:
                 for name, (context, _) in drafts.items()
             ]
             for name, derivation in old.items():
-                updated = yield from _update_queries(plan, name, derivation, new_queries, changes)
+                updated = yield from _update_queries(
+                    profiles[name], derivation, jobs[name], results
+                )
                 if name in stale or _have_other_hazards(derivation.queries, updated.queries):
                     draft = drafts.get(name) or _build_draft(plan, name)
                     self._plan_service(plan, name, draft, updated)
@@ -322,7 +322,7 @@ class Planner:
             self._unfinished_plan = plan
             raise
         finally:
-            new_queries.close()
+            results.close()
         self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
         self.base_plan = self.base_plan or plan
         if parent is self._unfinished_plan:
@@ -385,27 +385,22 @@ def _select_readers(
 
 
 def _update_queries(
-    plan: RunPlan,
-    name: str,
+    profile: ServiceProfile,
     old: _Derivation,
-    new_queries: Iterator[tuple[Query, ...] | None],
-    changes: set[Subject],
+    jobs: list[QueryJob],
+    results: Iterator[list[Query] | None],
 ) -> Generator[None, None, _Derivation]:
-    """`new_queries` has those of the operations that `old` lacks, in their order."""
-    queries, reads = ServiceQueries(), set[Subject]()
-    changes = changes & old.query_reads
-    for operation in plan.index.relations.profiles[name].footprints:
-        known = updated = old.queries.get(operation, ())
-        if known and changes:
-            updated = update_operation_queries(plan.derived, name, operation, known, changes)
-        while not updated:
-            found = next(new_queries)
-            updated = found or ()
+    """`results` continues with those of `jobs`."""
+    queries = {name: old.queries.get(name, ()) for name in profile.footprints}
+    reads = set[Subject]()
+    for job in jobs:
+        while (found := next(results)) is None:
             yield None
-        queries[operation] = updated
-        reads.update(
-            *(q.reads for q, other in itertools.zip_longest(updated, known) if q is not other)
+        updated = dict(enumerate(queries[job.operation])) | dict(
+            zip(job.indexes, found, strict=True)
         )
+        queries[job.operation] = tuple(updated.values())
+        reads.update(*(query.reads for query in found))
         yield None
     all_reads = old.query_reads if reads <= old.query_reads else reads.union(old.query_reads)
     return old._replace(queries=queries, query_reads=all_reads)
