@@ -93,12 +93,12 @@ def count_work(scale, operation):
     chunks = [(c.digest, c.content) for c in report.chunks if c.digest not in known_digests]
     counts["stored chunks"] = len(chunks)
     base_pages, pages = (build_pages([c.digest for c in r.chunks]) for r in (base_report, report))
-    stored = [
-        *(blob.frame for blob in compress_blobs(chunks)),
-        *(listing for digest, listing in pages if (digest, listing) not in base_pages),
-        *(digest for digest, _ in pages),
-    ]
-    return counts, sum(map(len, stored))
+    chunk_bytes = sum(len(blob.frame) for blob in compress_blobs(chunks))
+    new_pages = (listing for digest, listing in pages if (digest, listing) not in base_pages)
+    page_bytes = sum(map(len, (*new_pages, *(digest for digest, _ in pages))))
+    # The pages that list the new chunks have random sizes.
+    assert chunk_bytes + page_bytes <= MAX_STORED_BYTES
+    return counts, chunk_bytes
 
 
 @pytest.mark.parametrize("operation", ["REQUEST", "SUBSCRIBER"])
@@ -110,5 +110,5 @@ def test_work_of_an_edit_does_not_grow_with_the_company(operation, monkeypatch):
         del large["lint queries"]
     assert min(small.values()) > 0
     assert {label: count for label, count in large.items() if count > small[label]} == {}
-    # The pages that list the new chunks have random sizes.
-    assert large_bytes <= min(2 * small_bytes, MAX_STORED_BYTES)
+    # A larger company has further assumptions and longer counts in the header.
+    assert large_bytes <= 1.3 * small_bytes
