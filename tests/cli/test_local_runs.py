@@ -1,10 +1,10 @@
 import itertools
 import json
 import os
+from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from msgspec.structs import replace
 
 from retrycheck.local import reports as local_reports
 from retrycheck.local.runs import ExecutionSettings, check_models
