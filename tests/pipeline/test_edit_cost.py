@@ -104,7 +104,7 @@ def count_work(scale, operation):
 
 @pytest.mark.parametrize("operation", ["REQUEST", "SUBSCRIBER"])
 def test_work_of_an_edit_does_not_grow_with_the_company(operation, monkeypatch):
-    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", math.inf)
+    monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", math.inf)
     (small, small_bytes), (large, large_bytes) = (count_work(s, operation) for s in SCALES)
     if operation == "SUBSCRIBER":
         # Some lints of a publisher read its subscribers, and the busiest topic gains publishers.

@@ -17,7 +17,7 @@ from retrycheck.schema.options import RunOptions
 @pytest.fixture
 def company(monkeypatch):
     monkeypatch.setattr(forks, "count_usable_cores", lambda: 2)
-    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", 0)
+    monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", 0)
     return generate_company(seed=3, scale=0.03, is_tangled=True)
 
 
@@ -36,12 +36,12 @@ def test_forks_give_the_hazards_and_the_derived_relations_of_one_process(company
     )
     forked, hazards = plan_files(planner, loader, company.files)
     assert pids == []
-    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", 10**6)
+    monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", 10**6)
     serial, expected = plan_files(Planner(""), loader, company.files)
     assert hazards == expected
     assert any(hazards.values())
     assert forked.derived._entries.keys() == serial.derived._entries.keys() != set()
-    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", 0)
+    monkeypatch.setattr(forked_queries, "TRIAL_SECONDS", 0)
     pids.clear()
     for edit in itertools.islice(iter_edits(company, seed=3, weights={"new_forward": 1}), 2):
         files = company.files | edit.changed_files

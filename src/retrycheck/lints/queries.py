@@ -51,7 +51,7 @@ def iter_query_hazards(queries: ServiceQueries) -> Iterator[Hazard]:
 
 def run_query(derived: DerivedRelations, name: str, index: int) -> Query:
     """Run `ANALYSES[index]` for the operation `name`."""
-    start_time, has_fault = time.perf_counter(), False
+    start_time, has_fault = time.thread_time(), False
     reads: set[Subject] = {("exists", name)}
     view, hazards = create_view(derived, reads), list[Hazard]()
     try:
@@ -65,4 +65,4 @@ def run_query(derived: DerivedRelations, name: str, index: int) -> Query:
         found, has_fault = (*hazards, create_fault_hazard(name, error)), True
     else:
         found = merge_hazards(hazards)
-    return Query(found, intern_subjects(reads), has_fault, time.perf_counter() - start_time)
+    return Query(found, intern_subjects(reads), has_fault, time.thread_time() - start_time)

@@ -3,6 +3,7 @@
 import contextlib
 import gc
 import pickle
+from collections import deque
 from collections.abc import Generator, Iterator, Sequence
 from typing import NamedTuple
 
@@ -13,7 +14,8 @@ from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import DerivedRelations, Subject, intern_subjects
 
 # Each fork takes 20 ms, derives the shared relations again, and keeps what it has memoized.
-MIN_FORKED_SECONDS = 0.4
+MIN_FORKED_SECONDS = 0.5
+TRIAL_SECONDS = 0.1
 _NEW_QUERY_SECONDS = 0.0002
 _POLL_SECONDS = 0.005
 
@@ -56,9 +58,22 @@ def iter_query_results(
         derived.take_new_entries()
         return pickle.dumps((run_queries(jobs[index]), derived.take_new_entries()))
 
-    seconds = [job.seconds for job in jobs]
-    if sum(seconds) - max(seconds, default=0) < MIN_FORKED_SECONDS:
-        yield from map(run_queries, jobs)
+    # A query is often much faster than it was, as more is memoized. The first jobs show how much.
+    spent_seconds, expected_seconds, later_seconds = 0.0, 0.0, sum(job.seconds for job in jobs)
+    pending = deque(jobs)
+    while pending and (
+        len(pending) == 1
+        or spent_seconds < TRIAL_SECONDS
+        or later_seconds * spent_seconds < MIN_FORKED_SECONDS * expected_seconds
+    ):
+        queries = run_queries(job := pending.popleft())
+        spent_seconds += sum(query.seconds for query in queries)
+        expected_seconds, later_seconds = (
+            expected_seconds + job.seconds,
+            later_seconds - job.seconds,
+        )
+        yield queries
+    if not (jobs := list(pending)):
         return
     with contextlib.closing(poll_forks(encode_queries, len(jobs), _POLL_SECONDS)) as results:
         for job in jobs:

@@ -287,11 +287,10 @@ class Planner:
             plan.derivations.pop(name, None)
         for name in stale:
             plan.settling_ids.pop(name, None)
-        old = {
-            n: parent.derivations.get(n, _Derivation())
-            for n in sorted(names & model.services.keys())
-        }
         profiles = index.relations.profiles
+        # The checks of the longest operations take longest, so they start first.
+        ordered = sorted(names & profiles.keys(), key=lambda n: (-_count_steps(profiles[n]), n))
+        old = {name: parent.derivations.get(name, _Derivation()) for name in ordered}
         jobs = {
             name: list(iter_query_jobs(profiles[name], each.queries, changes & each.query_reads))
             for name, each in old.items()
@@ -374,6 +373,11 @@ class Planner:
             (name, profile.service.digest, compute_digest(options), context.compute_key()),
             lambda: ServicePlan(profile, context, options, self._key_salt, self._members),
         )
+
+
+def _count_steps(profile: ServiceProfile) -> int:
+    """Return the number of steps of the longest operation."""
+    return max((len(footprint.steps) for footprint in profile.footprints.values()), default=0)
 
 
 def _select_readers(
