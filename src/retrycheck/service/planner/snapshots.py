@@ -59,6 +59,13 @@ class Snapshot(Value, frozen=True):
         return decode_pipeline(zstandard.decompress(self.pipeline), loaded)
 
 
+def create_snapshot(loader: ModelLoader, pipeline: Pipeline) -> Snapshot:
+    """The last run of `pipeline` must be of the base of `loader`. Both forget the earlier ones."""
+    loader.mark_base_used()
+    contents = encode_snapshot(loader.caches, get_checker_version()), encode_pipeline(pipeline)
+    return Snapshot(*(zstandard.compress(content, 1) for content in contents))
+
+
 class SnapshotStore:
     """One planner's access. It remembers the last listing that it has read or written."""
 
@@ -99,15 +106,12 @@ class SnapshotStore:
             return
         self._listing = _Listing(digests)
 
-        def encode_parts(_: int) -> bytes:
-            loader.mark_base_used()
-            contents = (
-                encode_snapshot(loader.caches, get_checker_version()),
-                encode_pipeline(pipeline),
-            )
-            return msgspec.msgpack.encode(Snapshot(*(zstandard.compress(c, 1) for c in contents)))
-
-        results = poll_forks(encode_parts, 1, 0, must_fork=True)
+        results = poll_forks(
+            lambda _: msgspec.msgpack.encode(create_snapshot(loader, pipeline)),
+            1,
+            0,
+            must_fork=True,
+        )
         content = next(results)
         key = _get_listing_key(files, options)
 
