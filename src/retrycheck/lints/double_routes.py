@@ -9,8 +9,9 @@ from retrycheck.analysis.footprints import get_output_channel, is_send
 from retrycheck.lints.attempts import Attempt, Site
 from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, map_relayed_work
 from retrycheck.lints.relays import list_failure_sites
-from retrycheck.lints.repeated_jobs import group_subscribers, sort_subscribers
+from retrycheck.lints.repeated_jobs import group_subscribers
 from retrycheck.lints.repeated_work import (
+    Target,
     Work,
     collect_keys,
     collect_payload,
@@ -144,15 +145,21 @@ def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterat
     """Two subscribers of one message can both fail, and then both start its compensation."""
     repeats = _map_failure_work(relations, name)
     by_label = _group_by_failure_work(relations, topic) if repeats else {}
-    siblings = {each for label in repeats for each in by_label.get(label, ())} - {name}
-    for sibling in sort_subscribers(relations, topic, siblings):
-        cause = f"It and {sibling} can both fail for one message"
-        for repeat in iter_repeats(_map_failure_work(relations, sibling), repeats, is_same_work):
-            yield from iter_repeat_hazards(name, cause, repeat)
+    for label, group in repeats.items():
+        targets = frozenset([get_work_target(group[0])])
+        for sibling in (other for other in by_label.get(label, ()) if other != name):
+            cause = f"It and {sibling} can both fail for one message"
+            originals = _map_failure_work(relations, sibling, targets)
+            pairs = iter_repeats(originals, {label: group}, is_same_work)
+            yield from (hazards := [h for p in pairs for h in iter_repeat_hazards(name, cause, p)])
+            if any(hazard.reason for hazard in hazards):
+                break
 
 
-def _map_failure_work(relations: Relations, name: str) -> dict[Hashable, list[Work]]:
-    return map_relayed_work(list_failure_sites(Attempt(relations, name)))
+def _map_failure_work(
+    relations: Relations, name: str, targets: frozenset[Target] | None = None
+) -> dict[Hashable, list[Work]]:
+    return map_relayed_work(list_failure_sites(Attempt(relations, name)), targets)
 
 
 @derive_relation(level=WORK_LEVEL)

@@ -14,6 +14,7 @@ from retrycheck.lints.relays import is_relay
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.repeated_work import Target, Work, map_work
 from retrycheck.lints.work_targets import list_working_subscribers
+from retrycheck.model.expressions import InputField
 from retrycheck.model.steps import Publish
 from retrycheck.relations.index import Relations
 from retrycheck.relations.views import derive_relation
@@ -21,12 +22,12 @@ from retrycheck.slices.values import Hazard, HazardKind
 
 # The deliveries to which one message may lead, counted for each variant of its literals.
 MAX_DELIVERY_COUNT = 1000
-# A cycle combines the literals and fields of its messages into further variants.
+# A cycle that forwards identities combines the fields of its messages into further variants.
 _CYCLE_FACTOR = 5
 # A trace with fewer deliveries than this share of the limit goes on, whatever could follow.
 _UNCHECKED_FRACTION = 0.05
 # The `level` of a derived relation that follows work.
-WORK_LEVEL = 3
+WORK_LEVEL = 4
 
 
 class FanOutError(Exception):
@@ -71,6 +72,8 @@ def iter_all_sites(
             names = list_working_subscribers(relations, step.topic, targets, is_relayed)
         delivery_count += len(names)
         topics.append(step.topic)
+        if delivery_count > 2 * MAX_DELIVERY_COUNT:
+            raise FanOutError(step.topic)
         while topics and delivery_count > MAX_DELIVERY_COUNT * _UNCHECKED_FRACTION:
             if _is_wide(relations, topic := topics.pop(0), is_relayed)[None]:
                 raise FanOutError(topic)
@@ -93,8 +96,17 @@ def map_relayed_work(
 @derive_relation()
 def _collect_messages(
     relations: Relations, name: str, is_relayed: bool
-) -> Mapping[None, frozenset[tuple[str, str]]]:
-    """Return the topic and the literals of each publish of `name`, its callees and its jobs."""
+) -> Mapping[None, frozenset[tuple[str, str, bool]]]:
+    """Return the topic and the literals of each publish of `name`, its callees and its jobs.
+
+    The third item tells whether its identity has only fields of the input.
+    """
+
+    def describe_message(site: Site, topic: str) -> tuple[str, str, bool]:
+        values = site.map_values()
+        identity = (values.get(field) for field in relations.topics[topic].identity)
+        forwards = all(isinstance(value, InputField) for value in identity)
+        return topic, repr(sorted(map_literals(values).items())), forwards
 
     def is_followed(site: Site) -> bool:
         return not is_relayed or is_relay(site)
@@ -103,7 +115,7 @@ def _collect_messages(
     sites = iter_reached_sites(starts, lambda s: not isinstance(s.step, Publish) and is_followed(s))
     return {
         None: frozenset(
-            (site.step.topic, repr(sorted(map_literals(site.map_values()).items())))
+            describe_message(site, site.step.topic)
             for site in sites
             if isinstance(site.step, Publish) and is_followed(site)
         )
@@ -122,12 +134,14 @@ def _is_wide(relations: Relations, first: str, is_relayed: bool) -> Mapping[None
     topics, visited = [first], set[tuple[str, str]]()
     count, graph = _summarize_topic(relations, first, is_relayed)["count"], TopologicalSorter[str]()
     for topic in topics:
-        for message in _summarize_topic(relations, topic, is_relayed)["messages"]:
-            graph.add(message[0], topic)
-            if message not in visited:
-                visited.add(message)
-                count += _summarize_topic(relations, message[0], is_relayed)["count"]
-                topics += {message[0]}.difference(topics)
+        for output, literals, forwards in _summarize_topic(relations, topic, is_relayed)[
+            "messages"
+        ]:
+            graph.add(output, *[topic] * forwards)
+            if (output, literals) not in visited:
+                visited.add((output, literals))
+                count += _summarize_topic(relations, output, is_relayed)["count"]
+                topics += {output}.difference(topics)
         if count > MAX_DELIVERY_COUNT:
             return {None: True}
     try:

@@ -57,14 +57,24 @@ def _needs_each_amount(
         if not is_row_of_input(Site(attempt, write))
         for field in guard.flow.collect_fields(get_assignments(write).values())
     }
+
+    def needs_amount(site: Site) -> bool:
+        works = [work for group in map_work([site]).values() for work in group]
+        is_record = (
+            (site.step is step and isinstance(step, Publish))
+            or (isinstance(site.step, Call) and bool(works))
+            or (is_marked_as_work(site.step) and is_row_of_input(site))
+        )
+        return any(work.arguments.get(AMOUNT) in amounts for work in works) or (
+            is_record and not (amounts - state).isdisjoint(site.map_values().values())
+        )
+
+    def has_amount(site: Site) -> bool:
+        return not (
+            isinstance(site.step, Publish) and amounts.isdisjoint(site.map_values().values())
+        )
+
     try:
-        sites = list(iter_all_sites([Site(attempt, step)]))
+        return any(map(needs_amount, iter_all_sites([Site(attempt, step)], has_amount)))
     except FanOutError:
         return True
-    work = [each for group in map_work(sites).values() for each in group]
-    records = [each.site for each in work if isinstance(each.site.step, Call)]
-    records += (Site(attempt, step),) if isinstance(step, Publish) else ()
-    records += (s for s in sites if is_marked_as_work(s.step) and is_row_of_input(s))
-    return any(each.arguments.get(AMOUNT) in amounts for each in work) or any(
-        (amounts - state).intersection(site.map_values().values()) for site in records
-    )

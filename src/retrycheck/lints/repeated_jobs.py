@@ -16,7 +16,6 @@ from retrycheck.relations.collisions import is_key_stored
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import CalledStep, RouteFinder
-from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 
@@ -82,12 +81,6 @@ def group_subscribers(
         for label in list_labels(relations, name)[None]:
             groups.setdefault(label, []).append(name)
     return groups
-
-
-def sort_subscribers(relations: Relations, topic: str, names: set[str]) -> list[str]:
-    """Return `names` in the order of `list_subscribers`, without reading the other subscribers."""
-    services = sorted(set(map(get_service_name, names)))
-    return [n for s in services for n in relations.profiles[s].subscribers[topic] if n in names]
 
 
 def iter_feeding_writes(

@@ -7,18 +7,21 @@ from itertools import islice, product
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.reachability import UNLISTED_VALUE, collect_reached_steps
 from retrycheck.lints.attempts import Attempt, Site, list_tests
-from retrycheck.lints.fan_out import WORK_LEVEL, guard_fan_out, map_relayed_work
+from retrycheck.lints.fan_out import WORK_LEVEL, FanOutError, guard_fan_out, map_relayed_work
 from retrycheck.lints.payments import is_payment, is_same_payment
-from retrycheck.lints.repeated_jobs import group_subscribers, list_subscribers, sort_subscribers
+from retrycheck.lints.repeated_jobs import group_subscribers, list_subscribers
 from retrycheck.lints.repeated_work import (
+    Target,
     Work,
+    get_work_target,
     is_same_work,
     iter_repeats,
     map_work,
     settle_repeat,
 )
+from retrycheck.lints.work_targets import collect_targets
 from retrycheck.model.expressions import Binary, Constant, Expression, InputField
-from retrycheck.model.steps import Call, Publish, get_step_target
+from retrycheck.model.steps import Call, Publish
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import derive_relation
@@ -49,27 +52,48 @@ class _SiblingPayments:
         if not (_has_siblings(self._relations, topic)[None] and self._get_payments(name)):
             return
         by_label = _group_by_payment(self._relations, topic)
-        siblings = {each for label in self._get_payments(name) for each in by_label.get(label, ())}
-        for sibling in sort_subscribers(self._relations, topic, siblings - {name}):
-            originals, repeats = map(self._get_payments, (sibling, name))
-            for repeat in iter_repeats(originals, repeats, _is_same_call):
-                if not repeat.shared_keys and can_both_run(repeat.first.site, repeat.second.site):
-                    target = get_step_target(repeat.second.site.step)
-                    reason = (
-                        f"It and {sibling} each send the values of one message of {topic} to "
-                        f"{target}, under different keys. Let only one of them do that. If the two "
-                        "are different work, give them different literals in `values`."
-                    )
-                    yield settle_repeat(Hazard(name, "works_once", target, reason), repeat)
+        for label, payments in self._get_payments(name).items():
+            target = get_work_target(payments[0])
+            for sibling in (other for other in by_label.get(label, ()) if other != name):
+                hazards = list(self._iter_sibling_repeats(name, sibling, label, target))
+                yield from hazards
+                # Further siblings add no finding, and a query that skips them outlives their edits.
+                if any(hazard.reason for hazard in hazards):
+                    break
+            for sibling in by_label.get(target, ())[:1]:
+                reason = (
+                    f"{sibling} forwards each message of {topic} to hundreds of others, of which "
+                    f"some work on {target[1]} too. Forward fewer of these messages to busy "
+                    "topics, or `accept` this."
+                )
+                yield Hazard(name, "works_once", target[1], reason)
 
-    def _map_payments(self, name: str) -> dict[Hashable, list[Work]]:
+    def _iter_sibling_repeats(
+        self, name: str, sibling: str, label: Hashable, target: Target
+    ) -> Iterator[Hazard]:
+        originals = self._get_payments(sibling, frozenset([target]))
+        for repeat in iter_repeats(
+            originals, {label: self._get_payments(name)[label]}, _is_same_call
+        ):
+            if not repeat.shared_keys and can_both_run(repeat.first.site, repeat.second.site):
+                topic = repeat.second.site.list_path()[0].attempt.operation.topic
+                reason = (
+                    f"It and {sibling} each send the values of one message of {topic} to "
+                    f"{target[1]}, under different keys. Let only one of them do that. If the two "
+                    "are different work, give them different literals in `values`."
+                )
+                yield settle_repeat(Hazard(name, "works_once", target[1], reason), repeat)
+
+    def _map_payments(
+        self, name: str, targets: frozenset[Target] | None = None
+    ) -> dict[Hashable, list[Work]]:
         profile = self._relations.profiles[get_service_name(name)]
         fields = profile.service.operations[name].input.fields
         footprint = profile.footprints[name]
         if not (footprint.externals or any(fields[n].kind == "int" for n in footprint.read_fields)):
             return {}
         attempt = Attempt(self._relations, name)
-        by_label = map_relayed_work(filter(_can_start_payment, attempt.list_sites()))
+        by_label = map_relayed_work(filter(_can_start_payment, attempt.list_sites()), targets)
         payments = {
             label: [w for w in group if (is_payment(w) or _sends_field(w)) and _is_requested(w)]
             for label, group in by_label.items()
@@ -84,7 +108,12 @@ def _has_siblings(relations: Relations, topic: str) -> Mapping[None, bool]:
 
 @derive_relation(level=WORK_LEVEL)
 def _list_payment_labels(relations: Relations, name: str) -> Mapping[None, list[Hashable]]:
-    return {None: list(_SiblingPayments(relations)._map_payments(name))}
+    """If the messages of `name` fan out too widely, the targets of all its work stand for them."""
+    try:
+        return {None: list(_SiblingPayments(relations)._map_payments(name))}
+    except FanOutError:
+        sites = filter(_can_start_payment, Attempt(relations, name).list_sites())
+        return {None: [*sorted({item for site in sites for item in collect_targets(site, True)})]}
 
 
 @derive_relation(level=WORK_LEVEL + 1)
