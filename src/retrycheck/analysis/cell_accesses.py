@@ -100,6 +100,7 @@ class AccessAnalysis:
         self._holders = {step.index: held for step, held in iter_held_locks(operation.steps)}
         self._writes: dict[tuple[int, int], tuple[CellWrite, ...]] = {}
         self._keys: dict[int, Key] = {}
+        self._tests: dict[int, tuple[set[Cell], set[Cell]]] = {}
 
     @functools.cached_property
     def accesses(self) -> Accesses:
@@ -182,6 +183,13 @@ class AccessAnalysis:
 
     def collect_tests(self, step: Step) -> tuple[set[Cell], set[Cell]]:
         """Return the cells that `step` itself tests, and those that it compares for equality."""
+        if step is not self.flow.steps[step.index]:
+            return self._compute_tests(step)
+        if (tests := self._tests.get(step.index)) is None:
+            tests = self._tests[step.index] = self._compute_tests(step)
+        return tests[0].copy(), tests[1].copy()
+
+    def _compute_tests(self, step: Step) -> tuple[set[Cell], set[Cell]]:
         if isinstance(step, Call):
             writes = [self._pass_write(step, write) for write in self._get_callee(step).writes]
             return {c for w in writes for c in w.tested}, {c for w in writes for c in w.compared}

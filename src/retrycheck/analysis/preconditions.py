@@ -193,6 +193,10 @@ class Preconditions:
             self._writes[step.index] = sorted(self.analysis.iter_writes(step), key=order_write)
         return self._writes[step.index]
 
+    @functools.cached_property
+    def written_cells(self) -> frozenset[Cell]:
+        return frozenset(w.cell for step in self.analysis.flow.steps for w in self.get_writes(step))
+
     def _visit_block(self, steps: tuple[Step, ...], entry: tuple[Condition, ...]) -> Condition:
         """Record the condition of each step, and return that of leaving `steps` at their end."""
         passed: tuple[Condition, ...] = ()

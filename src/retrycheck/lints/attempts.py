@@ -8,7 +8,7 @@ from __future__ import annotations
 
 import functools
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.continuations import collect_polled_columns
@@ -48,6 +48,7 @@ from retrycheck.relations.index import Relations
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 
+_T = TypeVar("_T")
 _Handoff = Insert | Update | Publish | Call
 
 
@@ -90,11 +91,7 @@ class Site(NamedTuple):
         return tuple([self.attempt.resolve_value(each, self.step) for each in expressions])
 
     def map_values(self) -> dict[str, TracedValue]:
-        if (resolved := self.attempt.sent_values.get(self.step.index)) is None:
-            values: dict[str, Expression] = getattr(self.step, "values", {})
-            resolved = dict(zip(values, self.resolve_values(values.values()), strict=True))
-            self.attempt.sent_values[self.step.index] = resolved
-        return resolved
+        return _map_values(self)
 
     def get_row(self) -> Row:
         assert isinstance(self.step, Read | Write)
@@ -107,6 +104,26 @@ class Site(NamedTuple):
         while source := path[-1].attempt.source:
             path.append(source)
         return path[::-1]
+
+
+def memoize_by_site(compute: Callable[[Site], _T]) -> Callable[[Site], _T]:
+    """Keep each result as long as its attempt, which belongs to one query."""
+
+    @functools.wraps(compute)
+    def get_result(site: Site) -> _T:
+        memo, key = site.attempt.site_memo, (compute, site.step.index)
+        if key not in memo:
+            memo[key] = compute(site)
+        result: _T = memo[key]
+        return result
+
+    return get_result
+
+
+@memoize_by_site
+def _map_values(site: Site) -> dict[str, TracedValue]:
+    values: dict[str, Expression] = getattr(site.step, "values", {})
+    return dict(zip(values, site.resolve_values(values.values()), strict=True))
 
 
 class Attempt:
@@ -139,7 +156,7 @@ class Attempt:
             source is not None and isinstance(source.step, Call) and source.attempt._knows_rows
         )
         self._values: dict[tuple[Expression, int], TracedValue] = {}
-        self.sent_values: dict[int, dict[str, TracedValue]] = {}
+        self.site_memo: dict[tuple[object, int], Any] = {}
         self._receivers: dict[int, list[Attempt]] = {}
         self._subscribers: dict[tuple[int, str], Attempt] = {}
         self._find_reached_steps()

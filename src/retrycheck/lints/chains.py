@@ -80,6 +80,8 @@ class Stage(NamedTuple):
         return f"{get_service_name(self.name)}.{table}"
 
     def resolve_term(self, expression: Expression) -> Term:
+        if type(expression) is InputField:
+            return self.fields.get(expression.name, _UNKNOWN)
         flow = self.analysis.flow
         match expression := flow.resolve_binding(expression):
             case Constant():
@@ -101,7 +103,9 @@ class Stage(NamedTuple):
 
     def translate_cell(self, cell: Cell) -> Cell:
         """Return `cell` with its key in terms of the first input."""
-        return cell._replace(key=tuple(part and self.resolve_term(part).value for part in cell.key))
+        fields = self.fields
+        key = [fields.get(p.name, _UNKNOWN).value if type(p) is InputField else p for p in cell.key]
+        return Cell(cell.table, tuple(key), cell.column)
 
     def get_condition(self, step: Step) -> Condition:
         return self.preconditions.get_condition(step)
@@ -129,14 +133,13 @@ class Stage(NamedTuple):
 
     def has_test(self, step: Step, cell: Cell) -> bool:
         """Tell whether `collect_tests` has `cell`. The test of one row does not cover a prefix."""
-        cells = self.collect_tests(step)
+        own = (c for c in self.preconditions.get_tests(step) if c.table == cell.table)
+        cells = (*self.tested, *map(self.translate_cell, own))
         return any(is_same_cell(cell, each) and len(each.key) <= len(cell.key) for each in cells)
 
     def collect_claims(self, step: Step) -> frozenset[Cell]:
         """Return those of `collect_tests` that the testing stage also writes."""
-        get_writes = self.preconditions.get_writes
-        written = {write.cell for each in self.analysis.flow.steps for write in get_writes(each)}
-        cells = written & self.preconditions.get_tests(step)
+        cells = self.preconditions.written_cells & self.preconditions.get_tests(step)
         return self.claimed.union(map(self.translate_cell, cells))
 
 

@@ -90,6 +90,8 @@ class _Race:
         first = source.first
         self._source, self._first, self._cell, self._is_sent = source, first, cell, is_sent
         self._handoff, self._later_writes = handoff, later_writes
+        # By the `id` of one of `later_writes`.
+        self._work: dict[int, set[tuple[str, tuple[object, ...]]]] = {}
         self._column = (cell.table, cell.column)
         self._condition = first.get_condition(handoff)
         self._key_fields = {part.name for part in cell.key if isinstance(part, InputField)}
@@ -239,8 +241,7 @@ class _Race:
         """Two operations are harmless if their chains do the same work for one row."""
         if not self._ends_test(later) or self._is_excluded(self._first, self._handoff):
             return None
-        sources = self._source.list_rivals(self._cell.table)
-        for rival in (r for s in sources for step in s.handoffs for r in _iter_races(s, step)):
+        for rival in self._rival_races:
             if rival._is_sent or not _can_overlap(rival._cell, self._cell):
                 continue
             end = next(filter(rival._ends_test, rival._later_writes), None)
@@ -256,6 +257,11 @@ class _Race:
                     )
         return None
 
+    @functools.cached_property
+    def _rival_races(self) -> list["_Race"]:
+        sources = self._source.list_rivals(self._cell.table)
+        return [race for s in sources for step in s.handoffs for race in _iter_races(s, step)]
+
     def _collect_work(self, later: StageWrite) -> set[tuple[str, tuple[object, ...]]]:
         """Return the targets of the untested work, with its values in terms of the tested row."""
 
@@ -264,10 +270,12 @@ class _Race:
                 return self._cell.key.index(term.value)
             return term.value if term.origins <= self._key_fields else self._first.name
 
-        return {
-            (get_step_target(step), tuple(map(describe_term, terms)))
-            for step, terms in self._iter_untested_work(later, is_second_input=True)
-        }
+        if id(later) not in self._work:
+            self._work[id(later)] = {
+                (get_step_target(step), tuple(map(describe_term, terms)))
+                for step, terms in self._iter_untested_work(later, is_second_input=True)
+            }
+        return self._work[id(later)]
 
     def _is_released_before(self, later: StageWrite) -> bool:
         """Tell whether a stage on the way to `later` undoes the claim of the first."""

@@ -17,14 +17,16 @@ from retrycheck.lints.repeated_work import (
     collect_payload,
     get_work_target,
     have_different_literals,
+    have_different_sends,
     is_same_work,
     iter_repeats,
     map_work,
+    record_failures,
 )
 from retrycheck.lints.resends import iter_repeat_hazards
 from retrycheck.lints.return_paths import ANY_FIELD, map_field_sources
 from retrycheck.lints.version_guards import is_increment
-from retrycheck.lints.work_targets import collect_targets
+from retrycheck.lints.work_targets import collect_common_targets
 from retrycheck.model.steps import (
     Call,
     Publish,
@@ -66,14 +68,16 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
         return
     attempt = Attempt(relations, name)
     get_work = functools.cache(lambda site, targets: map_relayed_work([site], targets))
-    after_failure = list_failure_sites(attempt)
+    after_failure, failed = list_failure_sites(attempt), set[str]()
     for pair in pairs:
         first, second = (Site(attempt, step) for step in pair)
         own, other = map(collect_payload, (first, second))
         is_alternative = second in after_failure and flow.depends_on(second.step, first.step)
         if is_alternative or (own and other and own.isdisjoint(other)):
             continue
-        if not (targets := collect_targets(first, True) & collect_targets(second, True)):
+        if have_different_sends(first, second):
+            continue
+        if not (targets := collect_common_targets(first, second, failed, is_relayed=True)):
             continue
         # A topic costs an attempt of each subscriber, so a call is followed first.
         works = {}
@@ -81,9 +85,9 @@ def _iter_own_routes(relations: Relations, profile: ServiceProfile, name: str) -
             works[site] = get_work(site, targets) if targets else {}
             targets = frozenset(get_work_target(group[0]) for group in works[site].values())
         cause = f"One input is sent to both {' and '.join(map(get_step_target, pair))}"
-        for repeat in iter_repeats(works[first], works[second], is_same_work):
+        for repeat in iter_repeats(works[first], works[second], is_same_work, failed):
             if all(_is_acyclic(each.site) for each in (repeat.first, repeat.second)):
-                yield from iter_repeat_hazards(name, cause, repeat)
+                yield from record_failures(iter_repeat_hazards(name, cause, repeat), failed)
 
 
 def _iter_local_routes(

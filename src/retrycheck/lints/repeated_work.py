@@ -19,6 +19,7 @@ from retrycheck.lints.attempts import (
     TracedValue,
     list_tests,
     map_literals,
+    memoize_by_site,
 )
 from retrycheck.lints.declarations import settle_by_effect, settle_by_flow
 from retrycheck.lints.remote_marks import bind_marked_row, is_guarded_by
@@ -115,10 +116,14 @@ def iter_repeats(
     originals: dict[Hashable, list[Work]],
     repeats: dict[Hashable, list[Work]],
     is_same: Callable[[Work, Work], bool],
+    failed: Container[str] = (),
 ) -> Iterator[Repeat]:
-    """Pair each of `repeats` with the originals that have one of its keys, or else with all."""
+    """Pair each of `repeats` with the originals that have one of its keys, or else with all.
+
+    It skips the targets that its caller has added to `failed`, as each has only one hazard.
+    """
     for label, group in repeats.items():
-        for repeat in group:
+        for repeat in (work for work in group if get_step_target(work.site.step) not in failed):
             pairs = [
                 Repeat(original, repeat, _collect_shared_keys(original.site, repeat.site))
                 for original in originals.get(label, ())
@@ -163,7 +168,15 @@ def _collect_shared_keys(original: Site, repeat: Site) -> set[StoredKey]:
 
 def collect_keys(work: Site, senders: Container[Attempt] = ()) -> set[StoredKey]:
     """Return the keys on the path to `work`, without the inputs and marks of `senders`."""
-    return {key for s in work.list_path() for key in _iter_keys(s, s.attempt not in senders)}
+    return set[StoredKey]().union(
+        *(_collect_site_keys(site)[site.attempt not in senders] for site in work.list_path())
+    )
+
+
+@memoize_by_site
+def _collect_site_keys(site: Site) -> tuple[set[StoredKey], set[StoredKey]]:
+    """Return the keys of `site` in a sender, and in a receiver."""
+    return set(_iter_keys(site, False)), set(_iter_keys(site, True))
 
 
 def _iter_keys(site: Site, is_receiver: bool) -> Iterator[StoredKey]:
@@ -232,6 +245,7 @@ def _is_mark(flow: DataFlow, write: Write, work: Step) -> bool:
     return False
 
 
+@memoize_by_site
 def collect_payload(site: Site) -> set[TracedValue]:
     """Return what a step sends, without literals and the identifier of its message."""
     attempt, step = site
@@ -302,22 +316,27 @@ def is_same_work(original: Work, repeat: Work) -> bool:
         }
         for work in (original, repeat)
     )
-    steps, paths = zip(
-        *((w.site.step, w.site.list_path()) for w in (original, repeat)), strict=True
-    )
+    steps = original.site.step, repeat.site.step
     return (
         own.keys() == other.keys()
         and all(_is_same_value(own[name], other[name]) for name in own)
         and (bool(own) or steps[0] is steps[1])
         and _collect_key_literals(steps[0]) == _collect_key_literals(steps[1])
         and not any(map(_is_counter, (original, repeat)))
-        and not any(
-            have_different_literals(first.map_values(), second.map_values())
-            or (is_send(first.step) and _have_different_payloads(first, second))
-            for first in paths[0]
-            for second in paths[1]
-            if get_step_target(first.step) == get_step_target(second.step)
-        )
+        and not have_different_sends(original.site, repeat.site)
+    )
+
+
+def have_different_sends(original: Site, repeat: Site) -> bool:
+    """Tell whether the two paths send one target different literals or payloads."""
+    sites = defaultdict[str, list[Site]](list)
+    for site in repeat.list_path():
+        sites[get_step_target(site.step)].append(site)
+    return any(
+        have_different_literals(first.map_values(), second.map_values())
+        or (is_send(first.step) and _have_different_payloads(first, second))
+        for first in original.list_path()
+        for second in sites.get(get_step_target(first.step), ())
     )
 
 
@@ -356,6 +375,13 @@ def settle_repeat(hazard: Hazard, repeat: Repeat, is_ambiguous: bool = False) ->
         hazard = replace(hazard, reason=f"{hazard.reason} {advice}")
     sites = (repeat.first.site, repeat.second.site)
     return settle_by_flow(relations, hazard, [(s.attempt.name, s.step.index) for s in sites])
+
+
+def record_failures(hazards: Iterable[Hazard], failed: set[str]) -> Iterator[Hazard]:
+    """Yield `hazards`, and add the target of each that fails to `failed`."""
+    for hazard in hazards:
+        failed.update([hazard.target] if hazard.reason else ())
+        yield hazard
 
 
 def _is_same_value(first: TracedValue, second: TracedValue) -> bool:

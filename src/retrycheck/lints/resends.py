@@ -2,6 +2,7 @@
 
 import functools
 from collections.abc import Hashable, Iterator
+from itertools import chain
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import DataFlow
@@ -31,12 +32,14 @@ from retrycheck.lints.repeated_work import (
     collect_payload,
     get_work_target,
     have_different_literals,
+    have_different_sends,
     is_generated,
     is_renumbered,
     is_same_work,
     iter_repeats,
     list_marks,
     map_work,
+    record_failures,
     settle_repeat,
 )
 from retrycheck.lints.successors import (
@@ -47,7 +50,7 @@ from retrycheck.lints.successors import (
     list_callers,
 )
 from retrycheck.lints.version_guards import is_column, is_increment, list_guards
-from retrycheck.lints.work_targets import collect_targets
+from retrycheck.lints.work_targets import collect_common_targets
 from retrycheck.model.expressions import Binary, BindingMember, Constant
 from retrycheck.model.steps import (
     Call,
@@ -82,6 +85,7 @@ class _Resends:
         self._get_timed_tables = functools.cache(functools.partial(collect_timed_tables, profile))
         self._list_row_sends = functools.cache(functools.partial(_list_row_sends, profile))
         self._map_work = functools.cache(_map_sent_work)
+        self._failed = set[str]()
 
     def iter_hazards(self, name: str) -> Iterator[Hazard]:
         for step in self._profile.footprints[name].steps:
@@ -138,7 +142,9 @@ class _Resends:
                     write.attempt.source is None and self._can_resend(successor)
                 ):
                     repeats = self._iter_successor_repeats(write, firsts, successor, timed)
-                    yield from guard_fan_out(repeats, name, "shares_job_key")
+                    yield from guard_fan_out(
+                        record_failures(repeats, self._failed), name, "shares_job_key"
+                    )
 
     def _list_resenders(self, name: str, write: Write, names: list[str]) -> list[str]:
         """Return those of `names` that can take part in a resend for `name` without a timer."""
@@ -236,7 +242,9 @@ class _Resends:
                     originals, repeats = self._map_common_work(first, second, row)
                 is_same = can_be_same_work if successor.is_timed else is_same_work
                 switches = iter_provider_switches(originals, repeats) if successor.is_timed else ()
-                for repeat in (*iter_repeats(originals, repeats, is_same), *switches):
+                for repeat in chain(
+                    iter_repeats(originals, repeats, is_same, self._failed), switches
+                ):
                     if (
                         all(key.retention for key in repeat.shared_keys)
                         and not _passes_row(repeat.first, row)
@@ -257,7 +265,7 @@ class _Resends:
         So the first step of a saga does not repeat the work that it leads to in the last.
         """
         end = row[:2] if _is_marked_by(second, row[:2]) else None
-        targets = collect_targets(first, False) & collect_targets(second, False)
+        targets = collect_common_targets(first, second, self._failed, is_relayed=False)
         originals = self._map_work(first, targets, end) if targets else {}
         targets = frozenset(get_work_target(group[0]) for group in originals.values())
         return originals, self._map_work(second, targets) if targets else {}
@@ -374,6 +382,7 @@ def _can_repeat(first: Site, second: Site) -> bool:
     return not (
         have_different_literals(first.map_values(), second.map_values())
         or any(map(is_new_input, collect_payload(second)))
+        or have_different_sends(first, second)
     )
 
 

@@ -158,7 +158,8 @@ def _iter_conflicts(
     statuses = list_admitted_statuses(chains, transition)
     own_values = {each.value for each in chains.list_writes(name) if each.cell == cell}
     for rival in list_writers(profile, cell.table) if statuses else ():
-        writes = (_convert_delete(each, cell.column) for each in chains.list_writes(rival))
+        stored = (each for each in chains.list_writes(rival) if each.cell.table == cell.table)
+        writes = (_convert_delete(each, cell.column) for each in stored)
         changes = [each for each in writes if can_overlap(each.cell, cell)]
         # An operation that can store the same status records the same work, as a webhook does.
         if rival == name or (cell.column and any(c.value == transition.value for c in changes)):

@@ -194,14 +194,13 @@ class UncommittedRows:
 
         Another sender need not send anything for the input of `name`.
         """
-        receivers, own_indexes = {receiver: None}, set[int]()
-        for current in (pending := [receiver]):
-            for send in self._finder.list_sends_to(current):
-                if send.operation == name:
-                    own_indexes.add(send.step.index)
-                elif send.operation not in receivers:
-                    receivers[send.operation] = None
-                    pending.append(send.operation)
+        finder, profile = self._finder, self._finder.get_profile(name)
+        channels = set(finder.list_upstream_channels(finder.get_input_channel(receiver), name))
+        sends = profile.footprints[name].sends
+        own_indexes = {step.index for channel in channels & sends.keys() for step in sends[channel]}
+        for poller in (n for n in profile.pollers if finder.get_input_channel(n) in channels):
+            jobs = finder.list_sends_to(poller)
+            own_indexes.update(job.step.index for job in jobs if job.operation == name)
         return bool(own_indexes) and own_indexes <= indexes
 
     def iter_early_queries(self, profile: ServiceProfile, name: str) -> Iterator[Hazard]:

@@ -5,7 +5,7 @@ each subscriber that leads to none, and an edit of that subscriber repeats no qu
 """
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
@@ -27,6 +27,14 @@ class _Summary(NamedTuple):
 def collect_targets(site: Site, is_relayed: bool) -> frozenset[Target]:
     """With `is_relayed`, follow only the receivers that pass their input on."""
     return _close_summary(site.attempt.relations, _summarize_sites([site]), is_relayed)
+
+
+def collect_common_targets(
+    first: Site, second: Site, failed: Container[str], is_relayed: bool
+) -> frozenset[Target]:
+    """Leave out the targets whose names are in `failed`."""
+    common = collect_targets(first, is_relayed) & collect_targets(second, is_relayed)
+    return frozenset(target for target in common if target[1] not in failed)
 
 
 def list_working_subscribers(

@@ -92,6 +92,20 @@ def _find_senders(senders: Senders, channel: Channel, fields: tuple[str, ...]) -
 
 
 @derive_relation(level=1)
+def _group_senders(
+    senders: Senders, channel: Channel
+) -> Mapping[None, dict[Channel, tuple[str, ...]]]:
+    """Return up to two of the senders on `channel` for each of their own input channels."""
+    finder, groups = (
+        RouteFinder(senders.profiles, senders.sending_services),
+        dict[Channel, dict[str, None]](),
+    )
+    for send in finder._list_sends(channel, ()):
+        groups.setdefault(finder.get_input_channel(send.operation), {})[send.operation] = None
+    return {None: {source: tuple(names)[:2] for source, names in groups.items()}}
+
+
+@derive_relation(level=1)
 def _find_upstream_flows(senders: Senders, flow: Flow) -> Mapping[None, frozenset[Flow]]:
     """Return the flows that lead to `flow` by one send, and that have a sender in turn."""
     finder = RouteFinder(senders.profiles, senders.sending_services)
@@ -134,6 +148,16 @@ class RouteFinder:
     def list_sends_to(self, operation: str) -> list[Send]:
         """Return the steps of the model that give `operation` an input."""
         return self._list_sends(self.get_input_channel(operation), ())
+
+    def list_upstream_channels(self, channel: Channel, ignored: str) -> list[Channel]:
+        """Return `channel`, and those from which operations other than `ignored` lead to it."""
+        channels, visited = [channel], {channel}
+        for current in channels:
+            for source, names in _group_senders(self._senders, current)[None].items():
+                if source not in visited and names != (ignored,):
+                    visited.add(source)
+                    channels.append(source)
+        return channels
 
     def has_sender(self, operation: str) -> bool:
         channel = self.get_input_channel(operation)
