@@ -27,7 +27,9 @@ def iter_ignored_rows(relations: Relations, profile: ServiceProfile, name: str) 
                 )
                 hazard = Hazard(name, "has_one_effect", target, reason)
                 yield settle_by_flow(relations, hazard, [(name, step.index)])
-            is_announcement = isinstance(step, Publish) or step.index > update.index
+            is_announcement = isinstance(step, Publish) or (
+                step.index > update.index and (is_send(step) or profile.footprints[name].is_request)
+            )
             if is_announcement and _can_miss_unnoticed(profile, name, update):
                 reason = (
                     f"It sends to {target} although its update of {update.table} may match no row. "
