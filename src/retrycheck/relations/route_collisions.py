@@ -8,9 +8,11 @@ from collections import defaultdict
 from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.key_patterns import KeyPattern, Origin, can_name_one_entity, relate_keys
-from retrycheck.model.declarations import External, Message
+from retrycheck.model.declarations import MESSAGE_FIELD, External, Message
 from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import Call
 from retrycheck.relations.arrivals import ConflictKind
@@ -56,6 +58,8 @@ class IdentityComparison:
     def __init__(
         self, senders: Senders, channel: Channel, message: Message, sends: Sequence[SentMessage]
     ) -> None:
+        if message.has_separate_types and MESSAGE_FIELD not in message.identity:
+            message = replace(message, identity=(*message.identity, MESSAGE_FIELD))
         self._channel, self._message, self._sends = channel, message, sends
         self._fields: list[_Field] = []
         for unique_field, identity, fields in iter_determined_fields(message):

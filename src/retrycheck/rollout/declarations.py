@@ -84,7 +84,8 @@ def merge_messages(old: Message, new: Message, nullable_names: Collection[str]) 
     """The result has the identity of `new`, and the lengths of its lists."""
     kept = {n: t for n, t in old.fields.items() if _get_list_name(n) not in new.lists}
     fields = merge_fields(kept, new.fields, {n for n in nullable_names if n.isidentifier()})
-    return Message(fields, new.identity, dict(sorted((old.lists | new.lists).items())))
+    lists = dict(sorted((old.lists | new.lists).items()))
+    return Message(fields, new.identity, lists, old.has_separate_types and new.has_separate_types)
 
 
 def _get_list_name(field: str) -> str:

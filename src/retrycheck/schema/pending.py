@@ -6,7 +6,7 @@ role is unknown counts as both an input and a target.
 
 import re
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 import msgspec
 
@@ -16,6 +16,7 @@ _NAME = re.compile(_TOKEN, re.ASCII)
 _OCCURRENCE = re.compile(
     rf"""(?:(subscribe|publish|call){_SEPARATOR}[ \t]*+["']?)?({_TOKEN})({_SEPARATOR})?""", re.ASCII
 )
+_USE = re.compile(rf"""\buse{_SEPARATOR}\s*+["']?({_TOKEN}|\S)""", re.ASCII)
 _ALIAS = re.compile(r"\*\w")
 # The escapes of JSON and YAML that can stand for a character of a token.
 _ESCAPE = re.compile(r"\\(?:/|(?:x|u00|U000000)([0-9a-fA-F]{2}))")
@@ -47,6 +48,17 @@ def scan_names(texts: Iterable[str], head_texts: Iterable[str] = ()) -> PendingN
         frozenset(tokens[None] | tokens["publish"] | tokens["call"]),
         topics | _scan_sections(texts, "externals") | _scan_sections(texts, "runtime"),
     )
+
+
+def shares_procedures(texts: Collection[str], head_texts: Iterable[str]) -> bool:
+    """Tell whether the pending `texts` use a procedure of others, or may change one of the head.
+
+    The names in those steps are then in other files than those that run them.
+    """
+    declared = _scan_sections(map(_decode_escapes, texts), "procedures")
+    used = {match[1] for text in texts for match in _USE.finditer(_decode_escapes(text))}
+    changed = (_decode_escapes(text) for text in head_texts if text not in texts)
+    return bool(used - declared or _scan_sections(changed, "procedures"))
 
 
 def _decode_escapes(text: str) -> str:

@@ -8,7 +8,7 @@ from cachetools import LRUCache
 
 from retrycheck.client.compression import decompress_frames
 from retrycheck.files import convert_to_utf8
-from retrycheck.schema.pending import PendingNames, scan_names
+from retrycheck.schema.pending import PendingNames, scan_names, shares_procedures
 from retrycheck.service.storage.blobs import read_frames
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import ManifestIndex
@@ -31,7 +31,10 @@ class PendingNameCache:
         )
 
     async def read_names(self, run: StoredRun) -> dict[str, PendingNames | None]:
-        """A component has `None` if its files are damaged, or an earlier release admitted `run`."""
+        """A component has `None` if its files are damaged or share procedures with others.
+
+        So has each one if an earlier release admitted `run`.
+        """
         names: dict[str, PendingNames | None] = dict.fromkeys(run.status.pending_components)
         if run.pending_manifests:
             with contextlib.suppress(DamagedDataError):
@@ -44,7 +47,9 @@ class PendingNameCache:
                     names[component] = self._names.get(key) or await self._scan_files(*key)
         return names
 
-    async def _scan_files(self, manifest: bytes, head_digests: tuple[bytes, ...]) -> PendingNames:
+    async def _scan_files(
+        self, manifest: bytes, head_digests: tuple[bytes, ...]
+    ) -> PendingNames | None:
         files = (await self._manifests.read_files(manifest)).list_files()
         digests = {file.digest for file in files.values()}
         frames = await read_frames(self._database, digests.union(head_digests))
@@ -52,10 +57,12 @@ class PendingNameCache:
         def decode_file(digest: bytes) -> str:
             return convert_to_utf8(decompress_frames(frames[digest])).decode(errors="replace")
 
-        names = await asyncio.to_thread(
-            lambda: scan_names(list(map(decode_file, digests)), map(decode_file, head_digests))
-        )
-        if _count_names(names) <= _CACHED_NAME_COUNT:
+        def scan_texts() -> PendingNames | None:
+            texts, head_texts = (list(map(decode_file, each)) for each in (digests, head_digests))
+            return None if shares_procedures(texts, head_texts) else scan_names(texts, head_texts)
+
+        names = await asyncio.to_thread(scan_texts)
+        if names is not None and _count_names(names) <= _CACHED_NAME_COUNT:
             self._names[manifest, head_digests] = names
         return names
 

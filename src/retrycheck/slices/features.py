@@ -37,6 +37,7 @@ _IGNORED_MEMBERS = frozenset(
         "If.note",
         "If.is_transparent",
         "Table.role",
+        "Message.has_separate_types",
     )
 )
 _ENCODER = msgspec.msgpack.Encoder()

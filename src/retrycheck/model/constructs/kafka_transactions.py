@@ -47,7 +47,10 @@ def defer_publishes(
 
     def build_commit(publishes: Block) -> Step:
         if options.has_single_offsets:
-            name, table = f"offsets of {blocks.operation_name}", Table((), {}, "absent")
+            name, table = (
+                f"offsets of {blocks.operation_name}",
+                Table((), {}, "absent", role="offsets"),
+            )
             key = blocks.add_generated_table(name, replace(table, bookkeeping=True), location)
             binding = blocks.generate_name("is_uncommitted")
             index = blocks.add_generated_step(location)

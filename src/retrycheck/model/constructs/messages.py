@@ -2,8 +2,8 @@
 
 from retrycheck.model.compiler.arguments import Entries
 from retrycheck.model.compiler.blocks import Block, BlockCompiler
-from retrycheck.model.constructs.topics import MESSAGE_FIELD, Subscription, TopicOptions
-from retrycheck.model.declarations import FieldType, Message
+from retrycheck.model.constructs.topics import Subscription, TopicOptions
+from retrycheck.model.declarations import MESSAGE_FIELD, FieldType, Message
 from retrycheck.model.expressions import (
     ABSENT_TEXT,
     Binary,

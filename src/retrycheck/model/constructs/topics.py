@@ -16,19 +16,18 @@ from retrycheck.model.compiler.field_types import (
     compile_list_type,
     read_typed_names,
 )
-from retrycheck.model.declarations import FieldType, Message
+from retrycheck.model.declarations import MESSAGE_FIELD, FieldType, Message
 from retrycheck.model.errors import format_location
 from retrycheck.model.syntax.nodes import MappingNode, Node, ScalarNode, get_entries, get_items
 from retrycheck.model.syntax.reader import NodeReader, get_text
 from retrycheck.schema.values import Value
 
-MESSAGE_FIELD = "message"
 # The outbox through which the direct publishes of a `transactional` subscriber go.
 TRANSACTION_OUTBOX = "kafka_transaction"
 
 
 class TopicOptions(Value, frozen=True, omit_defaults=True):
-    """`messages` has the own fields of each type, sorted. `add_topic_users` sets the last four.
+    """`messages` has the own fields of each type, sorted. `add_topic_users` sets the last five.
 
     `has_single_offsets` is set if `duplicate_records: excluded` holds. With `has_dead_letters`,
     `has_other_senders` tells that they are not only those of one service, and `is_shared` that
@@ -37,6 +36,7 @@ class TopicOptions(Value, frozen=True, omit_defaults=True):
 
     messages: dict[str, tuple[str, ...]] = {}
     excludes_duplicates: bool = False
+    has_separate_types: bool = False
     has_single_offsets: bool = False
     has_dead_letters: bool = False
     has_other_senders: bool = False
@@ -118,19 +118,23 @@ def add_topic_users(
     A type that is handled and that nothing publishes comes from outside, so it opens the topic.
     """
     published, handled = set[str](), set[str]()
-    has_publisher, sender_count, service_count = False, 0, 0
+    has_publisher, has_mixed_types, sender_count, service_count = False, False, 0, 0
     for user in users:
         has_publisher |= name in user.sources
         published.update(user.messages.get(name, ()))
         own = [item for item in user.subscriptions.values() if item.topic == name]
-        handled.update(*(item.messages or options.messages for item in own))
+        types = set[str]().union(*(item.messages or options.messages for item in own))
+        handled, has_mixed_types = handled | types, has_mixed_types or len(types) > 1
         is_sender = any(item.dead_letters == name for item in user.subscriptions.values())
         sender_count += is_sender
         service_count += is_sender or bool(own)
     if is_open is None and has_publisher and handled - published:
         is_open = True
     has_single_offsets = options.excludes_duplicates and not (has_publisher or sender_count)
-    options = replace(options, has_single_offsets=has_single_offsets)
+    has_separate_types = len(published) > 1 and bool(handled) and not has_mixed_types
+    options = replace(
+        options, has_single_offsets=has_single_offsets, has_separate_types=has_separate_types
+    )
     if sender_count:
         options = replace(
             options,

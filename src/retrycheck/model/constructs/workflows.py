@@ -49,8 +49,8 @@ from retrycheck.model.steps import (
 from retrycheck.model.syntax.nodes import get_entries
 from retrycheck.model.syntax.reader import NodeReader, get_text
 
-_COLUMN = "is signalled"
-_SIGNALS = Table((), {_COLUMN: FieldType("bool")}, "absent")
+_COLUMN = "has come"
+_SIGNALS = Table((), {_COLUMN: FieldType("bool")}, "absent", role="signal")
 
 
 def compile_wait(blocks: BlockCompiler, index: int, entries: Entries) -> list[Step]:
@@ -69,7 +69,7 @@ def compile_wait(blocks: BlockCompiler, index: int, entries: Entries) -> list[St
         reader.report(location, "unsupported-construct", message, "give each signal its own name")
         return []
     key = blocks.add_generated_table(table, _SIGNALS, location)
-    row = blocks.generate_name(f"signal {name}")
+    row = f"{blocks.frame.prefix}signal {name}"
     read = Read(blocks.add_generated_step(location), table, key, binding=row, bookkeeping=True)
     steps: list[Step] = [read]
     if "timeout" in entries:

@@ -74,6 +74,12 @@ class Export(Value, frozen=True, tag="export", array_like=True):
     options: TopicOptions | None = None
     procedure: Procedure | None = None
 
+    def build_model_topic(self) -> Message | None:
+        """`topic` is the input of its subscribers, which must not depend on each other."""
+        if self.topic is None or not self.get_options().has_separate_types:
+            return self.topic
+        return replace(self.topic, has_separate_types=True)
+
     def get_options(self) -> TopicOptions:
         return self.options or NO_OPTIONS
 

@@ -317,7 +317,10 @@ class Linker:
         dependent = set(self._iter_dependent_topics(edited))
         topics = {name: self._link_topic(name) for name in sorted(dependent.union(names["topics"]))}
         new.topics = old.topics.apply_changes(
-            {n: (e.topic, e.digest) if e and e.topic else None for n, e in topics.items()}
+            {
+                n: (t, e.digest) if e and (t := e.build_model_topic()) else None
+                for n, e in topics.items()
+            }
         )
         new.externals = old.externals.apply_changes(
             {

@@ -12,7 +12,7 @@ from collections.abc import Iterator, Sequence
 import msgspec
 
 from retrycheck.model.compiler.intent import EFFECT_KEYS
-from retrycheck.model.constructs.topics import MESSAGE_FIELD
+from retrycheck.model.declarations import MESSAGE_FIELD
 from retrycheck.model.errors import Diagnostic, format_location
 from retrycheck.model.intent import NO_EFFECT
 from retrycheck.model.linking.interfaces import Export

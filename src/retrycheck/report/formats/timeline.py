@@ -31,7 +31,8 @@ def iter_timeline_lines(
             yield from table.iter_event_lines(event, position)
     yield ""
     location = locate_step(item, segment.violation.step)
-    suffix = f" ({view.settings.format_location(location)})" if location else ""
+    sources = map(view.settings.format_location, (location, *location.uses) if location else ())
+    suffix = f" ({', used at '.join(sources)})" if location else ""
     text = segment.violation.text + suffix
     yield from terminal.wrap_paragraph(f"{_INDENT}violation: ", text, item.label)
 

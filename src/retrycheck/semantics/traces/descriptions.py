@@ -12,6 +12,7 @@ from retrycheck.semantics.execution.scenario_context import ScenarioContext
 from retrycheck.semantics.execution.state import RowId
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.execution.values import convert_sample
+from retrycheck.semantics.traces.construct_events import INTERNAL_ROLES
 from retrycheck.semantics.traces.events import EventWriter
 from retrycheck.semantics.traces.headlines import HeadlineWriter
 from retrycheck.semantics.traces.hints import list_hints
@@ -89,6 +90,8 @@ def _describe_initial_rows(context: ScenarioContext, phrases: Phrases) -> Iterab
     keyed_tables = {each.table for each in context.scenario.keyed_rows}
     for table, row in sorted(context.scenario.initial_rows.items()):
         if context.slice.composition and table == context.slice.composition.table:
+            continue
+        if phrases.get_table(table).role in INTERNAL_ROLES:
             continue
         other = "other " * (table in keyed_tables)
         if row is None:

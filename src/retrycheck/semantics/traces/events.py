@@ -28,6 +28,11 @@ from retrycheck.semantics.execution.program import Acquire, Commit, Point, Relea
 from retrycheck.semantics.execution.state import Attempt, HeldLock, RowId
 from retrycheck.semantics.execution.transition import Transition
 from retrycheck.semantics.execution.values import convert_sample
+from retrycheck.semantics.traces.construct_events import (
+    INTERNAL_ROLES,
+    describe_internal_statement,
+    describe_internal_step,
+)
 from retrycheck.semantics.traces.phrases import Phrases, format_expression, join_phrases
 
 _INPUT_TEXTS = {
@@ -123,7 +128,7 @@ class EventWriter:
         has_step = step is not None and step.index >= 0
         return Event(
             kind=kind,
-            text="; ".join(filter(None, (text, *branches))),
+            text="; ".join(filter(None, (text, *branches))) or "continues",
             input_index=input_index,
             attempt=attempt_number,
             step=StepReference(transition.program.operation, step.index)
@@ -144,7 +149,9 @@ class EventWriter:
             attempt.transaction.writes or attempt.transaction.effects
         )
         if kind == actions.CRASH:
-            return _Action(kind, f"crashes before {_describe_next_step(point)}{rollback}")
+            return _Action(
+                kind, f"crashes before {_describe_next_step(point, self._phrases)}{rollback}"
+            )
         if kind == actions.STALE:
             return _Action(kind, "keeps running while its member is handed to a new owner")
         if kind == actions.DISCONNECT:
@@ -158,8 +165,13 @@ class EventWriter:
             target = point.step.reason if isinstance(point.step, Fail) else get_target(point.step)
             row = failure.row_id and self._phrases.format_row_id(failure.row_id)
             text = _FAILURE_TEXTS[failure.cause].format(
-                row=row, target=target, step=_describe_next_step(point)
+                row=row, target=target, step=_describe_next_step(point, self._phrases)
             )
+            is_recorded = (
+                failure.row_id and self._phrases.get_table(failure.row_id.table).role == "history"
+            )
+            if is_recorded and failure.cause == "unique_violation":
+                text = "ends: another attempt has recorded this activity"
             rollback *= failure.cause != "error_after"
             if failure.is_caught:
                 return _Action("error", f"{text.partition(': ')[2]}{rollback}; `on_error` runs")
@@ -254,6 +266,9 @@ class EventWriter:
 
     def _describe_statement(self, note: StatementNote) -> str:
         step, row_id, old_row, new_row, is_match, *_ = note
+        table = self._phrases.get_table(step.table)
+        if (text := describe_internal_statement(note, table, self._phrases)) is not None:
+            return text
         row = self._phrases.format_row_id(row_id)
         if isinstance(step, Read):
             found = (
@@ -290,6 +305,8 @@ class EventWriter:
         appended_rows = self._take_appended_rows(transition)
         row_ids = {row_id for each in states for row_id, _ in (*each.rows, *each.retained_rows)}
         for row_id in sorted({*row_ids, *appended_rows}, key=_get_row_order):
+            if self._phrases.get_table(row_id.table).role in INTERNAL_ROLES:
+                continue
             old_row, new_row = (transition.context.get_committed_row(s, row_id) for s in states)
             if row_id in appended_rows and old_row is not None and new_row is not None:
                 changes.append(f"{self._phrases.format_row_change(row_id, None, new_row)}, again")
@@ -348,8 +365,12 @@ def _describe_reply(action_kind: str, point: Reply) -> _Action:
     return _Action("reply", f"receives {point.outcome} from {target}")
 
 
-def _describe_next_step(point: Point) -> str:
+def _describe_next_step(point: Point, phrases: Phrases) -> str:
     step = point.step
+    if isinstance(step, Read | Insert) and (
+        text := describe_internal_step(step.table, phrases.get_table(step.table))
+    ):
+        return text
     if isinstance(point, Reply):
         return f"the reply of {point.step.target}"
     if isinstance(point, Commit):

@@ -6,18 +6,15 @@ from collections import Counter
 from collections.abc import Iterable
 from string import ascii_uppercase
 
+from retrycheck.model.declarations import Table
 from retrycheck.model.expressions import (
+    ABSENT_TEXT,
     Binary,
-    Binding,
-    BindingMember,
     Constant,
-    Exists,
-    Expired,
     Expression,
-    Fresh,
-    InputField,
-    RowColumn,
     Unary,
+    format_operand,
+    iter_subexpressions,
 )
 from retrycheck.schema.traces import Symbol
 from retrycheck.semantics.execution.scenario_context import ScenarioContext
@@ -61,10 +58,27 @@ class Phrases:
         return _format_literal(value)
 
     def format_values(self, values: Data) -> str:
-        return ", ".join(map(self.format_value, values))
+        return ", ".join(self.format_value(value) for value in values if value != ABSENT_TEXT)
 
     def format_pairs(self, pairs: Iterable[tuple[str, Datum]]) -> str:
-        return ", ".join(f"{name} {self.format_value(value)}" for name, value in pairs)
+        """Omit the fillers of lowerings, and join the parts `name~1`, ... of a derived value."""
+        parts: dict[str, list[Datum]] = {}
+        for name, value in pairs:
+            if value != ABSENT_TEXT:
+                whole, _, position = name.rpartition("~")
+                parts.setdefault(whole if whole and position.isdigit() else name, []).append(value)
+        return ", ".join(f"{name} {self._format_parts(values)}" for name, values in parts.items())
+
+    def _format_parts(self, values: list[Datum]) -> str:
+        first, *others = values
+        if not others:
+            return self.format_value(first)
+        if isinstance(first, str) and first.endswith(")"):
+            return f"derive({first.rpartition('(')[0]}, {self.format_values(tuple(others))})"
+        return f"({self.format_values(tuple(values))})"
+
+    def get_table(self, name: str) -> Table:
+        return self._context.slice.tables[name]
 
     def format_row_id(self, row_id: RowId) -> str:
         names = self._context.slice.tables[row_id.table].key
@@ -144,20 +158,8 @@ def format_expression(expression: Expression, outer_precedence: int = 0) -> str:
     match expression:
         case Constant(value):
             return _format_literal(convert_sample(value))
-        case InputField(name):
-            return f"input.{name}"
-        case RowColumn(name):
-            return f"row.{name}"
-        case Binding(name):
-            return name
-        case BindingMember(binding, member):
-            return f"{binding}.{member}"
-        case Exists(binding):
-            return f"exists({binding})"
-        case Fresh():
-            return "fresh()"
-        case Expired():
-            return "expired()"
+        case Binary("+") if (product := _format_product(expression)) is not None:
+            precedence, text = _NEGATION_PRECEDENCE - 1, product
         case Unary(operator, operand):
             precedence = _NEGATION_PRECEDENCE if operator == "-" else _PRECEDENCE[operator]
             text = ("-" if operator == "-" else "not ") + format_expression(operand, precedence)
@@ -165,7 +167,17 @@ def format_expression(expression: Expression, outer_precedence: int = 0) -> str:
             precedence = _PRECEDENCE.get(operator, _COMPARISON_PRECEDENCE)
             left_text = format_expression(left, precedence + (operator not in _PRECEDENCE))
             text = f"{left_text} {operator} {format_expression(right, precedence + 1)}"
+        case _:
+            return format_operand(expression)
     return f"({text})" if precedence < outer_precedence else text
+
+
+def _format_product(total: Expression) -> str | None:
+    """The loader writes a product as a sum of equal operands."""
+    nodes = iter_subexpressions(total)
+    operands = [node for node in nodes if not (isinstance(node, Binary) and node.operator == "+")]
+    is_product = len(operands) > 2 and len(set(operands)) == 1
+    return f"{len(operands)} * {format_expression(operands[0])}" if is_product else None
 
 
 def _format_literal(value: Datum) -> str:
