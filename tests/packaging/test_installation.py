@@ -67,6 +67,7 @@ def test_full_package_checks_and_serves_without_compiling(tmp_path, monkeypatch)
     assert (result.returncode, SUMMARY in result.stdout) == (1, True), result.stderr
     result = cluster.run_command("check", "model.yaml", "--jobs=1", "--format=html")
     assert b"<script" in result.stdout and b"was called twice" in result.stdout, result.stderr
+    assert b"run_once:" in cluster.run_command("procedures").stdout
     with cluster.LocalCluster(tmp_path / "cluster") as local_cluster:
         result = local_cluster.run_command("submit", "model.yaml")
     assert (result.returncode, SUMMARY in result.stdout) == (1, True), result.stderr

@@ -29,7 +29,7 @@ def _iter_tables(case):
                 yield table, service, own
 
 
-def _get_subscription(operation):
+def get_subscription(operation):
     if isinstance(operation["subscribe"], str):
         operation["subscribe"] = {"topic": operation["subscribe"]}
     return operation["subscribe"]
@@ -72,7 +72,7 @@ def add_message_types(case):
     for step in case.list_steps():
         step.update({"message": "handled"} if step.get("publish") in topics else {})
     for operation in case.list_operations():
-        if "subscribe" in operation and _get_subscription(operation)["topic"] in topics:
+        if "subscribe" in operation and get_subscription(operation)["topic"] in topics:
             operation["subscribe"]["messages"] = "handled"
     return bool(topics)
 
@@ -157,14 +157,14 @@ def add_dead_letters(case):
     for name, operation in case.map_operations().items():
         if "subscribe" not in operation:
             continue
-        is_changed, subscription, topic = True, _get_subscription(operation), case.create_name()
+        is_changed, subscription, topic = True, get_subscription(operation), case.create_name()
         topics, service = case.document["topics"], name.partition(".")[0]
         topics[topic] = {k: v for k, v in topics[subscription["topic"]].items() if k != "open"}
         consumer = {"subscribe": subscription | {"topic": topic}, "steps": operation["steps"]}
         case.document["services"][service]["operations"][topic] = copy.deepcopy(consumer)
         subscription["dead_letters"] = topic
         if name in facts:
-            facts[f"{service}.{topic}"] = facts[name]
+            facts[f"{service}.{topic}"] = copy.deepcopy(facts[name])
     return is_changed
 
 
@@ -184,5 +184,5 @@ def make_transactional(case):
         and any("publish" in step and "outbox" not in step for step in _list_steps(operation))
     ]
     for operation in operations:
-        _get_subscription(operation)["transactional"] = True
+        get_subscription(operation)["transactional"] = True
     return bool(operations)
