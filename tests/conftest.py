@@ -2,6 +2,8 @@ import os
 
 # NumPy would otherwise start one OpenBLAS thread for each core in every test process.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+# `check` of a large model would leave a process behind, and `main` would fork the test's own.
+os.environ["RETRYCHECK_RESIDENT_SECONDS"] = "0"
 
 import pytest
 

@@ -8,9 +8,10 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect
 
-from retrycheck.cli import check, output
+from retrycheck.cli import output
 from retrycheck.cli.destinations import FORMATS
 from retrycheck.cli.main import main
+from retrycheck.local import runs
 from tests.support.browser import launch_browser
 from tests.support.runs import run_command
 
@@ -59,13 +60,13 @@ def test_check_and_submit_give_the_expected_result_in_every_format(
     failed_ids = [change_id for change_id, _ in list_rollout_changes(checked)]
     assert bool(failed_ids) == bool(checked.returncode)
     # Every format of `check` renders the reports of one run.
-    check_models, reports = check.check_models, []
+    check_models, reports = runs.check_models, []
 
     def check_once(*arguments):
         reports[:] = reports or check_models(*arguments)
         return reports
 
-    monkeypatch.setattr(check, "check_models", check_once)
+    monkeypatch.setattr(runs, "check_models", check_once)
     for name in FORMATS:
         paths = [tmp_path / f"{command}.{name}" for command in ("check", "submit")]
         for path, options in zip(paths, (["--jobs=1"], []), strict=True):

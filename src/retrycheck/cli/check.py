@@ -1,8 +1,15 @@
-"""`retrycheck check`: one run on this machine."""
+"""`retrycheck check`: one run on this machine.
+
+The checker is imported only if no resident process has the model.
+"""
 
 import argparse
+import contextlib
+import functools
+from collections.abc import Iterator
+from typing import TYPE_CHECKING, Any
 
-from retrycheck.cli.bases import read_base
+from retrycheck.cli.bases import Base, read_base
 from retrycheck.cli.destinations import add_output_arguments, protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import (
@@ -14,11 +21,11 @@ from retrycheck.cli.options import (
 )
 from retrycheck.cli.output import ReportWriter
 from retrycheck.cli.progress import open_progress_line
-from retrycheck.local.runs import ExecutionSettings, check_models
-from retrycheck.model.errors import InvalidModelError
+from retrycheck.local.resident_client import ResidentSlot, open_resident_slot
 from retrycheck.paths import ModelSource
-from retrycheck.schema.options import RunOptions
-from retrycheck.service.storage.transactions import StoreError
+
+if TYPE_CHECKING:
+    from retrycheck.local.runs import Memos
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,33 +35,118 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_deadline_argument(parser, default=None)
 
 
+class _InvalidModelError(Exception):
+    """Its message has the diagnostics."""
+
+
 def run_command(arguments: argparse.Namespace) -> int:
     source, writer = read_source(arguments.models), ReportWriter(arguments)
     protect_sources(arguments, [source])
     base = read_base(arguments, accepts_run=False)
+    with contextlib.ExitStack() as resources:
+        try:
+            files = {} if arguments.no_cache else source.files
+            slot = resources.enter_context(open_resident_slot(files, arguments.jobs))
+        except ValueError as error:
+            raise CommandError(str(error), ExitCode.INVALID) from error
+        checker = _Checker(arguments, writer, slot)
+        exit_code = _check_with_base(checker, writer, source, base, " ".join(arguments.base))
+        if slot is not None and checker.memos is not None:
+            from retrycheck.local.resident import start_resident_process
+
+            start_resident_process(slot, checker.memos)
+    return exit_code
+
+
+def _check_with_base(
+    checker: "_Checker", writer: ReportWriter, source: ModelSource, base: Base, base_name: str
+) -> ExitCode:
     base_error = base.error
     if base.source is not None:
         try:
-            return writer.write_report(*_check_sources(arguments, [source, base.source]))
-        except InvalidModelError as error:
+            return checker.write_report([source, base.source])
+        except _InvalidModelError as error:
             # The model is loaded first, so the error is its own if it recurs below.
             base_error = error
     try:
-        (report_json,) = _check_sources(arguments, [source])
-    except InvalidModelError as error:
+        if base_error is not None:
+            checker.validate_model(source)
+            writer.note_invalid_base(base_name, base_error)
+        writer.note_missing_base_model()
+        return checker.write_report([source], base.report_json)
+    except _InvalidModelError as error:
         writer.write_errors(str(error))
         raise CommandError(str(error), ExitCode.INVALID) from error
-    if base_error is not None:
-        writer.note_invalid_base(" ".join(arguments.base), base_error)
-    writer.note_missing_base_model()
-    return writer.write_report(report_json, base.report_json)
 
 
-def _check_sources(arguments: argparse.Namespace, sources: list[ModelSource]) -> list[bytes]:
-    try:
+class _Checker:
+    """Uses the resident process of `slot` if it answers, and otherwise imports the checker.
+
+    `memos` is set after a run in this process.
+    """
+
+    def __init__(
+        self, arguments: argparse.Namespace, writer: ReportWriter, slot: ResidentSlot | None
+    ) -> None:
+        self.memos: Memos | None = None
+        self._arguments, self._writer, self._slot = arguments, writer, slot
+
+    def validate_model(self, source: ModelSource) -> None:
+        if self._send_request([source], None, output=None) is None:
+            from retrycheck.local.cache import create_cache_directory
+            from retrycheck.local.models import load_models
+
+            with _convert_errors():
+                directory = None if self._arguments.no_cache else create_cache_directory()
+                load_models(source.root, [source.files], directory)
+
+    def write_report(self, sources: list[ModelSource], base_json: bytes | None = None) -> ExitCode:
+        if output := self._send_request(sources, base_json, self._writer.describe_output()):
+            return self._writer.write_output(*output)
+
+        from retrycheck.local import runs
+        from retrycheck.schema.options import RunOptions
+
+        arguments, keep_memos = self._arguments, functools.partial(setattr, self, "memos")
+        with _convert_errors(), open_progress_line() as draw_progress:
+            settings = runs.ExecutionSettings(
+                arguments.jobs, arguments.deadline, draw_progress, keep_memos
+            )
+            options = RunOptions(**get_option_members(arguments))
+            report_json, *others = runs.check_models(sources, options, settings)
+        return self._writer.write_report(report_json, others[0] if others else base_json)
+
+    def _send_request(
+        self, sources: list[ModelSource], base_json: bytes | None, output: object
+    ) -> tuple[Any, ...] | None:
+        if self._slot is None:
+            return None
+        request = {
+            "models": [source.files for source in sources],
+            "base_json": base_json,
+            "options": get_option_members(self._arguments),
+            "deadline_seconds": self._arguments.deadline,
+            "output": output,
+        }
         with open_progress_line() as draw_progress:
-            settings = ExecutionSettings(arguments.jobs, arguments.deadline, draw_progress)
-            return check_models(sources, RunOptions(**get_option_members(arguments)), settings)
+            reply = self._slot.send_request(request, draw_progress)
+        match reply:
+            case ("invalid_model", message):
+                raise _InvalidModelError(message)
+            case ("invalid_report", message):
+                raise CommandError(message, ExitCode.INVALID)
+        return None if reply is None else tuple(reply[1])
+
+
+@contextlib.contextmanager
+def _convert_errors() -> Iterator[None]:
+    from retrycheck.model.errors import InvalidModelError
+    from retrycheck.service.storage.transactions import StoreError
+
+    try:
+        yield
+    except InvalidModelError as error:
+        raise _InvalidModelError(str(error)) from error
     except (OSError, StoreError) as error:
         hint = "set RETRYCHECK_CACHE_DIR to a writable directory, or pass --no-cache"
         raise CommandError(f"{error}\n  hint: {hint}", ExitCode.SERVICE_FAILED) from error

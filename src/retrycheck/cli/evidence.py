@@ -53,5 +53,5 @@ def _load_source(source: ModelSource) -> LoadedModel:
     # These commands have no `--no-cache`, so they work without a usable cache directory.
     with contextlib.suppress(OSError):
         if is_worth_caching(source.files):
-            return load_models(source.root, [source.files], create_cache_directory())[0]
-    return load_models(source.root, [source.files], cache_directory=None)[0]
+            return load_models(source.root, [source.files], create_cache_directory())[1][0]
+    return load_models(source.root, [source.files], cache_directory=None)[1][0]

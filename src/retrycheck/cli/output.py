@@ -138,6 +138,23 @@ class ReportWriter:
                 self.write_errors(error.reply.message)
             raise
 
+    def describe_output(self) -> dict[str, object]:
+        """Return what another process needs to render the report."""
+        return {
+            "format": self._format,
+            "settings": self._settings._asdict(),
+            "terminal": self._describe_terminal(),
+            "is_verbose": self._arguments.verbose,
+        }
+
+    def write_output(
+        self, blocks: Iterable[bytes], summary: str, outcome: str, obligation_count: int
+    ) -> ExitCode:
+        write_blocks(self._arguments, blocks, summary, _EXIT_CODES[outcome])
+        if not obligation_count:
+            print(_NO_OBLIGATION_MESSAGE, file=sys.stderr)
+        return _EXIT_CODES[outcome]
+
     def write_errors(self, text: str) -> None:
         """Write the diagnostics of an invalid model, so that no earlier report stays in view."""
         if self._format not in ("text", "json"):
@@ -189,7 +206,7 @@ class ReportWriter:
             from retrycheck.report.header import append_members
 
             blocks = append_members(create_client(transport).stream_report(run_id), output)
-        return self._write_output(
+        return self.write_output(
             blocks, comparison.summary, comparison.outcome, comparison.obligation_count
         )
 
@@ -228,30 +245,14 @@ class ReportWriter:
         from retrycheck.report.header import format_summary
 
         outcome, count = self._settings.judge_counts(header.counts), sum(header.summary.values())
-        return self._write_output(blocks, format_summary(header), outcome, count)
+        return self.write_output(blocks, format_summary(header), outcome, count)
 
     def _write_view(self, view: "ReportView") -> ExitCode:
-        from retrycheck.report.formats.dispatch import render_view
+        from retrycheck.report.formats.dispatch import render_output
         from retrycheck.report.formats.terminal import Terminal
 
-        if self._format == "json":
-            blocks: Iterable[bytes] = view.encode_json()
-        else:
-            terminal, is_verbose = Terminal(*self._describe_terminal()), self._arguments.verbose
-            blocks = [render_view(view, self._format, terminal, is_verbose=is_verbose)]
-        summary, count = (
-            ". ".join(view.list_summary_lines()),
-            sum(view.report.header.summary.values()),
-        )
-        return self._write_output(blocks, summary, view.outcome, count)
-
-    def _write_output(
-        self, blocks: Iterable[bytes], summary: str, outcome: str, obligation_count: int
-    ) -> ExitCode:
-        write_blocks(self._arguments, blocks, summary, _EXIT_CODES[outcome])
-        if not obligation_count:
-            print(_NO_OBLIGATION_MESSAGE, file=sys.stderr)
-        return _EXIT_CODES[outcome]
+        terminal, is_verbose = Terminal(*self._describe_terminal()), self._arguments.verbose
+        return self.write_output(*render_output(view, self._format, terminal, is_verbose))
 
     def _describe_terminal(self) -> tuple[int, bool]:
         """Return the width of the output, and whether it has colors."""

@@ -23,14 +23,15 @@ def is_worth_caching(files: Mapping[str, bytes]) -> bool:
 
 def load_models(
     path: Path, models: Sequence[Mapping[str, bytes]], cache_directory: Path | None
-) -> list[LoadedModel]:
+) -> tuple[ModelLoader, list[LoadedModel]]:
     """Load the files of each of `models`, the first of which was read from `path`.
 
     Raises `InvalidModelError`, or `OSError` if `cache_directory` is unusable.
     """
     first, *others = models
     if cache_directory is None or not is_worth_caching(first):
-        return list(map(ModelLoader(parallel_map=map_in_forks).load, models))
+        loader = ModelLoader(parallel_map=map_in_forks)
+        return loader, list(map(loader.load, models))
     name = hashlib.sha256(os.fsencode(path.resolve())).hexdigest()
     snapshot_path = cache_directory / "models" / name
     caches = decode_snapshot(read_cached_file(snapshot_path), get_checker_version())
@@ -38,4 +39,4 @@ def load_models(
     loaded = loader.load(first)
     if caches.get_computed_fraction() > _MAX_RECOMPUTED_FRACTION:
         write_cached_file(snapshot_path, encode_snapshot(caches, get_checker_version()))
-    return [loaded, *map(loader.load, others)]
+    return loader, [loaded, *map(loader.load, others)]

@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable, Coroutine, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.protocol import RunProgress
@@ -18,7 +19,7 @@ from retrycheck.local.reports import get_report_path, read_report, write_report
 from retrycheck.local.signals import run_until_signal
 from retrycheck.local.slow_checks import skip_slow_checks
 from retrycheck.model.linking.memo import pause_garbage_collection
-from retrycheck.model.loader import LoadedModel
+from retrycheck.model.loader import LoadedModel, ModelLoader
 from retrycheck.paths import ModelSource
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.interfaces import ResultCache
@@ -34,16 +35,27 @@ from retrycheck.service.storage.results import open_local_cache
 from retrycheck.service.storage.transactions import StoreError
 
 _PROGRESS_INTERVAL_SECONDS = 1.0
-_RESULTS_NAME = "results.db"
+RESULTS_NAME = "results.db"
+
+
+class Memos(NamedTuple):
+    """What a process knows after a run, and makes the run of an edit fast."""
+
+    loader: ModelLoader
+    pipeline: Pipeline
 
 
 @dataclass(frozen=True)
 class ExecutionSettings:
-    """`job_count` defaults to the number of cores. The models share `deadline_seconds`."""
+    """`job_count` defaults to the number of cores. The models share `deadline_seconds`.
+
+    `keep_memos` is called after a run, unless its reports came from the cache.
+    """
 
     job_count: int | None = None
     deadline_seconds: float | None = None
     report_progress: Callable[[RunProgress], None] | None = None
+    keep_memos: Callable[[Memos], None] = lambda _: None
 
 
 def check_models(
@@ -59,7 +71,7 @@ def check_models(
     except StoreError:
         # Damage can also show as an invalid statement or a read-only database.
         for suffix in ("-wal", "-shm", ""):
-            (create_cache_directory() / f"{_RESULTS_NAME}{suffix}").unlink(missing_ok=True)
+            (create_cache_directory() / f"{RESULTS_NAME}{suffix}").unlink(missing_ok=True)
     return _check_with_cache(sources, options, settings, start_time)
 
 
@@ -83,7 +95,8 @@ def _check_with_cache(
         name = compute_digest((os.fsencode(sources[0].root.resolve()), options)).hex()
         snapshot_path = cache_directory / "pipelines" / name
     with pause_garbage_collection():
-        models = load_models(sources[0].root, [source.files for source in sources], cache_directory)
+        files = [source.files for source in sources]
+        loader, models = load_models(sources[0].root, files, cache_directory)
         pipeline = Pipeline()
         if snapshot_path is not None:
             pipeline = decode_pipeline(read_cached_file(snapshot_path), models[0])
@@ -100,6 +113,7 @@ def _check_with_cache(
         raise
     if snapshot_path is not None and is_settled and is_worth_encoding(pipeline):
         write_cached_file(snapshot_path, encode_pipeline(pipeline))
+    settings.keep_memos(Memos(loader, pipeline))
     contents = [report.join_chunks() for report in reports]
     for path, report, content in zip(report_paths, reports, contents, strict=False):
         if report.is_complete:
@@ -119,32 +133,26 @@ async def _run_models(
     async with contextlib.AsyncExitStack() as resources:
         cache: ResultCache = MemoryCache()
         if cache_directory is not None:
-            local_cache = open_local_cache(cache_directory / _RESULTS_NAME)
+            local_cache = open_local_cache(cache_directory / RESULTS_NAME)
             cache = await resources.enter_async_context(local_cache)
         executor = await resources.enter_async_context(open_local_executor(settings.job_count))
-        runner = _Runner(pipeline, options, cache, executor, settings, start_time)
+        runner = Runner(pipeline, options, cache, executor, settings, start_time)
+        reports = await runner.check_models(models)
         if len(models) == 1:
-            reports = await runner.run_models(models, runner.create_controls(1))
             return reports, reports[0].is_complete
-        report, base_report = await runner.run_with_base(*models)
-        edit, base = models
-        rollout = await check_rollout(
-            runner.run_further_model, base, edit, options, report, base_report
-        )
-        reports = [add_rollout(report, rollout), base_report]
-        is_settled = report.is_complete or bool(runner.skipped_task_keys)
+        is_settled = reports[0].is_complete or bool(runner.skipped_task_keys)
         if cache_directory is None or not (is_settled and is_worth_encoding(pipeline)):
             return reports, False
         # The snapshot must be of the model that the next edit starts from.
         control = RunControl(
             settings.deadline_seconds, start_time, frozenset(runner.skipped_task_keys)
         )
-        await runner.run_models([edit], [control])
+        await runner.run_models(models[:1], [control])
         return reports, control.is_planned and control.overdue_task_keys <= runner.skipped_task_keys
 
 
 @dataclass(frozen=True)
-class _Runner:
+class Runner:
     pipeline: Pipeline
     options: RunOptions
     cache: ResultCache
@@ -155,6 +163,17 @@ class _Runner:
 
     def create_controls(self, count: int) -> list[RunControl]:
         return [RunControl(self.settings.deadline_seconds, self.start_time) for _ in range(count)]
+
+    async def check_models(self, models: Sequence[LoadedModel]) -> list[RenderedReport]:
+        """Return the report of a model, and of its base if `models` has one."""
+        if len(models) == 1:
+            return await self.run_models(models, self.create_controls(1))
+        edit, base = models
+        report, base_report = await self.run_with_base(edit, base)
+        rollout = await check_rollout(
+            self.run_further_model, base, edit, self.options, report, base_report
+        )
+        return [add_rollout(report, rollout), base_report]
 
     async def run_with_base(self, model: LoadedModel, base: LoadedModel) -> list[RenderedReport]:
         """Skip the slow checks of `base`, unless the comparison turns out to need them."""

@@ -25,6 +25,15 @@ def describe_pending_components(project: str | None, names: Iterable[str]) -> st
     )
 
 
+class Output(NamedTuple):
+    """A rendered report. `summary` is one line."""
+
+    blocks: Iterable[bytes]
+    summary: str
+    outcome: Outcome
+    obligation_count: int
+
+
 class ViewSettings(NamedTuple):
     """What the caller knows beyond the reports.
 

@@ -6,7 +6,7 @@ import msgspec
 import zstandard
 
 from retrycheck.client.protocol import ComparisonReply
-from retrycheck.report.formats.dispatch import render_view
+from retrycheck.report.formats.dispatch import render_output
 from retrycheck.report.formats.terminal import Terminal
 from retrycheck.report.reading import InvalidReportError
 from retrycheck.report.settings import ViewSettings
@@ -40,15 +40,9 @@ def _build_reply(
         call.pending_components,
     )
     view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
-    if request.format == "json":
-        output = view.encode_comparison()
-    else:
-        terminal = Terminal(request.width, request.has_color)
-        output = render_view(view, request.format, terminal, is_verbose=request.is_verbose)
+    terminal = Terminal(request.width, request.has_color)
+    output = render_output(view, request.format, terminal, request.is_verbose)
+    content = view.encode_comparison() if request.format == "json" else b"".join(output.blocks)
     return ComparisonReply(
-        request.base,
-        view.outcome,
-        ". ".join(view.list_summary_lines()),
-        sum(view.report.header.summary.values()),
-        output.decode(),
+        request.base, output.outcome, output.summary, output.obligation_count, content.decode()
     )
