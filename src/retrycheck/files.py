@@ -85,12 +85,16 @@ def _read_file(path: str) -> bytes:
     """Read at most `MAX_FILE_BYTES`, in chunks because a pipe reports no size."""
     chunks = []
     size = 0
-    with open(path, "rb", buffering=0) as file:
-        while chunk := file.read(2**16):
+    # A file object makes twice as many system calls, for each of a thousand files.
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        while chunk := os.read(descriptor, 2**16):
             chunks.append(chunk)
             size += len(chunk)
             if size > MAX_FILE_BYTES:
                 raise ModelFilesError(f"{path} exceeds the limit of {MAX_FILE_BYTES:,} bytes")
+    finally:
+        os.close(descriptor)
     return b"".join(chunks)
 
 

@@ -74,7 +74,10 @@ def _detach_process(kept_descriptor: int) -> None:
 async def _serve_commands(listener: socket.socket, slot: ResidentSlot, memos: Memos) -> None:
     results_path, process = create_cache_directory() / RESULTS_NAME, psutil.Process()
     max_memory_bytes = _MAX_MEMORY_GROWTH_FACTOR * process.memory_info().rss
-    async with open_local_cache(results_path) as cache, open_local_executor(slot.job_count) as executor:
+    async with (
+        open_local_cache(results_path) as cache,
+        open_local_executor(slot.job_count) as executor,
+    ):
         file_ids = [_get_file_id(path) for path in (results_path, slot.address)]
         workers = await executor.get_pool()
         async with asyncio.timeout(_WORKER_TIMEOUT_SECONDS):
@@ -110,7 +113,11 @@ async def _serve_commands(listener: socket.socket, slot: ResidentSlot, memos: Me
 
 class _Command:
     def __init__(
-        self, memos: Memos, cache: ResultCache, executor: LocalExecutor, writer: asyncio.StreamWriter
+        self,
+        memos: Memos,
+        cache: ResultCache,
+        executor: LocalExecutor,
+        writer: asyncio.StreamWriter,
     ) -> None:
         self._memos, self._cache, self._executor, self._writer = memos, cache, executor, writer
 
