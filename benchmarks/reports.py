@@ -11,7 +11,8 @@ import tempfile
 import time
 from pathlib import Path
 
-from retrycheck.report.web.pages import render_run_page
+from retrycheck.report.view import create_view
+from retrycheck.report.web.pages import render_report
 from tests.support.browser import launch_browser
 
 FORMATS = ("json", "text", "github", "markdown", "sarif", "junit", "html")
@@ -77,7 +78,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory, "report.html")
         path.write_bytes(
-            render_run_page(arguments.report.read_bytes(), arguments.base.read_bytes())
+            render_report(create_view(arguments.report.read_bytes(), arguments.base.read_bytes()))
         )
         time_page(path, arguments.repeats)
 

@@ -16,7 +16,7 @@ from retrycheck.client.protocol import ComparisonRequest, ExcerptRequest, RunSta
 from retrycheck.report.chunks import index_chunk
 from retrycheck.report.header import END_OF_REPORT
 from retrycheck.service.excerpts import list_excerpt_frames
-from retrycheck.service.renderer.comparisons import render_comparison
+from retrycheck.service.renderer.comparisons import render_call
 from retrycheck.service.renderer.messages import RenderComparison
 from retrycheck.service.report_cache import Chunk, Page
 from tests.support.fuzzing import create_generator, mutate_frame, mutate_json
@@ -75,7 +75,7 @@ class ReplyHandler(http.server.BaseHTTPRequestHandler):
         elif self.server.can_compare:
             request = msgspec.json.decode(body, type=ComparisonRequest)
             call = RenderComparison(request, [], [], {}, lacks_base_model=True)
-            self.send_frames(render_comparison(call, pages[run_id], pages[request.base]).frame)
+            self.send_frames(render_call(call, pages[run_id], pages.get(request.base, [])).content)
         else:
             self.send_body(b'{"code":"not_found","message":"no route"}', "identity", 404)
 

@@ -6,9 +6,8 @@ import pytest
 
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import create_view
-from retrycheck.report.web.pages import render_run_page
 from retrycheck.schema.pending import PendingNames, may_contain_name, scan_names
-from tests.support.reports import render_files
+from tests.support.reports import render_files, render_run_page
 
 MESSAGE = {"fields": {"id": "string"}, "identity": "id"}
 VALUES = {"id": "input.id"}

@@ -8,12 +8,11 @@ import pytest
 import yaml
 from playwright.sync_api import expect
 
-from retrycheck.report.web.pages import render_run_page
 from retrycheck.report.web.statuses import render_status_page
 from tests.support import reports
 from tests.support.browser import launch_browser
 from tests.support.models import CORPUS_PATHS, REPOSITORY_ROOT
-from tests.support.reports import render_corpus_model
+from tests.support.reports import render_corpus_model, render_run_page
 
 TIMEOUT_MILLISECONDS = 60_000
 expect.set_options(timeout=TIMEOUT_MILLISECONDS)

@@ -7,9 +7,9 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect
 
-from retrycheck.report.web.pages import render_run_page
 from tests.report.test_web import browser, open_page, service_page  # noqa: F401
 from tests.support import reports
+from tests.support.reports import render_run_page
 from tests.support.runs import run_command
 
 # ruff: noqa: F811

@@ -4,10 +4,10 @@ import pytest
 from selenium.webdriver import ActionChains, Keys
 from selenium.webdriver.common.by import By
 
-from retrycheck.report.web.pages import render_run_page
 from tests.support import reports
 from tests.support.cluster import wait_until
 from tests.support.firefox import launch_firefox
+from tests.support.reports import render_run_page
 
 IS_IN_VIEWPORT = """
 const element = document.querySelector(arguments[0]);

@@ -15,7 +15,9 @@ from retrycheck.cli.output import ReportWriter
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
+from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import create_view
+from retrycheck.report.web.pages import render_report as render_page
 from retrycheck.schema.options import RunOptions
 from tests.support.models import REPOSITORY_ROOT
 from tests.support.runs import InlineExecutor
@@ -169,3 +171,8 @@ def render_long_execution(external_count, step_count=14):
 
 def render_large_model():
     return render_document(create_charge_document(["disproven", "unknown", "proven"] * 200))
+
+
+def render_run_page(report_json, base_json=None, notices=(), pending_components={}):  # noqa: B006
+    settings = ViewSettings(notices=notices, pending_components=pending_components)
+    return render_page(create_view(report_json, base_json, settings))

@@ -38,8 +38,9 @@ if TYPE_CHECKING:
     from retrycheck.report.header import ReportHeader
     from retrycheck.report.view import ReportView
 
-# The other formats list unchanged obligations too, so the client renders them.
-_SERVER_FORMATS = ("text", "markdown", "github", "json")
+# The server renders an output that stays small: the changes, or the first findings.
+_CHANGE_FORMATS = ("text", "markdown", "github", "json")
+_ABRIDGED_FORMATS = ("text", "markdown")
 # A run that ends at its deadline, or later after a fault, leaves its comparison this long.
 MIN_COMPARISON_SECONDS = 10.0
 _EXIT_CODES = {
@@ -130,7 +131,7 @@ class ReportWriter:
                 return self.write_report(report_json, base_json)
             if base_id is None and self._can_copy_report():
                 return self._copy_report(create_client(transport).stream_report(run_id))
-            if base_id and (comparison := self._request_comparison(transport, run_id, base_id)):
+            if comparison := self._request_comparison(transport, run_id, base_id):
                 return self._write_comparison(transport, run_id, comparison)
             return self._write_excerpts(transport, run_id, base_id)
         except RefusalError as error:
@@ -166,9 +167,11 @@ class ReportWriter:
             write_blocks(self._arguments, [content], "The model is invalid", ExitCode.INVALID)
 
     def _request_comparison(
-        self, transport: Transport, run_id: str, base_id: str
+        self, transport: Transport, run_id: str, base_id: str | None
     ) -> RenderedComparison | None:
-        if self._format not in _SERVER_FORMATS:
+        is_abridged = self._format in _ABRIDGED_FORMATS and not self._arguments.verbose
+        has_base = base_id is not None and self._format in _CHANGE_FORMATS
+        if self._settings.has_invalid_base or not (has_base or is_abridged):
             return None
         settings, (width, has_color) = self._settings, self._describe_terminal()
         members = {
@@ -192,7 +195,8 @@ class ReportWriter:
                 lambda start_time: max(self._end_time, start_time + MIN_COMPARISON_SECONDS),
             )
         except ComparisonTimeoutError as error:
-            hint = f"to wait for it, run `retrycheck report {run_id} --base {base_id}`"
+            base_option = "" if base_id is None else f" --base {base_id}"
+            hint = f"to wait for it, run `retrycheck report {run_id}{base_option}`"
             raise CommandError(f"{error}\n  hint: {hint}", ExitCode.INCOMPLETE) from error
 
     def _write_comparison(

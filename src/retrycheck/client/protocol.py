@@ -135,13 +135,13 @@ class EncodedExcerpt(msgspec.Struct):
 
 
 class ComparisonRequest(msgspec.Struct, forbid_unknown_fields=True):
-    """How to show the changes against the run `base`.
+    """How to show the changes against the run `base`, or without one the report.
 
     `model_root` replaces `file_prefix` in the names of files. The output links to `page_url`, and
     repeats `notices`. `width`, `has_color` and `is_verbose` apply to text.
     """
 
-    base: str
+    base: str | None = None
     format: Literal["text", "markdown", "github", "json"] = "text"
     allow_weakened: bool = False
     model_root: str = ""
@@ -152,6 +152,10 @@ class ComparisonRequest(msgspec.Struct, forbid_unknown_fields=True):
     has_color: bool = False
     is_verbose: bool = False
 
+    def __post_init__(self) -> None:
+        if self.base is None and (self.format in ("github", "json") or self.is_verbose):
+            raise ValueError("without `base`, `format` must be text or markdown, and not verbose")
+
 
 class ComparisonReply(msgspec.Struct):
     """`outcome` is `proven` if the gate passes. `base_id` is the base, or its stand-in.
@@ -159,7 +163,7 @@ class ComparisonReply(msgspec.Struct):
     In the format `json`, `output` is an object with `comparison`, and any `rollout`.
     """
 
-    base_id: str
+    base_id: str | None
     outcome: Outcome
     summary: str
     obligation_count: int

@@ -2,7 +2,6 @@
 
 from abc import abstractmethod
 from collections.abc import Iterable, Iterator
-from functools import cached_property
 
 import msgspec
 
@@ -41,8 +40,7 @@ class RemoteReport(LazyReport):
     def read_blocks(self) -> Iterator[bytes]:
         """Return the JSON of the whole report, without its `rollout`."""
 
-    @cached_property
-    def unproven_obligations(self) -> dict[str, ObligationReport]:
+    def _read_unproven_obligations(self) -> dict[str, ObligationReport]:
         if sum(self.header.summary.values()) == self.header.summary["proven"]:
             return {}
         return self._fetch_excerpt(ExcerptRequest(include_unproven=True)).unproven_obligations

@@ -12,12 +12,6 @@ import msgspec
 
 from retrycheck.model.linking.indexes import update_sorted
 from retrycheck.report.header import START_OF_ROLLOUT
-from retrycheck.report.outlines import (
-    ModelOutline,
-    ObligationOutline,
-    ServiceOutline,
-    create_outline,
-)
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Value
 
@@ -140,17 +134,6 @@ class _Summary(msgspec.Struct):
 _OBLIGATIONS_DECODER = msgspec.json.Decoder(list[_Obligation])
 _SUMMARIES_DECODER = msgspec.json.Decoder(dict[str, _Summary])
 _ENTRIES_DECODER = msgspec.json.Decoder(dict[str, list[msgspec.Raw]])
-
-
-def outline_chunk(content: bytes) -> ModelOutline:
-    """`content` has obligations, or the summaries of services."""
-    items = content.removeprefix(ITEM_SEPARATOR)
-    if items.startswith(b"{"):
-        return create_outline(
-            (), msgspec.json.decode(b"[%b]" % items, type=list[ObligationOutline])
-        )
-    services = msgspec.json.decode(b"{%b}" % items, type=dict[str, ServiceOutline])
-    return create_outline(services.values(), ())
 
 
 def index_chunk(content: bytes) -> ChunkIndex:

@@ -3,14 +3,18 @@
 The report of a company has 100 MB or more, and an edit changes a few of its chunks.
 """
 
+import functools
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from weakref import WeakKeyDictionary
 
 import msgspec
 
 from retrycheck.model.linking.indexes import find_replaced_keys
 from retrycheck.report.build import RenderedReport, ReportParts
+from retrycheck.report.chunk_views import ChunkView
 from retrycheck.report.chunks import ITEM_SEPARATOR, ReportChunk
 from retrycheck.report.header import END_OF_HEADER, END_OF_REPORT
+from retrycheck.report.outlines import ModelOutline, join_outlines
 from retrycheck.report.reading import LazyReport
 from retrycheck.report.sections import Section
 from retrycheck.schema.intent import EFFECT_REQUIREMENT, FLOW_REQUIREMENT
@@ -20,6 +24,8 @@ from retrycheck.schema.summaries import ServiceSummary
 
 # The name of a member with steps, the declaration key of an input, and a receiver.
 _StepsKey = tuple[str, str, str]
+# A resident process reads many reports, which share most sections.
+_VIEWS = WeakKeyDictionary[Section, ChunkView]()
 
 
 class _Excerpt(LazyReport):
@@ -37,9 +43,13 @@ class _Excerpt(LazyReport):
     def iter_content(self) -> Iterator[bytes]:
         return self.get_whole_report().iter_content()
 
-    @property
-    def unproven_obligations(self) -> dict[str, ObligationReport]:
-        return self.get_whole_report().unproven_obligations
+    def _read_unproven_obligations(self) -> dict[str, ObligationReport]:
+        views = map(_get_view, self._parts.obligations.values())
+        return self.resolve_obligations(o for view in views for o in view.unproven_obligations)
+
+    def _build_model_outline(self) -> ModelOutline:
+        sections = (*self._parts.obligations.values(), *self._parts.summaries.values())
+        return join_outlines(_get_view(section).outline for section in sections)
 
     def get_service(self, name: str) -> ServiceSummary | None:
         if name not in self._services and f"{name}." in self._parts.summaries:
@@ -83,6 +93,12 @@ def open_excerpts(reports: Sequence[RenderedReport], *, has_steps: bool = True) 
         )
         excerpts.append(_Excerpt(b"".join(members), report, parts))
     return excerpts
+
+
+def _get_view(section: Section) -> ChunkView:
+    if section not in _VIEWS:
+        _VIEWS[section] = ChunkView(functools.partial(_join_chunks, section.chunks))
+    return _VIEWS[section]
 
 
 def _iter_differing_prefixes(

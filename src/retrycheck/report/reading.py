@@ -12,6 +12,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
+from retrycheck.report.abridging import abridge_obligation
 from retrycheck.report.header import START_OF_ROLLOUT, ReportHeader
 from retrycheck.report.header import InvalidReportError as InvalidReportError
 from retrycheck.report.outlines import (
@@ -173,12 +174,18 @@ class LazyReport:
 
     @cached_property
     def unproven_obligations(self) -> dict[str, ObligationReport]:
-        pairs = zip(self.encoded_obligations, self._verdicts, strict=True)
-        return self.decode_obligations(encoded for encoded, o in pairs if o.verdict != "proven")
+        """Like `shown_obligations`, they lack the members that only a comparison reads."""
+        return self._read_unproven_obligations()
 
     @cached_property
-    def _verdicts(self) -> list[ObligationVerdict]:
-        return [_decode_json(item, ObligationVerdict) for item in self.encoded_obligations]
+    def shown_obligations(self) -> dict[str, ObligationReport]:
+        whole = self.get_whole_report()
+        return whole.resolve_obligations(map(decode_shown_obligation, whole.encoded_obligations))
+
+    def _read_unproven_obligations(self) -> dict[str, ObligationReport]:
+        abridged = map(_abridge_obligation, self.encoded_obligations)
+        unproven = (a for a in abridged if _decode_json(a, ObligationVerdict).verdict != "proven")
+        return self.resolve_obligations(_decode_json(item, ObligationReport) for item in unproven)
 
     @cached_property
     def model_outline(self) -> ModelOutline:
@@ -205,10 +212,12 @@ class LazyReport:
 
     def decode_obligations(self, encoded: Iterable[msgspec.Raw]) -> dict[str, ObligationReport]:
         """Decode some of `encoded_obligations`, and keep them for `get_obligation`."""
-        decoded = (_decode_json(item, ObligationReport) for item in encoded)
-        obligations = {item.id: self._resolver.resolve_blockers(item) for item in decoded}
+        obligations = self.resolve_obligations(_decode_json(e, ObligationReport) for e in encoded)
         self._decoded_obligations |= obligations
         return obligations
+
+    def resolve_obligations(self, items: Iterable[ObligationReport]) -> dict[str, ObligationReport]:
+        return {item.id: self._resolver.resolve_blockers(item) for item in items}
 
     def get_shared_blockers(self, obligation_id: str) -> tuple[BlockerReport, ...]:
         """Return the blockers of an obligation of `blocker_set_ids`, without decoding it."""
@@ -331,6 +340,23 @@ def get_operation_name(obligation_id: str) -> str:
 def _decode_json(content: bytes | msgspec.Raw, type_: type[_Decoded]) -> _Decoded:
     try:
         return msgspec.json.decode(content, type=type_)
+    except (ValueError, RecursionError) as error:
+        raise InvalidReportError(f"not a JSON report of format {REPORT_FORMAT}: {error}") from error
+
+
+def decode_shown_obligation(obligation: msgspec.Raw) -> ObligationReport:
+    return _decode_json(_abridge_obligation(obligation), ObligationReport)
+
+
+def _abridge_obligation(obligation: msgspec.Raw) -> msgspec.Raw:
+    with reject_malformed_report():
+        return abridge_obligation(obligation)
+
+
+@contextlib.contextmanager
+def reject_malformed_report() -> Iterator[None]:
+    try:
+        yield
     except (ValueError, RecursionError) as error:
         raise InvalidReportError(f"not a JSON report of format {REPORT_FORMAT}: {error}") from error
 

@@ -50,7 +50,7 @@ class SectionInputs:
     blockers: BlockerMasks = field(default_factory=BlockerMasks)
 
 
-@dataclass(frozen=True, slots=True, eq=False)
+@dataclass(frozen=True, slots=True, weakref_slot=True, eq=False)
 class Section:
     """Its chunks, and its part of the report's totals.
 

@@ -58,7 +58,7 @@ class ReportView(msgspec.Struct, dict=True):
     @cached_property
     def all_items(self) -> list[Item]:
         """The changes, followed by the items that did not change."""
-        return self._list_items(self.report.obligations.values())
+        return self._list_items(self.report.shown_obligations.values())
 
     @cached_property
     def _items_of_changes(self) -> list[Item]:

@@ -34,6 +34,12 @@ def select_excerpt(
     return ExcerptSelection(_select_services(request, pages, base_pages), changed)
 
 
+def select_blocker_sets(pages: Sequence[Page]) -> ExcerptSelection:
+    """Select no service, but the blockers of all."""
+    chunks = _iter_keyed_chunks(page for page in pages if page.has_header_chunks)
+    return ExcerptSelection(set(), {key for key, chunk in chunks if chunk.index.blocker_sets})
+
+
 def list_excerpt_frames(
     request: ExcerptRequest, pages: Sequence[Page], base_pages: Sequence[Page]
 ) -> list[bytes]:

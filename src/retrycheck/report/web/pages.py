@@ -1,11 +1,12 @@
 """Assembles the page of a report."""
 
 import html
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
 from retrycheck.model.facts import FACTS, SECONDS_BY_UNIT
+from retrycheck.report.abridging import abridge_report
 from retrycheck.report.diagnostics import ModelErrors
 from retrycheck.report.formats.wording import (
     LISTED_ROOT_CAUSE_COUNT,
@@ -14,32 +15,24 @@ from retrycheck.report.formats.wording import (
     list_executions,
 )
 from retrycheck.report.items import LABELS, Item
+from retrycheck.report.reading import reject_malformed_report
 from retrycheck.report.settings import ViewSettings
-from retrycheck.report.view import ReportView, create_view
+from retrycheck.report.view import ReportView
 from retrycheck.report.web.documents import REPORT_SCRIPT, read_asset, render_document, render_head
 from retrycheck.rules.catalog import EFFECT_RULE_EXPLANATIONS, RULE_EXPLANATIONS
-from retrycheck.schema.pending import PendingNames
 from retrycheck.slices.violations import VIOLATION_KINDS
-
-
-def render_run_page(
-    report_json: bytes,
-    base_json: bytes | None = None,
-    notices: tuple[str, ...] = (),
-    pending_components: Mapping[str, PendingNames | None] = {},
-) -> bytes:
-    """Raise `InvalidReportError` if the report cannot be read, or compared with the base."""
-    settings = ViewSettings(notices=notices, pending_components=pending_components)
-    return render_report(create_view(report_json, base_json, settings))
 
 
 def render_report(view: ReportView) -> bytes:
     title, *_ = view.list_summary_lines()
+    whole_report = view.report.get_whole_report()
+    with reject_malformed_report():
+        content = abridge_report(b"".join(whole_report.iter_content()))
     return b"".join(
         (
             render_head(title),
             read_asset("report.html").encode(),
-            *_iter_data_element("report-data", view.report.iter_content()),
+            *_iter_data_element("report-data", [content]),
             *_iter_data_element("wording-data", [msgspec.json.encode(_collect_wording(view))]),
             f'<script type="module">{REPORT_SCRIPT}</script>\n'.encode(),
         )

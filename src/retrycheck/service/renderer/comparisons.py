@@ -1,5 +1,6 @@
-"""Answers the request for a comparison from the pages of two reports."""
+"""Renders a comparison or a web report from the pages of a report and its base."""
 
+import gzip
 from collections.abc import Sequence
 
 import msgspec
@@ -11,19 +12,29 @@ from retrycheck.report.formats.terminal import Terminal
 from retrycheck.report.reading import InvalidReportError
 from retrycheck.report.settings import ViewSettings
 from retrycheck.report.view import create_lazy_view
-from retrycheck.service.renderer.messages import RenderComparison, Rendering
+from retrycheck.service.renderer.messages import RenderComparison, Rendering, RenderPage
 from retrycheck.service.renderer.reports import open_stored_reports
 from retrycheck.service.report_cache import Page
 
 
-def render_comparison(
-    call: RenderComparison, pages: Sequence[Page], base_pages: Sequence[Page]
+def render_call(
+    call: RenderComparison | RenderPage, pages: Sequence[Page], base_pages: Sequence[Page]
 ) -> Rendering:
+    """`base_pages` is empty if there is no base."""
     try:
+        if isinstance(call, RenderPage):
+            return Rendering(_render_page(call, pages, base_pages))
         content = msgspec.json.encode(_build_reply(call, pages, base_pages))
     except InvalidReportError as error:
         return Rendering(error=str(error))
     return Rendering(zstandard.ZstdCompressor(write_checksum=True).compress(content))
+
+
+def _render_page(call: RenderPage, pages: Sequence[Page], base_pages: Sequence[Page]) -> bytes:
+    settings = ViewSettings(notices=call.notices, pending_components=call.pending_components)
+    view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
+    content = b"".join(render_output(view, "html", Terminal(), is_verbose=False).blocks)
+    return gzip.compress(content, compresslevel=1) if call.is_compressed else content
 
 
 def _build_reply(

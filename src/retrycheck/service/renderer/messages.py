@@ -7,7 +7,7 @@ from retrycheck.schema.pending import PendingNames
 
 
 class RenderComparison(msgspec.Struct, tag=True):
-    """Its reply is a `Rendering`. `request.base` is the run of `base_page_digests`."""
+    """Its reply is a `Rendering`, with a `ComparisonReply` in one Zstandard frame."""
 
     request: ComparisonRequest
     page_digests: list[bytes]
@@ -16,14 +16,24 @@ class RenderComparison(msgspec.Struct, tag=True):
     lacks_base_model: bool
 
 
+class RenderPage(msgspec.Struct, tag=True):
+    """Its reply is a `Rendering`, with the web report as HTML or as gzip."""
+
+    page_digests: list[bytes]
+    base_page_digests: list[bytes]
+    notices: tuple[str, ...]
+    pending_components: dict[str, PendingNames | None]
+    is_compressed: bool
+
+
 class PreloadReport(msgspec.Struct, tag=True):
     page_digests: list[bytes]
 
 
 class Rendering(msgspec.Struct):
-    """`frame` is a compressed `ComparisonReply`, unless the reports cannot be compared."""
+    """`error` is set if the reports cannot be compared."""
 
-    frame: bytes = b""
+    content: bytes = b""
     error: str | None = None
 
 
@@ -39,5 +49,5 @@ class GetChunks(msgspec.Struct, tag=True):
     digests: set[bytes]
 
 
-RendererRequest = RenderComparison | PreloadReport
+RendererRequest = RenderComparison | RenderPage | PreloadReport
 ServerRequest = ListChunks | GetChunks

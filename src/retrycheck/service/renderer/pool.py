@@ -19,6 +19,7 @@ from retrycheck.service.renderer.messages import (
     RenderComparison,
     RendererRequest,
     Rendering,
+    RenderPage,
     ServerRequest,
 )
 from retrycheck.service.report_cache import Page
@@ -94,6 +95,8 @@ class RendererPool:
         self._tasks = TaskSet()
         self._renderers = [_Renderer(self._tasks) for _ in range(renderer_count)]
         self._free_slots = asyncio.Semaphore(renderer_count)
+        # A page takes seconds, so most renderers stay free for gates.
+        self._page_slots = asyncio.Semaphore(max(renderer_count // 4, 1))
         self._running: dict[bytes, asyncio.Future[Rendering]] = {}
         self._late_results: TTLCache[bytes, Rendering] = TTLCache(
             _MAX_QUEUED_COUNT, _RESULT_SECONDS
@@ -123,6 +126,10 @@ class RendererPool:
         self._late_results.pop(key, None)
         return future.result()
 
+    async def render_page(self, call: RenderPage, pages: Sequence[Page]) -> Rendering:
+        async with self._page_slots:
+            return await self._render_on_free_renderer(call, pages)
+
     def preload_report(self, pages: Sequence[Page]) -> None:
         """Have every renderer load a likely base, before a burst of its edits arrives."""
         new_bytes = sum(p.byte_count for p in pages if p.digest not in self._preloaded_pages)
@@ -140,8 +147,7 @@ class RendererPool:
 
     async def _run_call(self, key: bytes, call: RenderComparison, pages: Sequence[Page]) -> None:
         try:
-            async with self._free_slots:
-                rendering = await self._render_on_free_renderer(call, pages)
+            rendering = await self._render_on_free_renderer(call, pages)
         except (CallError, OSError) as error:
             self._running[key].set_exception(error)
         else:
@@ -151,13 +157,14 @@ class RendererPool:
             del self._running[key]
 
     async def _render_on_free_renderer(
-        self, call: RenderComparison, pages: Sequence[Page]
+        self, call: RenderComparison | RenderPage, pages: Sequence[Page]
     ) -> Rendering:
-        renderer = next(renderer for renderer in self._renderers if not renderer.is_rendering)
-        renderer.is_rendering = True
-        try:
-            rendering = await renderer.send_call(call, pages)
-        finally:
-            renderer.is_rendering = False
+        async with self._free_slots:
+            renderer = next(renderer for renderer in self._renderers if not renderer.is_rendering)
+            renderer.is_rendering = True
+            try:
+                rendering = await renderer.send_call(call, pages)
+            finally:
+                renderer.is_rendering = False
         assert rendering is not None
         return rendering

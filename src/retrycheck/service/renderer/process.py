@@ -13,7 +13,7 @@ import msgspec
 from retrycheck.report.reading import prepare_decoders
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.planner.channel import Channel, open_channel
-from retrycheck.service.renderer.comparisons import render_comparison
+from retrycheck.service.renderer.comparisons import render_call
 from retrycheck.service.renderer.messages import (
     GetChunks,
     ListChunks,
@@ -56,7 +56,7 @@ async def _serve_server(server_socket: socket.socket) -> None:
                 await asyncio.sleep(_PAUSE_SECONDS)
             return None
         base_pages = await reports.read_pages(request.base_page_digests)
-        return render_comparison(request, pages, base_pages)
+        return render_call(request, pages, base_pages)
 
     await channel.serve_calls(_REQUEST_DECODER, handle_request, lambda _: None)
     os._exit(0)

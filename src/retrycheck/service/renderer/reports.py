@@ -1,5 +1,6 @@
 """Reports that are read from their compressed pages, as far as a comparison needs them."""
 
+import functools
 from collections.abc import Iterator, Sequence
 from weakref import WeakKeyDictionary
 
@@ -7,15 +8,17 @@ import zstandard
 
 from retrycheck.client.protocol import ExcerptRequest
 from retrycheck.client.reports import RemoteReport
-from retrycheck.report.chunks import outline_chunk
+from retrycheck.report.chunk_views import ChunkView
 from retrycheck.report.outlines import ModelOutline, join_outlines
 from retrycheck.report.reading import LazyReport, attribute_errors_to_base
-from retrycheck.service.excerpts import iter_excerpt_frames, select_excerpt
+from retrycheck.schema.report import ObligationReport
+from retrycheck.service.excerpts import iter_excerpt_frames, select_blocker_sets, select_excerpt
 from retrycheck.service.report_cache import Chunk, Page
 
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 # The page of an edit shares all but the edited chunks with a page of its base.
-_OUTLINES = WeakKeyDictionary[Page | Chunk, ModelOutline]()
+_OUTLINES = WeakKeyDictionary[Page, ModelOutline]()
+_VIEWS = WeakKeyDictionary[Chunk, ChunkView]()
 
 
 class _StoredReport(RemoteReport):
@@ -31,14 +34,22 @@ class _StoredReport(RemoteReport):
         chunks = (chunk for page in self._pages for chunk in page.remove_rollout().chunks)
         return (_DECOMPRESSOR.decompress(chunk.frame) for chunk in chunks)
 
+    def _read_unproven_obligations(self) -> dict[str, ObligationReport]:
+        frames = iter_excerpt_frames(self._pages, select_blocker_sets(self._pages))
+        chunks = (c for page in self._pages for c in page.chunks if c.index.unproven_services)
+        obligations = (item for chunk in chunks for item in _get_view(chunk).unproven_obligations)
+        return LazyReport(_decompress_frames(frames)).resolve_obligations(obligations)
+
     def _build_model_outline(self) -> ModelOutline:
         return join_outlines(map(outline_page, self._pages))
 
 
 def open_stored_reports(
     pages: Sequence[Page], base_pages: Sequence[Page]
-) -> tuple[LazyReport, LazyReport]:
-    """Return a report and its base, ready to be compared."""
+) -> tuple[LazyReport, LazyReport | None]:
+    """Return a report and any base, ready to be compared."""
+    if not base_pages:
+        return _open_report(pages), None
     # The report of a run that was not planned differs in every service, and compares with none.
     if not all(map(_has_optional_chunk, (pages, base_pages))):
         report, base = _open_report(pages), _open_report(base_pages)
@@ -53,15 +64,15 @@ def open_stored_reports(
 
 def outline_page(page: Page) -> ModelOutline:
     if (outline := _OUTLINES.get(page)) is None:
-        chunks = (chunk for chunk in page.chunks if chunk.index.services)
-        outline = _OUTLINES[page] = join_outlines(map(_outline_chunk, chunks))
+        views = (_get_view(chunk) for chunk in page.chunks if chunk.index.services)
+        outline = _OUTLINES[page] = join_outlines(view.outline for view in views)
     return outline
 
 
-def _outline_chunk(chunk: Chunk) -> ModelOutline:
-    if (outline := _OUTLINES.get(chunk)) is None:
-        outline = _OUTLINES[chunk] = outline_chunk(_DECOMPRESSOR.decompress(chunk.frame))
-    return outline
+def _get_view(chunk: Chunk) -> ChunkView:
+    if (view := _VIEWS.get(chunk)) is None:
+        view = _VIEWS[chunk] = ChunkView(functools.partial(_DECOMPRESSOR.decompress, chunk.frame))
+    return view
 
 
 def _open_report(pages: Sequence[Page]) -> LazyReport:
