@@ -1,5 +1,6 @@
 """Checks the verdicts in the reports of benchmarked runs."""
 
+import functools
 import random
 import subprocess
 from collections.abc import Mapping
@@ -21,6 +22,7 @@ UNAFFECTED_SAMPLE_SIZE = 10
 class Blocker(msgspec.Struct):
     goal: str
     cause: str | None = None
+    members: tuple[str, ...] = ()
 
 
 class Finding(msgspec.Struct):
@@ -54,14 +56,23 @@ class Obligation(msgspec.Struct):
 class Report(msgspec.Struct):
     obligations: list[Obligation]
     shared_blockers: dict[str, Blocker] = {}
-    blocker_sets: dict[str, list[str]] = {}
+    blocker_sets: dict[str, tuple[str, ...]] = {}
     blocker_set_ids: dict[str, tuple[str]] = {}
 
 
 def read_obligations(path: Path) -> dict[str, Obligation]:
     report = msgspec.json.decode(path.read_bytes(), type=Report)
+    # Only these count, and a tangled company has a thousand others for each obligation.
+    missed = {key: b for key, b in report.shared_blockers.items() if b.cause in MISS_CAUSES}
+
+    @functools.cache
+    def collect_missed_keys(keys: tuple[str, ...]) -> frozenset[str]:
+        nested = (collect_missed_keys(report.shared_blockers[key].members) for key in keys)
+        return frozenset(missed.keys() & keys).union(*nested)
+
     sets = {
-        key: [report.shared_blockers[i] for i in ids] for key, ids in report.blocker_sets.items()
+        set_id: [missed[key] for key in sorted(collect_missed_keys(keys))]
+        for set_id, keys in report.blocker_sets.items()
     }
     for obligation in report.obligations:
         for set_id in report.blocker_set_ids.get(obligation.id, ()):

@@ -170,6 +170,8 @@ class Benchmark:
             phase.client_cpu_seconds = get_client_cpu_seconds() - client_seconds
             if planned.kind != "failure":  # The CPU time of a killed node's children is lost.
                 phase.service_cpu_seconds = dict(self._get_service_seconds() - service_seconds)
+        longest = max(run.seconds for run in phase.runs)
+        print(f"{phase.name} has ended; its slowest run took {longest:.1f} s", flush=True)
         self._check_reports(planned, phase)
         self.phases.append(phase)
         print(format_kinds(phase), end="\n\n", flush=True)

@@ -74,7 +74,7 @@ def test_interrupted_submit_says_that_the_run_continues(sqlite_deployment):
         run_id = line.split()[1].removesuffix(":")
         # Python can lose an interrupt that arrives during an import, which precedes the wait.
         wait_until(
-            lambda: get_metric(server.url, "retrycheck_http_requests_total", route="get_excerpt")
+            lambda: get_metric(server.url, "retrycheck_http_requests_total", route="get_comparison")
         )
         process.send_signal(signal.SIGINT)
         message = process.stderr.read()

@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import functools
 import logging
+import math
 import shlex
 from pathlib import Path
 
@@ -45,7 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--workers",
         type=create_number_parser(int, minimum=0, maximum=1000),
         metavar="N",
-        help="(default: one for each core that no planner uses, as far as memory allows)",
+        help="(default: the cores, less a quarter of the planners, as far as memory allows)",
     )
     up.add_argument(
         "--store",
@@ -85,7 +86,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 def _get_worker_count(arguments: argparse.Namespace) -> int:
     if arguments.workers is not None:
         return int(arguments.workers)
-    free_core_count: int = count_usable_cores() - arguments.planners
+    # Planners work in bursts, and are idle while the workers fill an empty cache.
+    free_core_count: int = count_usable_cores() - math.ceil(arguments.planners / 4)
     fitting_count = min(free_core_count, get_memory_limit() // _MEMORY_BYTES_PER_WORKER)
     return max(fitting_count, _MIN_DEFAULT_WORKER_COUNT)
 

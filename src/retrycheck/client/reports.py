@@ -1,11 +1,9 @@
 """Reports that stay on the service. Only the services that a reader asks for are downloaded."""
 
-from abc import abstractmethod
 from collections.abc import Iterable, Iterator
 
 import msgspec
 
-from retrycheck.client.compression import join_blocks
 from retrycheck.client.errors import RefusalError, ServiceError
 from retrycheck.client.protocol import ExcerptRequest
 from retrycheck.client.service import ServiceClient
@@ -22,23 +20,18 @@ class InvalidBaseError(ServiceError):
 class RemoteReport(LazyReport):
     """A report of which `encoded_obligations` and `encoded_services` cover only `services`.
 
-    Every other member answers for the whole report.
+    Every other member answers for the whole report, and can raise `ServiceError`.
     """
 
-    def __init__(self, excerpt: bytes | msgspec.Raw, services: Iterable[str]) -> None:
+    def __init__(
+        self, client: ServiceClient, run_id: str, excerpt: msgspec.Raw, services: Iterable[str]
+    ) -> None:
         super().__init__(excerpt)
+        self._client, self._run_id = client, run_id
         self._excerpts: dict[str, LazyReport] = dict.fromkeys(
             (*services, *self.encoded_services), self
         )
         self._whole_report: LazyReport | None = None
-
-    @abstractmethod
-    def read_excerpt(self, request: ExcerptRequest) -> tuple[bytes | msgspec.Raw, Iterable[str]]:
-        """Return the JSON of an excerpt, and the services that it covers."""
-
-    @abstractmethod
-    def read_blocks(self) -> Iterator[bytes]:
-        """Return the JSON of the whole report, without its `rollout`."""
 
     def _read_unproven_obligations(self) -> dict[str, ObligationReport]:
         if sum(self.header.summary.values()) == self.header.summary["proven"]:
@@ -47,13 +40,13 @@ class RemoteReport(LazyReport):
 
     def get_whole_report(self) -> LazyReport:
         if self._whole_report is None:
-            self._whole_report = LazyReport(join_blocks(self.read_blocks()))
+            self._whole_report = LazyReport(self._client.wait_for_report(self._run_id))
         return self._whole_report
 
     def iter_content(self) -> Iterator[bytes]:
         if self._whole_report is not None:
             return self._whole_report.iter_content()
-        return self.read_blocks()
+        return self._client.stream_report(self._run_id)
 
     def load_services(self, names: Iterable[str]) -> None:
         if missing_names := sorted({name for name in names if name not in self._excerpts}):
@@ -72,30 +65,13 @@ class RemoteReport(LazyReport):
 
     def _fetch_excerpt(self, request: ExcerptRequest) -> LazyReport:
         """Return a report that covers `request`: the whole one, if it is here."""
-        services: Iterable[str] = request.services
-        if (report := self._whole_report) is None:
-            excerpt, services = self.read_excerpt(request)
-            report = LazyReport(excerpt)
+        report, services = self._whole_report, request.services
+        if report is None:
+            excerpt = self._client.wait_for_excerpt(self._run_id, request)
+            report, services = LazyReport(excerpt.report), excerpt.services
         for name in services:
             self._excerpts.setdefault(name, report)
         return report
-
-
-class _DownloadedReport(RemoteReport):
-    """Its members can raise `ServiceError`."""
-
-    def __init__(
-        self, client: ServiceClient, run_id: str, excerpt: msgspec.Raw, services: Iterable[str]
-    ) -> None:
-        super().__init__(excerpt, services)
-        self._client, self._run_id = client, run_id
-
-    def read_excerpt(self, request: ExcerptRequest) -> tuple[msgspec.Raw, list[str]]:
-        excerpt = self._client.wait_for_excerpt(self._run_id, request)
-        return excerpt.report, excerpt.services
-
-    def read_blocks(self) -> Iterator[bytes]:
-        return self._client.stream_report(self._run_id)
 
 
 def open_reports(
@@ -110,11 +86,11 @@ def open_reports(
             raise
         _wait_for_base(client, base_id)
         excerpt = client.wait_for_excerpt(run_id, request)
-    report = _DownloadedReport(client, run_id, excerpt.report, excerpt.services)
+    report = RemoteReport(client, run_id, excerpt.report, excerpt.services)
     if base_id is None:
         return report, None
     with attribute_errors_to_base():
-        return report, _DownloadedReport(
+        return report, RemoteReport(
             client, excerpt.base_id or base_id, excerpt.base, excerpt.services
         )
 

@@ -15,6 +15,7 @@ from retrycheck.report.outlines import (
 )
 from retrycheck.report.reading import decode_shown_obligation
 from retrycheck.schema.report import ObligationReport
+from retrycheck.schema.summaries import ServiceSummary
 
 
 class ChunkView:
@@ -35,11 +36,24 @@ class ChunkView:
     @cached_property
     def unproven_obligations(self) -> list[ObligationReport]:
         """They are abridged, and their sets of blockers are not resolved."""
-        is_unproven = [item.verdict != "proven" for item in self.outline.obligations.values()]
-        if not any(is_unproven):
+        obligations = self.outline.obligations.values()
+        encoded = self._select_obligations([item.verdict != "proven" for item in obligations])
+        return list(map(decode_shown_obligation, encoded))
+
+    def list_encoded_obligations(self, prefix: str) -> list[msgspec.Raw]:
+        """Return those whose identifier starts with `prefix`."""
+        return self._select_obligations([i.startswith(prefix) for i in self.outline.obligations])
+
+    def decode_services(self) -> dict[str, ServiceSummary]:
+        if self.outline.obligations:
+            return {}
+        return msgspec.json.decode(b"{%b}" % self._read_items(), type=dict[str, ServiceSummary])
+
+    def _select_obligations(self, flags: list[bool]) -> list[msgspec.Raw]:
+        if not any(flags):
             return []
         items = msgspec.json.decode(b"[%b]" % self._read_items(), type=list[msgspec.Raw])
-        return list(map(decode_shown_obligation, itertools.compress(items, is_unproven)))
+        return list(itertools.compress(items, flags))
 
     def _read_items(self) -> bytes:
         return self._read_content().removeprefix(ITEM_SEPARATOR)

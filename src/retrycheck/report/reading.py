@@ -6,7 +6,6 @@ from bisect import bisect_left
 from collections.abc import Callable, Iterable, Iterator
 from fnmatch import fnmatchcase
 from functools import cached_property
-from operator import attrgetter
 from typing import TypeVar
 
 import msgspec
@@ -98,12 +97,22 @@ class _BlockerResolver:
         try:
             (set_id,) = self._set_ids[obligation_id]
             if set_id not in self._lists:
-                keys = self._expand_keys(self._sets[set_id])
-                blockers = map(self._blockers.__getitem__, sorted(keys))
-                self._lists[set_id] = tuple(sorted(blockers, key=attrgetter("goal")))
+                keys = sorted(self.collect_keys(set_id), key=self._ranks.__getitem__)
+                self._lists[set_id] = tuple(map(self._blockers.__getitem__, keys))
         except KeyError as error:
             raise InvalidReportError(f"the report lacks the blockers {error}") from error
         return self._lists[set_id]
+
+    def collect_keys(self, set_id: str) -> set[str]:
+        try:
+            return self._expand_keys(self._sets[set_id])
+        except KeyError as error:
+            raise InvalidReportError(f"the report lacks the blockers {error}") from error
+
+    @cached_property
+    def _ranks(self) -> dict[str, int]:
+        keys = sorted(self._blockers, key=lambda key: (self._blockers[key].goal, key))
+        return {key: rank for rank, key in enumerate(keys)}
 
     def iter_further_blockers(self, obligation_id: str, seen: set[str]) -> Iterator[BlockerReport]:
         """Yield those blockers of the obligation whose keys `seen` lacks, and add the keys."""
@@ -146,6 +155,7 @@ class LazyReport:
         self.unchecked_steps = outline.unchecked_steps
         self.root_causes = outline.root_causes
         self.blocker_set_ids = outline.blocker_set_ids
+        self.shared_blockers = outline.shared_blockers
         self._resolver = _BlockerResolver(outline)
         self.encoded_obligations = outline.obligations
         self.encoded_services = outline.services
@@ -219,9 +229,9 @@ class LazyReport:
     def resolve_obligations(self, items: Iterable[ObligationReport]) -> dict[str, ObligationReport]:
         return {item.id: self._resolver.resolve_blockers(item) for item in items}
 
-    def get_shared_blockers(self, obligation_id: str) -> tuple[BlockerReport, ...]:
-        """Return the blockers of an obligation of `blocker_set_ids`, without decoding it."""
-        return self._resolver.get_blockers(obligation_id)
+    def collect_blocker_keys(self, set_id: str) -> set[str]:
+        """Return the keys of `shared_blockers` that a set of `blocker_set_ids` stands for."""
+        return self._resolver.collect_keys(set_id)
 
     def iter_further_blockers(self, obligation_id: str, seen: set[str]) -> Iterator[BlockerReport]:
         """Yield the blockers of an obligation of `blocker_set_ids` that no call with `seen` has."""

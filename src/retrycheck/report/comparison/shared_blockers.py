@@ -1,7 +1,9 @@
 """Reduces two long lists of blockers to those whose comparison can show a change."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Container
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -9,26 +11,45 @@ from retrycheck.report.comparison.issues import INCOMPLETE_CAUSES
 from retrycheck.report.comparison.renames import Renames
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.findings import BlockerReport
-from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.intent import is_intent_id
 from retrycheck.schema.report import ObligationReport
 from retrycheck.schema.requirements import get_service_name
 
 # If no more obligations differ only in their sets of blockers, each gets its own change.
 MAX_COMPARED_COUNT = 50
-_MAX_PAIR_COUNT = 4096
 
-_Blockers = tuple[BlockerReport, ...]
+# The indexes of blockers in the list of a `BlockerFilter`.
+_Members = frozenset[int]
+
+
+class _Difference(NamedTuple):
+    """`changed_goals` have other blockers now, or blockers that an edit can affect.
+
+    `kept_goal` is one of the others, as an unknown without any blocker is that of a release without
+    findings.
+    """
+
+    changed_goals: set[str]
+    kept_goal: str | None
+
+    def includes(self, goal: str) -> bool:
+        return goal in self.changed_goals or goal == self.kept_goal
 
 
 class BlockerFilter:
-    """Thousands of obligations share a few sets of blockers, so each pair is reduced once."""
+    """Thousands of obligations share a few sets of blockers, so each pair is compared once."""
 
     def __init__(self, base: LazyReport, report: LazyReport, renames: Renames) -> None:
         self._base, self._report = base, report
         # Only an edited service can have a renamed operation or target.
         self._edited_services = set(renames.service_names)
-        self._reduce_lists = memoize_by_identity(_MAX_PAIR_COUNT)(self._compute_reduced_lists)
+        self._indexes: dict[BlockerReport, int] = {}
+        self._goals: list[str] = []
+        self._goal_indexes = defaultdict[str, set[int]](set)
+        self._affected_indexes = set[int]()
+        self._map_keys = functools.cache(self._index_shared_blockers)
+        self._get_set = functools.cache(self._read_set)
+        self._get_difference = functools.cache(self._compute_difference)
 
     def select_obligations(self, compared_ids: Container[str]) -> dict[str, int]:
         """Return the obligations to compare although only their sets of blockers differ.
@@ -37,25 +58,22 @@ class BlockerFilter:
         number is the value. One whose own goal is in that difference stands for no other.
         """
         base, report, groups = self._base, self._report, defaultdict[object, list[str]](list)
-        selected, group_keys = dict[str, int](), dict[object, tuple[int, set[str]]]()
-        indexes = dict[object, int]()
+        selected, group_keys = dict[str, int](), dict[object, tuple[object, _Difference]]()
         for name, set_id in report.blocker_set_ids.items():
             if name in compared_ids or (old_id := base.blocker_set_ids.get(name, set_id)) == set_id:
                 continue
             if (old_id, set_id) not in group_keys:
-                lists = base.get_shared_blockers(name), report.get_shared_blockers(name)
-                old, new = self._reduce_lists(*lists)
-                kept = self._list_unchanged_goals(old, new)
-                difference = tuple(
-                    tuple(b for b in each if b.goal not in kept) for each in (old, new)
+                old, new = self._get_set(base, *old_id), self._get_set(report, *set_id)
+                difference = self._get_difference(old, new)
+                indexes = set[int]().union(
+                    *map(self._goal_indexes.__getitem__, difference.changed_goals)
                 )
-                index = indexes.setdefault(difference, len(indexes))
-                group_keys[old_id, set_id] = index, {blocker.goal for blocker in (*old, *new)}
-            index, goals = group_keys[old_id, set_id]
-            if name in goals:
+                group_keys[old_id, set_id] = (old & indexes, new & indexes), difference
+            group_key, difference = group_keys[old_id, set_id]
+            if difference.includes(name):
                 selected[name] = 0
             else:
-                groups[index, is_intent_id(name)].append(name)
+                groups[group_key, is_intent_id(name)].append(name)
         is_small = sum(map(len, groups.values())) <= MAX_COMPARED_COUNT
         for names in groups.values():
             selected |= dict.fromkeys(names, 0) if is_small else {names[0]: len(names) - 1}
@@ -66,30 +84,38 @@ class BlockerFilter:
     ) -> tuple[ObligationReport, ObligationReport]:
         if new.id not in self._report.blocker_set_ids:
             return old, new
-        old_blockers, blockers = self._reduce_lists(old.blockers, new.blockers)
-        return replace(old, blockers=old_blockers), replace(new, blockers=blockers)
-
-    def _compute_reduced_lists(self, old: _Blockers, new: _Blockers) -> tuple[_Blockers, _Blockers]:
-        # One stays, as an unknown without any blocker is that of a release without findings.
-        removed = set(self._list_unchanged_goals(old, new)[1:])
+        members = self._get_members(self._base, old), self._get_members(self._report, new)
+        changed_goals, kept_goal = self._get_difference(*members)
+        goals = {*changed_goals, kept_goal}
         return (
-            tuple(blocker for blocker in old if blocker.goal not in removed),
-            tuple(blocker for blocker in new if blocker.goal not in removed),
+            replace(old, blockers=tuple([b for b in old.blockers if b.goal in goals])),
+            replace(new, blockers=tuple([b for b in new.blockers if b.goal in goals])),
         )
 
-    def _list_unchanged_goals(self, old: _Blockers, new: _Blockers) -> list[str]:
-        old_groups = _group_by_goal(old)
-        return [
-            goal
-            for goal, group in _group_by_goal(new).items()
-            if group == old_groups.get(goal)
-            and get_service_name(goal) not in self._edited_services
-            and INCOMPLETE_CAUSES.isdisjoint(blocker.cause for blocker in group)
-        ]
+    def _get_members(self, report: LazyReport, obligation: ObligationReport) -> _Members:
+        if set_id := report.blocker_set_ids.get(obligation.id):
+            return self._get_set(report, *set_id)
+        return frozenset(map(self._index_blocker, obligation.blockers))
 
+    def _read_set(self, report: LazyReport, set_id: str) -> _Members:
+        return frozenset(
+            map(self._map_keys(report).__getitem__, report.collect_blocker_keys(set_id))
+        )
 
-def _group_by_goal(blockers: _Blockers) -> dict[str, list[BlockerReport]]:
-    groups = defaultdict[str, list[BlockerReport]](list)
-    for blocker in blockers:
-        groups[blocker.goal].append(blocker)
-    return groups
+    def _index_shared_blockers(self, report: LazyReport) -> dict[str, int]:
+        return {key: self._index_blocker(item) for key, item in report.shared_blockers.items()}
+
+    def _index_blocker(self, blocker: BlockerReport) -> int:
+        index = self._indexes.setdefault(blocker, len(self._goals))
+        if index == len(self._goals):
+            self._goals.append(blocker.goal)
+            self._goal_indexes[blocker.goal].add(index)
+            is_edited = get_service_name(blocker.goal) in self._edited_services
+            if is_edited or blocker.cause in INCOMPLETE_CAUSES:
+                self._affected_indexes.add(index)
+        return index
+
+    def _compute_difference(self, old: _Members, new: _Members) -> _Difference:
+        changed_indexes = (old ^ new) | (new & self._affected_indexes)
+        goals = set(map(self._goals.__getitem__, changed_indexes))
+        return _Difference(goals, min(set(map(self._goals.__getitem__, new)) - goals, default=None))

@@ -5,7 +5,7 @@ import contextlib
 import socket
 import subprocess
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from http import HTTPStatus
 
 import msgspec
@@ -34,6 +34,7 @@ _RESULT_SECONDS = 30.0
 # A renderer loads fewer compressed bytes than this in a few milliseconds.
 _MIN_PRELOADED_BYTES = 2**18
 _PRELOADED_PAGE_COUNT = 4096
+_PRELOADED_RUN_COUNT = 64
 _REQUEST_DECODER = msgspec.msgpack.Decoder(ServerRequest)
 
 
@@ -102,6 +103,7 @@ class RendererPool:
             _MAX_QUEUED_COUNT, _RESULT_SECONDS
         )
         self._preloaded_pages = LRUCache[bytes, None](_PRELOADED_PAGE_COUNT)
+        self._preloaded_run_ids = LRUCache[str, None](_PRELOADED_RUN_COUNT)
         self._is_preloading = False
 
     async def close(self) -> None:
@@ -129,6 +131,16 @@ class RendererPool:
     async def render_page(self, call: RenderPage, pages: Sequence[Page]) -> Rendering:
         async with self._page_slots:
             return await self._render_on_free_renderer(call, pages)
+
+    def preload_base(self, run_id: str, read_pages: Callable[[], Awaitable[list[Page]]]) -> None:
+        """Load the base of a run while that executes."""
+
+        async def preload() -> None:
+            self.preload_report(await read_pages())
+
+        if run_id not in self._preloaded_run_ids:
+            self._preloaded_run_ids[run_id] = None
+            self._tasks.start_task(preload())
 
     def preload_report(self, pages: Sequence[Page]) -> None:
         """Have every renderer load a likely base, before a burst of its edits arrives."""

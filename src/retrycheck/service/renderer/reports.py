@@ -7,41 +7,78 @@ from weakref import WeakKeyDictionary
 import zstandard
 
 from retrycheck.client.protocol import ExcerptRequest
-from retrycheck.client.reports import RemoteReport
 from retrycheck.report.chunk_views import ChunkView
 from retrycheck.report.outlines import ModelOutline, join_outlines
 from retrycheck.report.reading import LazyReport, attribute_errors_to_base
+from retrycheck.schema.intent import EFFECT_REQUIREMENT, FLOW_REQUIREMENT
 from retrycheck.schema.report import ObligationReport
-from retrycheck.service.excerpts import iter_excerpt_frames, select_blocker_sets, select_excerpt
+from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.summaries import ServiceSummary
+from retrycheck.service.excerpts import (
+    ExcerptSelection,
+    iter_excerpt_frames,
+    select_blocker_sets,
+    select_excerpt,
+)
 from retrycheck.service.report_cache import Chunk, Page
 
+_DECODED_CHUNK_COUNT = 512
 _DECOMPRESSOR = zstandard.ZstdDecompressor()
 # The page of an edit shares all but the edited chunks with a page of its base.
 _OUTLINES = WeakKeyDictionary[Page, ModelOutline]()
 _VIEWS = WeakKeyDictionary[Chunk, ChunkView]()
 
 
-class _StoredReport(RemoteReport):
-    def __init__(self, pages: Sequence[Page], services: set[str], frames: Iterator[bytes]) -> None:
-        super().__init__(_decompress_frames(frames), services)
+class _StoredReport(LazyReport):
+    """The encoded members cover `selection`, and every other member the whole report."""
+
+    def __init__(self, pages: Sequence[Page], selection: ExcerptSelection) -> None:
+        super().__init__(_decompress_excerpt(pages, selection))
         self._pages = pages
 
-    def read_excerpt(self, request: ExcerptRequest) -> tuple[bytes, set[str]]:
-        selection = select_excerpt(request, self._pages, [])
-        return _decompress_frames(iter_excerpt_frames(self._pages, selection)), selection.services
+    def get_whole_report(self) -> LazyReport:
+        return self._whole_report
 
-    def read_blocks(self) -> Iterator[bytes]:
+    def iter_content(self) -> Iterator[bytes]:
         chunks = (chunk for page in self._pages for chunk in page.remove_rollout().chunks)
         return (_DECOMPRESSOR.decompress(chunk.frame) for chunk in chunks)
 
+    def get_service(self, name: str) -> ServiceSummary | None:
+        if name not in self._services and name not in self.encoded_services:
+            for chunk in self._iter_chunks({name}):
+                self._services |= _decode_services(chunk)
+        return super().get_service(name)
+
+    def find_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
+        if get_service_name(operation_name) in self.encoded_services:
+            return super().find_obligations(operation_name)
+        prefix = f"{operation_name}/"
+        names = {get_service_name(prefix + name) for name in (EFFECT_REQUIREMENT, FLOW_REQUIREMENT)}
+        views = map(_get_view, self._iter_chunks(names))
+        encoded = (item for view in views for item in view.list_encoded_obligations(prefix))
+        obligations = self._blocker_sets.decode_obligations(encoded)
+        self._decoded_obligations |= obligations
+        return obligations
+
     def _read_unproven_obligations(self) -> dict[str, ObligationReport]:
-        frames = iter_excerpt_frames(self._pages, select_blocker_sets(self._pages))
         chunks = (c for page in self._pages for c in page.chunks if c.index.unproven_services)
         obligations = (item for chunk in chunks for item in _get_view(chunk).unproven_obligations)
-        return LazyReport(_decompress_frames(frames)).resolve_obligations(obligations)
+        return self._blocker_sets.resolve_obligations(obligations)
 
     def _build_model_outline(self) -> ModelOutline:
         return join_outlines(map(outline_page, self._pages))
+
+    def _iter_chunks(self, names: set[str]) -> Iterator[Chunk]:
+        pages = (page for page in self._pages if not names.isdisjoint(page.services))
+        return (c for page in pages for c in page.chunks if not names.isdisjoint(c.index.services))
+
+    @functools.cached_property
+    def _blocker_sets(self) -> LazyReport:
+        return LazyReport(_decompress_excerpt(self._pages, select_blocker_sets(self._pages)))
+
+    @functools.cached_property
+    def _whole_report(self) -> LazyReport:
+        return LazyReport(b"".join(self.iter_content()))
 
 
 def open_stored_reports(
@@ -56,10 +93,9 @@ def open_stored_reports(
         if report.is_fault_report or base.is_fault_report:
             return report, base
     selection = select_excerpt(ExcerptRequest(), pages, base_pages)
-    report = _StoredReport(pages, selection.services, iter_excerpt_frames(pages, selection))
+    report = _StoredReport(pages, selection)
     with attribute_errors_to_base():
-        frames = iter_excerpt_frames(base_pages, selection)
-        return report, _StoredReport(base_pages, selection.services, frames)
+        return report, _StoredReport(base_pages, selection)
 
 
 def outline_page(page: Page) -> ModelOutline:
@@ -69,6 +105,11 @@ def outline_page(page: Page) -> ModelOutline:
     return outline
 
 
+@functools.lru_cache(_DECODED_CHUNK_COUNT)
+def _decode_services(chunk: Chunk) -> dict[str, ServiceSummary]:
+    return _get_view(chunk).decode_services()
+
+
 def _get_view(chunk: Chunk) -> ChunkView:
     if (view := _VIEWS.get(chunk)) is None:
         view = _VIEWS[chunk] = ChunkView(functools.partial(_DECOMPRESSOR.decompress, chunk.frame))
@@ -76,13 +117,12 @@ def _get_view(chunk: Chunk) -> ChunkView:
 
 
 def _open_report(pages: Sequence[Page]) -> LazyReport:
-    selection = select_excerpt(ExcerptRequest(), pages, [])
-    return _StoredReport(pages, selection.services, iter_excerpt_frames(pages, selection))
+    return _StoredReport(pages, select_excerpt(ExcerptRequest(), pages, []))
 
 
 def _has_optional_chunk(pages: Sequence[Page]) -> bool:
     return any(len(page.mandatory_chunks) < len(page.chunks) for page in pages)
 
 
-def _decompress_frames(frames: Iterator[bytes]) -> bytes:
-    return b"".join(map(_DECOMPRESSOR.decompress, frames))
+def _decompress_excerpt(pages: Sequence[Page], selection: ExcerptSelection) -> bytes:
+    return b"".join(map(_DECOMPRESSOR.decompress, iter_excerpt_frames(pages, selection)))
