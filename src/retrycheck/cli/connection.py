@@ -13,10 +13,9 @@ from typing import TYPE_CHECKING
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cli.progress import format_progress
-from retrycheck.client.connection import Response
 from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceError
 from retrycheck.client.limits import DEFAULT_PORT
-from retrycheck.client.runs import get_page_url
+from retrycheck.client.runs import RunReference, get_page_url
 from retrycheck.client.transport import DEFAULT_RETRY_SECONDS, Transport
 
 if TYPE_CHECKING:
@@ -69,15 +68,8 @@ def create_client(transport: Transport) -> ServiceClient:
     return ServiceClient(transport, _Notices().print_progress)
 
 
-def create_progress_printer() -> Callable[[Response], None]:
-    notices = _Notices()
-
-    def print_progress(response: Response) -> None:
-        from retrycheck.client.service import decode_status
-
-        notices.print_progress(decode_status(response))
-
-    return print_progress
+def create_progress_printer() -> Callable[[RunReference], None]:
+    return _Notices().print_progress
 
 
 @contextlib.contextmanager
@@ -137,7 +129,7 @@ class _Notices:
     def print_retry(self, cause: str) -> None:
         self._print_line(f"retrying: {cause}")
 
-    def print_progress(self, status: RunStatus) -> None:
+    def print_progress(self, status: RunStatus | RunReference) -> None:
         line = f"{status.id} is {status.state}"
         if status.progress and status.progress.check_count:
             line += f": {format_progress(status.progress)}"

@@ -7,6 +7,7 @@ import json
 import time
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
+from types import SimpleNamespace
 from typing import Any, NamedTuple, TypeVar
 from urllib.parse import quote
 
@@ -15,8 +16,6 @@ from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceEr
 from retrycheck.client.transport import Request, Transport
 
 POLL_SECONDS = 2.0
-
-_Reply = TypeVar("_Reply", "RunReference", "RenderedComparison")
 
 
 class RunReference(NamedTuple):
@@ -28,6 +27,7 @@ class RunReference(NamedTuple):
     project: str | None = None
     component: str | None = None
     pending_components: list[str] = []
+    progress: Any = None
 
 
 class RenderedComparison(NamedTuple):
@@ -39,15 +39,18 @@ class RenderedComparison(NamedTuple):
     output: str
 
 
+_Reply = TypeVar("_Reply", RunReference, RenderedComparison)
+
+
 class ComparisonTimeoutError(ServiceError):
     """The run and its base have ended, but their comparison has not."""
 
 
 def read_run(response: Response) -> RunReference:
     run = _read_members(response.body, RunReference, "the status of a run")
-    if not isinstance(run.id, str):
+    if not (isinstance(run.id, str) and isinstance(run.progress, dict | None)):
         raise ServiceError("the server's reply is not the status of a run")
-    return run
+    return run._replace(progress=run.progress and SimpleNamespace(**run.progress))
 
 
 def get_run(transport: Transport, run_id: str) -> RunReference:
@@ -58,7 +61,7 @@ def wait_for_comparison(
     transport: Transport,
     run_id: str,
     members: Mapping[str, object],
-    report_progress: Callable[[Response], None],
+    report_progress: Callable[[RunReference], None],
     get_end_time: Callable[[float], float],
 ) -> RenderedComparison | None:
     """Post `members` of a `ComparisonRequest`. Return `None` if this server cannot compare.
@@ -70,8 +73,8 @@ def wait_for_comparison(
     end_time = None
     try:
         while (response := transport.send_request(request)).status == HTTPStatus.ACCEPTED:
-            if read_run(response).state != "finished":
-                report_progress(response)
+            if (run := read_run(response)).state != "finished":
+                report_progress(run)
             elif time.monotonic() >= (end_time := end_time or get_end_time(time.monotonic())):
                 raise ComparisonTimeoutError("the deadline passed during the comparison")
     except RefusalError as error:
