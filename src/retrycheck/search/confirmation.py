@@ -18,6 +18,7 @@ from retrycheck.semantics.traces.replayer import Replayer, ReplayError
 from retrycheck.slices.searches import ScenarioSearch
 
 _MAX_SCENARIO_COUNT = 32
+_MAX_RENUMBERING_COUNT = 40_320
 
 
 def find_replaying_trace(
@@ -40,7 +41,7 @@ def find_replaying_trace(
 def _iter_renumberings(actions: Sequence[Action], arisen: range) -> Iterator[list[Action]]:
     acting = {each.input_index for each in actions}
     used: list[int | None] = [index for index in arisen if index in acting]
-    for images in permutations(arisen, len(used)):
+    for images in islice(permutations(arisen, len(used)), _MAX_RENUMBERING_COUNT):
         numbers = dict(zip(used, images, strict=True))
         yield [replace(a, input_index=numbers.get(a.input_index, a.input_index)) for a in actions]
 

@@ -110,9 +110,8 @@ class LeafRunner:
 
     def build_trace(self, leaf: Leaf, path: Vector) -> Trace | None:
         """Return `None` if no rows are found that have the counts and sums of `leaf`."""
-        actions = decode_actions(self._lowered, self.workspace, path)
+        actions, input_count = decode_actions(self._lowered, self.workspace, path)
         scenarios = list(iter_scenarios(self._space, leaf, self.read_trail()))
-        input_count = self._scenario.input_count
         has_groups = bool(self._space.layout.context.other_rows)
         if has_groups or input_count > self._scenario.root_count + 1:
             trace = find_replaying_trace(

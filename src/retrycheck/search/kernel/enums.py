@@ -38,6 +38,7 @@ class ActionKind(IntEnum):
     DELETED_ROW = 29
     NEW_VERSION = 30
     RENAME = 31  # Not an action: the trace violates the goal once a permutation renames its inputs.
+    ARISE = 32  # Not an action: the input with its index is the next that arises.
 
 
 # An action is its `ActionKind`, its choice, and an index or `NONE`.

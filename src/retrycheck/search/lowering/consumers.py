@@ -43,6 +43,7 @@ def lower_consumer(context: LoweringContext, expressions: ExpressionLowering) ->
     fields = list(operation.input.fields)
     members |= {
         "capacity": consumer.capacity,
+        "consumer_number": list(context.checks.consumers).index(operation.name),
         "identity": add_list(map(fields.index, operation.input.identity)),
         "is_continuation": consumer.is_continuation,
         "is_covered": consumer.is_covered,

@@ -12,7 +12,7 @@ from retrycheck.semantics.properties.provider_keys import resolve_aliases
 from retrycheck.slices.slices import Slice
 
 # No step of a composed search is disabled: the kernel reaches its limit on inputs first.
-_COMPOSED_CAPACITY = 32
+_COMPOSED_CAPACITY = 64
 
 
 class Consumer(NamedTuple):

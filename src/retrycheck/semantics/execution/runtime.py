@@ -86,6 +86,12 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
         key = facts.get(path)
         if find_nullable_field(operation, key) or find_mutable_column(slice_, operation, key):
             del facts[path]
+    # In a composition, the stuck input for which another could wait is a violation by itself.
+    composition = slice_.composition
+    is_stuck_judged = composition and not (
+        composition.assumed_final_state or composition.admits_stuck_inputs
+    )
+    waiting_semantics: Semantics = "may" if is_stuck_judged else "must"
     # A callee can start while its callers wait.
     callers, resolved = map_callers(operations) if slice_.composition else {}, {}
     for operation in operations:
@@ -104,7 +110,7 @@ def resolve_facts(slice_: Slice, semantics: Semantics) -> dict[str, OperationRun
             },
             ordering=_resolve_production_order(slice_, facts, operation, semantics),
             # A blocked topic holds back later messages in whichever order they were produced.
-            waiting=_resolve_topic_order(facts, operation, "must")
+            waiting=_resolve_topic_order(facts, operation, waiting_semantics)
             if is_may
             else _resolve_production_order(slice_, facts, operation, "may"),
         )

@@ -17,7 +17,7 @@ from retrycheck.search.kernel.terms import (
 )
 from retrycheck.search.kernel.values import are_equal, resolve_name
 from retrycheck.search.kernel.words import has_bit
-from retrycheck.search.native.primitives import compiled
+from retrycheck.search.native.primitives import compiled, inlined
 
 
 @compiled
@@ -99,6 +99,8 @@ def _relate_input(machine: Machine, input_index: int) -> None:
     current.member_inputs = current.earlier_inputs = current.awaited_inputs = 0
     current.can_become_stale = False
     for index in range(scenario.input_count):
+        if not _is_used(scenario, index):
+            continue
         other = scenario.inputs[index]
         if _holds_condition(machine, sharing[other.operation], input_index, index):
             current.member_inputs |= 1 << index
@@ -155,9 +157,12 @@ def _is_copy(machine: Machine, root: int) -> bool:
 
 @compiled
 def activate_inputs(scenario: Scenario) -> None:
-    scenario.active_inputs = scenario.active_roots | (1 << scenario.input_count) - (
-        1 << scenario.root_count
-    )
+    scenario.active_inputs = scenario.active_roots | scenario.arisen_inputs
+
+
+@inlined
+def _is_used(scenario: Scenario, input_index: int) -> bool:
+    return input_index < scenario.root_count or has_bit(scenario.arisen_inputs, input_index)
 
 
 @compiled
@@ -165,16 +170,20 @@ def list_inputs(machine: Machine, arisen: int) -> None:
     """Set what the tuple `arisen` holds itself. A memo that has the moves needs nothing else."""
     scenario, entries = machine.scenario, get_elements(machine.terms, arisen)
     scenario.bound_arisen, scenario.input_count = arisen, scenario.root_count + len(entries)
-    scenario.are_inputs_related = False
-    activate_inputs(scenario)
+    scenario.are_inputs_related, scenario.arisen_inputs = False, 0
     for position in range(len(entries)):
         current = scenario.inputs[scenario.root_count + position]
+        if entries[position] == NULL:
+            current.operation, current.class_index, current.rows = CHECKED_OPERATION, NONE, NULL
+            continue
+        scenario.arisen_inputs |= 1 << scenario.root_count + position
         entry = get_elements(machine.terms, entries[position])
         current.operation, current.fields = (
             get_payload(entry[Arisen.OPERATION]),
             entry[Arisen.FIELDS],
         )
         current.parent = get_payload(entry[Arisen.PARENT])
+    activate_inputs(scenario)
 
 
 @compiled
@@ -184,6 +193,8 @@ def bind_inputs(machine: Machine, arisen: int) -> None:
     list_inputs(machine, arisen)
     scenario.monitored_inputs, scenario.are_inputs_related = 0, True
     for index in range(scenario.input_count):
+        if not _is_used(scenario, index):
+            continue
         current, subject = scenario.inputs[index], make_value(Tag.INPUT, index)
         current.class_index, current.rows = _find_class(machine, index), _list_rows(machine, index)
         scenario.monitored_inputs |= (current.class_index != NONE) << index
@@ -192,6 +203,8 @@ def bind_inputs(machine: Machine, arisen: int) -> None:
         current.history_cell = find_cell_of(machine.dictionary, CellKind.HISTORY, subject)
     scenario.copy_inputs = scenario.uncounted_inputs = 0
     for index in range(scenario.input_count):
+        if not _is_used(scenario, index):
+            continue
         current, shares_row = scenario.inputs[index], _shares_row(machine, index)
         is_peer = index < scenario.root_count and current.class_index == NONE
         current.can_be_copy = is_peer and get_operation(machine, index).has_other_publisher

@@ -6,7 +6,7 @@ the attempt ends, `FALSE` if that has failed, or else the pair of a status and a
 
 from retrycheck.search.kernel.accessors import get_acting_input
 from retrycheck.search.kernel.cells import CellKind
-from retrycheck.search.kernel.continuations.arrivals import add_input
+from retrycheck.search.kernel.continuations.arrivals import add_input, get_arisen_operation
 from retrycheck.search.kernel.enums import ActionKind, Arisen, Delivery, Status
 from retrycheck.search.kernel.machine import Machine
 from retrycheck.search.kernel.points import Point
@@ -19,7 +19,6 @@ from retrycheck.search.kernel.terms import (
     add_member,
     get_element,
     get_elements,
-    get_payload,
     make_number,
     make_pair,
     pop_term,
@@ -49,20 +48,19 @@ def _write_reply(machine: Machine, input_index: int, reply: int) -> None:
 
 
 @compiled
-def _find_unused_input(machine: Machine, callee: int, fields: int) -> int:
-    """Return an equal input that has ended and is not awaited, or `NONE`."""
-    store, scenario = machine.terms, machine.scenario
+def _find_input(machine: Machine, callee: int, fields: int) -> int:
+    """Return the first equal input that has ended and is not awaited, or else a new one."""
+    store, scenario, last_index = machine.terms, machine.scenario, NONE
     arisen = get_elements(store, read_cell(machine, scenario.arisen_cell))
     for position in range(len(arisen)):
-        entry, index = get_elements(store, arisen[position]), scenario.root_count + position
-        if (
-            get_payload(entry[Arisen.OPERATION]) == callee
-            and read_number(machine, scenario.inputs[index].delivery_cell) & Delivery.IS_SETTLED
-            and read_reply(machine, index) == NULL
-            and are_equal(machine, entry[Arisen.FIELDS], fields)
+        if get_arisen_operation(machine, arisen[position]) == callee and are_equal(
+            machine, get_element(store, arisen[position], Arisen.FIELDS), fields
         ):
-            return index
-    return NONE
+            last_index = scenario.root_count + position
+            flags = read_number(machine, scenario.inputs[last_index].delivery_cell)
+            if flags & Delivery.IS_SETTLED and read_reply(machine, last_index) == NULL:
+                return last_index
+    return add_input(machine, callee, fields, machine.actor.input_index, last_index)
 
 
 @compiled
@@ -74,11 +72,7 @@ def send_request(machine: Machine, callee: int, values: int) -> None:
     for item in range(len(sources)):
         push_operand(store, get_element(store, values, sources[item]))
     fields = pop_term(store, TermKind.TUPLE, len(sources))
-    index = _find_unused_input(machine, callee, fields)
-    if index == NONE:
-        earlier = get_elements(store, read_cell(machine, scenario.arisen_cell))
-        index = scenario.root_count + len(earlier)
-        add_input(machine, callee, fields, machine.actor.input_index)
+    index = _find_input(machine, callee, fields)
     write_cell(machine, scenario.inputs[index].delivery_cell, NULL)
     _write_reply(machine, index, TRUE)
     machine.actor.awaited_input = index

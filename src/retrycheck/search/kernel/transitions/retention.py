@@ -74,6 +74,8 @@ def _end_windows(machine: Machine, retention_index: int) -> None:
             _end_input(machine, input_index, counts_copies(machine, input_index))
         # May ends the inputs of the same root, whose windows add up. Must ends all that arrived.
         for index in range(machine.scenario.input_count):
+            if not has_bit(machine.scenario.active_inputs, index):
+                continue
             delivery = read_number(machine, machine.scenario.inputs[index].delivery_cell)
             has_arrived = (
                 index >= machine.scenario.root_count or delivery & Delivery.IS_STARTED != 0
