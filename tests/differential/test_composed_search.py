@@ -15,6 +15,7 @@ from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.planner.intent import data_conditions, searches
 from retrycheck.planner.intent.cuts import Cut, add_counts
+from retrycheck.planner.intent.roots import find_roots
 from retrycheck.relations.index import ModelIndex
 from retrycheck.report.verification import replay_counterexample
 from retrycheck.search.engine import Reduction
@@ -114,13 +115,17 @@ def test_reductions_agree_with_the_plain_search(seeds, monkeypatch):
     assert compared_count
 
 
-def keep_whole_model(view, counts, max_operation_count):
+def keep_whole_model(view, counts, open_topics):
     operations = {
         name: add_counts(operation, counts.get(name, ()))
         for plan in view._plan.services.values()
         for name, operation in plan.profile.service.operations.items()
     }
-    return Cut(dict(sorted(operations.items())), frozenset(operations))
+    return Cut(
+        dict(sorted(operations.items())),
+        frozenset(operations),
+        find_roots(view, open_topics, operations).operations,
+    )
 
 
 def find_violations(slice_):

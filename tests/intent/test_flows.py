@@ -4,12 +4,15 @@ import json
 from pathlib import Path
 
 import pytest
+import yaml
 
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import LazyReport
+from retrycheck.report.verification import replay_counterexample
 from tests.support.cases import list_mismatches
 from tests.support.intent_models import FLOW, build_files, create_publisher, create_service
-from tests.support.models import load_path
-from tests.support.reports import FORMATS, render_files, write_report
+from tests.support.models import load_document, load_path
+from tests.support.reports import FORMATS, edit_document, render_files, write_report
 from tests.support.runs import InlineExecutor, get_obligations, run_command, run_model
 
 DIRECTORY = Path(__file__).with_name("flows")
@@ -31,6 +34,52 @@ def test_proof_lists_the_assume_of_its_flow():
     obligation = get_obligations(run_model(load_path(path)))["order/invariants"]
     assert obligation.verdict == "proven"
     assert "flow-assume" in {assumption.code for assumption in obligation.assumptions}
+
+
+def decide_edited_saga(name, edits, **options):
+    document = edit_document(yaml.safe_load((DIRECTORY / f"{name}.yaml").read_text()), edits)
+    loaded = load_document(document)
+    report = run_model(loaded, select=("booking_saga/*",), **options)
+    if report.obligations[0].findings:
+        replay_counterexample(ModelIndex(loaded.model), report, report.obligations[0])
+    return report.obligations[0]
+
+
+@pytest.mark.parametrize(
+    ("kinds", "found_kinds", "verdict"),
+    [
+        ([], ["broken-invariant"], "disproven"),
+        (["broken-invariant"], ["broken-invariant", "unfinished-row"], "disproven"),
+        (
+            ["broken-invariant", "unfinished-row"],
+            ["broken-invariant", "unfinished-row"],
+            "accepted",
+        ),
+    ],
+)
+def test_search_goes_on_after_an_accepted_finding(kinds, found_kinds, verdict):
+    entries = [{"kind": kind, "reason": "Known."} for kind in kinds]
+    edits = {
+        "flows/booking_saga/accept": entries,
+        "flows/booking_saga/before": {"charged": "false"},
+    }
+    obligation = decide_edited_saga("refund_deleted_bug", edits)
+    assert [finding.kind for finding in obligation.findings] == found_kinds
+    assert obligation.effective_verdict == verdict
+
+
+@pytest.mark.parametrize(("fault_count", "cause"), [(1, "low_bounds"), (3, None)])
+def test_option_sets_the_faults(fault_count, cause):
+    obligation = decide_edited_saga("booking_fix", {}, bounds={"faults": fault_count})
+    assert (obligation.intent.fault_bound, obligation.cause) == (fault_count, cause)
+
+
+@pytest.mark.parametrize(("use_rules", "method"), [(True, "rule"), (False, "search")])
+def test_once_per_is_searched_without_rules(use_rules, method):
+    document = yaml.safe_load((DIRECTORY / "booking_fix.yaml").read_text())
+    loaded = load_document(edit_document(document, {"externals/psp/once_per": "booking_id"}))
+    (obligation,) = run_model(loaded, select=("psp/*",), use_rules=use_rules).obligations
+    assert (obligation.verdict, obligation.method) == ("proven", method)
 
 
 def test_counterexample_crosses_services():

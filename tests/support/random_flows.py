@@ -85,7 +85,7 @@ class _FlowGenerator:
 
     def _create_side_steps(self, level):
         """Return steps without a count, which may or may not influence one."""
-        binding, key = self._create_binding(), self._choose("input.order", "input.id", "'one key'")
+        binding, key = self._create_binding(), self._choose("input.order", "input.id", "input.kind")
         row, read = {"key": key}, {"read": "notes", "key": key, "as": binding}
         update = {"update": "notes", "set": self._choose({"text": "input.id"}, {"is_set": True})}
         exit_step = self._choose({"return": "ok"}, {"fail": "noted"})

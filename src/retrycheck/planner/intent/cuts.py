@@ -1,7 +1,7 @@
 """Finds the operations and steps that can influence the counts of a goal (docs/flows.md)."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -12,8 +12,6 @@ from retrycheck.model.expressions import InputField, RowColumn, iter_nodes
 from retrycheck.model.intent import Count
 from retrycheck.model.steps import (
     Call,
-    Lock,
-    Lookup,
     Publish,
     Step,
     Write,
@@ -22,8 +20,10 @@ from retrycheck.model.steps import (
     map_steps,
 )
 from retrycheck.planner.intent.data_conditions import abstract_conditions
+from retrycheck.planner.intent.demands import PRESENCE, Demands
 from retrycheck.planner.intent.null_values import NullAnalysis, NullLocation
-from retrycheck.planner.intent.step_cuts import PRESENCE, Demands, StepCut, can_share_key
+from retrycheck.planner.intent.roots import find_roots
+from retrycheck.planner.intent.step_cuts import StepCut
 from retrycheck.planner.intent.views import RunView
 from retrycheck.schema.facts import KeyFields
 from retrycheck.schema.requirements import get_service_name
@@ -31,6 +31,7 @@ from retrycheck.schema.requirements import get_service_name
 # The counts of a goal, by operation.
 Counts = Mapping[str, Sequence[Count]]
 
+MAX_OPERATION_COUNT = 48
 # The cut examines no more operations than this.
 _MAX_VISITED_COUNT = 400
 
@@ -38,26 +39,27 @@ _MAX_VISITED_COUNT = 400
 class Cut(NamedTuple):
     """`operations` have only their kept steps, with their counts and their original indexes.
 
-    Each input of `driven` can influence a count. The others run only for the calls of these.
+    An input of `driven` can influence a count. The others run only for the calls of these.
     """
 
     operations: dict[str, Operation]
     driven: frozenset[str]
+    roots: frozenset[str]
 
 
-def cut_model(view: RunView, counts: Counts, max_operation_count: int) -> Cut | None:
-    """Return `None` if the cut has more than `max_operation_count` operations."""
-    return _ModelCutter(view, counts, is_abstract=False).compute_cut(max_operation_count)
+def cut_model(view: RunView, counts: Counts, open_topics: Container[str]) -> Cut | None:
+    """Return `None` if the cut has more than `MAX_OPERATION_COUNT` operations."""
+    return _ModelCutter(view, counts, open_topics, is_abstract=False).compute_cut()
 
 
 def cut_abstract_model(
-    view: RunView, counts: Counts, max_operation_count: int, exact_cut: Cut | None
+    view: RunView, counts: Counts, open_topics: Container[str], exact_cut: Cut | None
 ) -> Cut | None:
     """Return the cut without the data conditions of wide operations, if `exact_cut` has any."""
     operations = exact_cut.operations.values() if exact_cut else ()
     if operations and all(abstract_conditions(view, item) is item for item in operations):
         return None
-    return _ModelCutter(view, counts, is_abstract=True).compute_cut(max_operation_count)
+    return _ModelCutter(view, counts, open_topics, is_abstract=True).compute_cut()
 
 
 def add_counts(operation: Operation, counts: Iterable[Count]) -> Operation:
@@ -75,42 +77,53 @@ def add_counts(operation: Operation, counts: Iterable[Count]) -> Operation:
 class _ModelCutter:
     """Cuts each visited operation again until no demand grows."""
 
-    def __init__(self, view: RunView, counts: Counts, is_abstract: bool) -> None:
-        self._view, self._counts, self._is_abstract = view, counts, is_abstract
-        self._demands = Demands()
+    def __init__(
+        self, view: RunView, counts: Counts, open_topics: Container[str], is_abstract: bool
+    ) -> None:
+        self._view, self._counts = view, counts
+        self._open_topics, self._is_abstract = open_topics, is_abstract
+        self._demands = Demands(n for n in counts if any(c.index is None for c in counts[n]))
         self._nulls: set[NullLocation] = set()
         self._visited: dict[str, Operation] = {}
         self._cuts: dict[str, StepCut] = {}
         self._driven: set[str] = set()
         self._queue: list[str] = []
 
-    def compute_cut(self, max_operation_count: int) -> Cut | None:
-        self._drive_operations(name for name in sorted(self._counts) if self._counts[name])
-        size = None
+    def compute_cut(self) -> Cut | None:
+        counted = sorted(name for name in self._counts if self._counts[name])
+        for name in counted:
+            self._drive_operation(name)
+        size, roots = None, find_roots(self._view, self._open_topics, ())
         while size != (size := self._count_items()):
             for name in self._queue:
                 self._cut_operation(name)
-                if len(self._driven) > max_operation_count or len(self._queue) > _MAX_VISITED_COUNT:
+                if len(self._driven) > MAX_OPERATION_COUNT or len(self._queue) > _MAX_VISITED_COUNT:
                     return None
-        names = sorted(self._driven)
+            roots = find_roots(self._view, self._open_topics, self._driven)
+            for operation in map(self._visited.__getitem__, roots.operations):
+                for field in operation.input.fields:
+                    self._demands.literals[get_input_channel(operation), field].add(None)
+        driven = (self._driven - roots.idle_operations).union(counted)
+        names = sorted(driven)
         for name in names:
             steps = iter_steps(self._cuts[name].steps)
             targets = {s.target for s in steps if isinstance(s, Call) and s.calls_operation}
             names += sorted(targets.difference(names))
+        if len(names) > MAX_OPERATION_COUNT:
+            return None
         operations = {
             n: replace(self._visited[n], steps=self._cuts[n].steps) for n in sorted(names)
         }
-        return (
-            Cut(operations, frozenset(self._driven)) if len(names) <= max_operation_count else None
-        )
+        return Cut(operations, frozenset(driven), roots.operations)
 
     def _count_items(self) -> int:
         return self._demands.count_items() + sum(map(len, (self._nulls, self._queue, self._driven)))
 
-    def _drive_operations(self, names: Iterable[str]) -> None:
-        for name in names:
-            self._visit_operation(name)
-            self._driven.add(name)
+    def _drive_operation(self, name: str) -> None:
+        self._visit_operation(name)
+        self._driven.add(name)
+        if (operation := self._visited[name]).poll is None:
+            self._demands.receivers[get_input_channel(operation)][name] = operation
 
     def _visit_operation(self, name: str) -> None:
         if name not in self._visited:
@@ -131,17 +144,11 @@ class _ModelCutter:
             self._visit_operation(callee)
         if cut.steps and operation.kind == "request":
             demands.callees.add(name)
-        self._drive_operations([name] * cut.has_effect)
-        if name in self._driven and operation.poll is None:
-            demands.channels.add(channel := get_input_channel(operation))
-            self._drive_operations(self._view.list_senders(channel))
         self._demand_fields(operation, cut)
-        self._drive_operations(self._iter_writers(name))
-        self._drive_operations(self._iter_lock_holders(name, cut))
-        for step in cut.key_steps:
-            sharers = list(self._iter_key_sharers(name, step))
-            demands.calls.update(sharers)
-            self._drive_operations(other for other, _ in sharers)
+        for other in dict.fromkeys(self._iter_candidates(name, cut)):
+            candidate = self._view.get_profile(other).service.operations[other]
+            if other not in self._driven and demands.has_effect(candidate):
+                self._drive_operation(other)
 
     def _demand_fields(self, operation: Operation, cut: StepCut) -> None:
         """The identity, a route and an order tell inputs apart although no step uses them."""
@@ -159,39 +166,17 @@ class _ModelCutter:
         cells = self._demands.cells[get_service_name(operation.name), poll.table]
         cells.update((RowPattern(poll.table, ()), column) for column in (PRESENCE, *fields))
 
-    def _iter_writers(self, name: str) -> Iterator[str]:
-        """Yield those that change an observed cell. Any writer can store a `null` for another."""
+    def _iter_candidates(self, name: str, cut: StepCut) -> Iterator[str]:
+        """Yield the operations that may give `name` an input, or change what it observes."""
         profile = self._view.get_profile(name)
-        service = profile.service.name
-        for table in sorted(profile.footprints[name].accessed_tables):
-            for writer in sorted({other for other, _ in profile.table_writers.get(table, ())}):
-                if writer in self._driven:
-                    continue
-                NullAnalysis(profile, writer, self._nulls)
-                if any(
-                    isinstance(step, Write) and self._demands.is_changed_by(service, step)
-                    for step in profile.footprints[writer].steps
-                ):
-                    yield writer
-
-    def _iter_lock_holders(self, name: str, cut: StepCut) -> Iterator[str]:
-        """Another holder matters only if a step can find the lock busy, or wait for it for good."""
-        locks = [step for step in iter_steps(cut.steps) if isinstance(step, Lock)]
-        for other, footprint in self._view.get_profile(name).footprints.items() if locks else ():
-            if any(
-                own.name == step.name and (own.on_busy is not None or step.lifetime == "unlimited")
-                for own in locks
-                for step in footprint.steps
-                if isinstance(step, Lock)
-            ):
+        own = profile.footprints[name]
+        yield name
+        if name in self._driven:
+            yield from self._view.list_senders(own.input_channel)
+        for other, footprint in profile.footprints.items():
+            if is_writer := not footprint.written_tables.isdisjoint(own.accessed_tables):
+                NullAnalysis(profile, other, self._nulls)  # It can store a `null` for `name`.
+            if is_writer or footprint.locks & own.locks or footprint.externals & own.externals:
                 yield other
-
-    def _iter_key_sharers(self, name: str, step: Call | Lookup) -> Iterator[tuple[str, int]]:
-        """The keys of other services are assumed to differ, unless the step counts or looks up."""
-        is_global = isinstance(step, Lookup) or bool(step.counts)
-        if is_global:
-            calls = [(call.operation, call.step) for call in self._view.list_calls(step.target)]
-        else:
-            footprints = self._view.get_profile(name).footprints.items()
-            calls = [(n, s) for n, item in footprints for s in item.steps if isinstance(s, Call)]
-        return ((other, call.index) for other, call in calls if can_share_key(step, call))
+        for target in sorted(cut.shared_targets):
+            yield from (call.operation for call in self._view.list_calls(target))

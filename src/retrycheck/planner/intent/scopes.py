@@ -1,15 +1,14 @@
-"""Finds the operations that lead to the counted steps, and which of their inputs are roots."""
+"""Finds the operations that lead to the counted steps, and describes their inputs."""
 
-import functools
-from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
-from retrycheck.analysis.footprints import Channel
+from retrycheck.analysis.footprints import Channel, get_input_channel
 from retrycheck.model.declarations import External, Operation
 from retrycheck.model.rewriting import renumber_steps
 from retrycheck.model.steps import Call, Lock, Lookup
 from retrycheck.planner.intent.cuts import Cut
-from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict, Scope
+from retrycheck.planner.intent.roots import find_roots
+from retrycheck.planner.intent.verdicts import IntentVerdict, Scope
 from retrycheck.planner.intent.views import RunView
 from retrycheck.schema.values import compute_digest
 from retrycheck.semantics.bounds.value_domains import list_tables
@@ -35,39 +34,22 @@ def find_uncut_operations(view: RunView, verdict: IntentVerdict) -> Cut:
         names += sorted(set(others) - visited)
         visited.update(others)
     operations = {name: view.get_profile(name).service.operations[name] for name in sorted(names)}
-    return Cut(operations, frozenset(names))
+    roots = find_roots(view, verdict.goal.open_topics, visited)
+    return Cut(operations, frozenset(names), roots.operations)
 
 
-def describe_scope(view: RunView, goal: IntentGoal, cut: Cut) -> Scope:
-    # By operation, those to which it gives an input.
-    receivers = defaultdict[str, list[str]](list)
-    starts, inputs = set[str](), dict[str, Channel]()
-    list_senders = functools.cache(view.list_senders)
-    for name in sorted(cut.driven):
-        profile = view.get_profile(name)
-        if (poll := cut.operations[name].poll) is not None:
-            sources = [writer for writer, _ in profile.table_writers.get(poll.table, ())]
-            is_root = profile.service.tables[poll.table].initial != "absent"
-        else:
-            channel = inputs[name] = profile.footprints[name].input_channel
-            sources = list_senders(channel)
-            opened = goal.open_topics if channel.is_topic else profile.service.open_requests
-            is_root = not sources or channel.name in opened
-        if is_root:
-            starts.add(name)
-        for source in sources:
-            receivers[source].append(name)
-    queue, reached = list(starts), set(starts)
-    for name in queue:
-        queue += set(receivers[name]) - reached
-        reached.update(receivers[name])
-    roots = {channel for name, channel in inputs.items() if name in starts or name not in reached}
+def describe_scope(view: RunView, cut: Cut) -> Scope:
+    def collect_inputs(names: Iterable[str]) -> set[str]:
+        operations = (cut.operations[name] for name in names)
+        return {_get_declaration_key(get_input_channel(o)) for o in operations if o.poll is None}
+
+    roots = collect_inputs(cut.roots)
     return Scope(
-        tuple(sorted(map(_get_declaration_key, roots))),
-        tuple(sorted(map(_get_declaration_key, set(inputs.values()) - roots))),
+        tuple(sorted(roots)),
+        tuple(sorted(collect_inputs(cut.driven) - roots)),
         compute_digest([_digest_operation(view, item) for item in cut.operations.values()]),
         tuple(cut.operations),
-        tuple(sorted(name for name in cut.driven if name in starts or inputs.get(name) in roots)),
+        tuple(sorted(cut.roots)),
     )
 
 

@@ -15,7 +15,6 @@ from retrycheck.planner.intent.root_lists import (
     RootBounds,
     list_root_lists,
 )
-from retrycheck.planner.intent.scopes import describe_scope
 from retrycheck.planner.intent.verdicts import IntentGoal
 from retrycheck.planner.intent.views import RunView
 from retrycheck.schema.requirements import Bounds
@@ -39,7 +38,7 @@ def build_searched_slice(
     view: RunView, goal: IntentGoal, counts: Counts, cut: Cut
 ) -> tuple[Slice, Cut]:
     """Return the slice, and `cut` with a step for each of its steps."""
-    root_names = describe_scope(view, goal, cut).root_operations
+    root_names = tuple(sorted(cut.roots))
     operations = {name: lower_operation(item) for name, item in cut.operations.items()}
     # The analyses of a slice read only which operations have roots.
     draft = build_composed_slice(view, goal, operations, counts, (RootList(root_names, (), 0),))

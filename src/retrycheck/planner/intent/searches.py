@@ -8,7 +8,13 @@ from retrycheck.planner.intent.composition import (
     find_unsupported_use,
     restore_step_indexes,
 )
-from retrycheck.planner.intent.cuts import Counts, Cut, cut_abstract_model, cut_model
+from retrycheck.planner.intent.cuts import (
+    MAX_OPERATION_COUNT,
+    Counts,
+    Cut,
+    cut_abstract_model,
+    cut_model,
+)
 from retrycheck.planner.intent.scopes import describe_scope, find_uncut_operations
 from retrycheck.planner.intent.searched_slices import build_searched_slice
 from retrycheck.planner.intent.verdicts import IntentVerdict
@@ -17,7 +23,6 @@ from retrycheck.premises.checks import Outcome
 from retrycheck.slices.results import create_unknown
 from retrycheck.slices.slices import edit_composition
 
-_MAX_OPERATION_COUNT = 48
 _OPEN_QUESTIONS = create_unknown("unsupported_feature", "It is searched once each call counts.")
 _NO_ROOT = create_unknown(
     "unconfirmed", "No input leads to a step that counts for it. Add `counts` to its steps."
@@ -28,8 +33,8 @@ def decide_by_search(
     view: RunView, verdict: IntentVerdict, counts: Counts, obstacle: str
 ) -> IntentVerdict:
     """Return `verdict` with a result, or with a check. `obstacle` says why no rule applies."""
-    cut = None if verdict.questions else cut_model(view, counts, _MAX_OPERATION_COUNT)
-    scope = describe_scope(view, verdict.goal, cut or find_uncut_operations(view, verdict))
+    cut = None if verdict.questions else cut_model(view, counts, verdict.goal.open_topics)
+    scope = describe_scope(view, cut or find_uncut_operations(view, verdict))
     verdict = dataclasses.replace(verdict, scope=scope)
     if verdict.questions or not scope.root_operations:
         result = _OPEN_QUESTIONS if verdict.questions else _NO_ROOT
@@ -37,17 +42,17 @@ def decide_by_search(
     use = cut and find_unsupported_use(view, verdict.goal, cut, counts)
     if use is None and (checked := _add_check(view, verdict, counts, cut)):
         return checked
-    use = use or f"more than {_MAX_OPERATION_COUNT} operations can influence its steps"
+    use = use or f"more than {MAX_OPERATION_COUNT} operations can influence its steps"
     reason = f"It needs a search, as {obstacle}. No search of several services covers it: {use}."
     return dataclasses.replace(verdict, result=create_unknown("unsupported_feature", reason))
 
 
 def try_search(view: RunView, verdict: IntentVerdict, counts: Counts) -> IntentVerdict | None:
     """Return `verdict` with a check, or `None` if no search covers it."""
-    cut = cut_model(view, counts, _MAX_OPERATION_COUNT)
+    cut = cut_model(view, counts, verdict.goal.open_topics)
     if cut is None or find_unsupported_use(view, verdict.goal, cut, counts):
         return None
-    verdict = dataclasses.replace(verdict, scope=describe_scope(view, verdict.goal, cut))
+    verdict = dataclasses.replace(verdict, scope=describe_scope(view, cut))
     return _add_check(view, verdict, counts, cut) if verdict.scope.root_operations else None
 
 
@@ -56,8 +61,12 @@ def _add_check(
 ) -> IntentVerdict | None:
     """Return `None` if `cut` is, and its abstraction is too large as well."""
     goal, slice_ = verdict.goal, None
-    abstract_cut = cut_abstract_model(view, counts, _MAX_OPERATION_COUNT, cut)
-    if abstract_cut is not None and not find_unsupported_use(view, goal, abstract_cut, counts):
+    abstract_cut = cut_abstract_model(view, counts, goal.open_topics, cut)
+    if (
+        abstract_cut is not None
+        and abstract_cut.roots
+        and not find_unsupported_use(view, goal, abstract_cut, counts)
+    ):
         slice_ = edit_composition(
             build_searched_slice(view, goal, counts, abstract_cut)[0], is_abstract=True
         )

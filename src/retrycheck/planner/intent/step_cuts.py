@@ -1,15 +1,11 @@
 """Removes the steps of one operation that cannot influence a count (docs/flows.md, "The cut")."""
 
-from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Sized
+from collections.abc import Container, Iterable, Iterator
 from typing import NamedTuple, TypeGuard
 
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import (
-    Channel,
-    RowPattern,
-    create_row_pattern,
     get_key,
     get_output_channel,
     is_send,
@@ -49,55 +45,12 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
+from retrycheck.planner.intent.demands import ALL_SERVICES, PRESENCE, ROW_LOCK, Demands
 from retrycheck.planner.intent.null_values import is_arithmetic
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.slices.slices import ORACLE
 
-# In place of a column: whether a row exists, and whether a transaction has locked it.
-PRESENCE, ROW_LOCK = "(presence)", "(lock)"
 _LockedRows = frozenset[tuple[str, tuple[Expression, ...]]]
-
-
-class Demands:
-    """What the kept steps of all operations observe. Each member only grows.
-
-    | Member | Holds |
-    |---|---|
-    | `cells` | by service and table, pairs of rows and a column |
-    | `fields` | by channel, the fields that a receiver uses |
-    | `channels` | those with a receiver that counts, or that changes what a kept step observes |
-    | `counted_topics` | those to which a publish counts |
-    | `replies` | by callee, the members of its result that a caller uses |
-    | `callees` | those with a kept step |
-    | `calls` | the operations and indexes of the calls that can store the key of a kept call |
-    | `locks` | pairs of a service and the name of a kept lock |
-    """
-
-    def __init__(self) -> None:
-        self.cells = defaultdict[tuple[str, str], set[tuple[RowPattern, str]]](set)
-        self.fields = defaultdict[Channel, set[str]](set)
-        self.replies = defaultdict[str, set[str]](set)
-        self.channels: set[Channel] = set()
-        self.counted_topics: set[Channel] = set()
-        self.callees: set[str] = set()
-        self.calls: set[tuple[str, int]] = set()
-        self.locks: set[tuple[str, str]] = set()
-
-    def count_items(self) -> int:
-        sizes: list[Sized] = [*self.cells.values(), *self.fields.values(), *self.replies.values()]
-        sizes += (self.channels, self.counted_topics, self.callees, self.calls, self.locks)
-        return sum(map(len, sizes))
-
-    def collect_columns(self, service: str, write: TableStatement) -> set[str]:
-        """Return what kept steps observe of the rows that `write` can name."""
-        rows = create_row_pattern(write)
-        return {name for other, name in self.cells[service, write.table] if other.overlaps(rows)}
-
-    def is_changed_by(self, service: str, write: Write) -> bool:
-        columns = self.collect_columns(service, write)
-        return bool(columns) and (
-            not isinstance(write, Update) or not columns.isdisjoint(write.assignments)
-        )
 
 
 class _Position(NamedTuple):
@@ -118,8 +71,8 @@ class _Position(NamedTuple):
 class StepCut:
     """Cuts `operation`, whose steps have their counts, and adds what it observes to `demands`.
 
-    `steps` keep their indexes. With `has_effect`, one of them counts or changes what is observed.
-    `fields` are those that they use, and `key_steps` the calls and lookups that observe a key.
+    `steps` keep their indexes. `fields` are those that they use. They observe the keys that any
+    service stores at `shared_targets`.
     """
 
     def __init__(
@@ -130,7 +83,7 @@ class StepCut:
         demands: Demands,
         failing_steps: Container[int],
     ) -> None:
-        self._service, self._name = profile.service, operation.name
+        self._service, self._operation = profile.service, operation
         self._externals, self._demands, self._failing_steps = externals, demands, failing_steps
         self._variables: set[Expression] = set()
         self._lockless_steps = set(_iter_relocking_steps(operation.steps, None))
@@ -140,9 +93,8 @@ class StepCut:
         self._lockless_steps.update(
             _iter_optional_steps(operation.steps) if self._is_abstract else ()
         )
-        self.has_effect = False
         self.fields: set[str] = set()
-        self.key_steps: list[Call | Lookup] = []
+        self.shared_targets: set[str] = set()
         self.steps = self._cut_block(operation.steps, _Position())
 
     def _cut_block(self, steps: tuple[Step, ...], position: _Position) -> tuple[Step, ...]:
@@ -173,13 +125,11 @@ class StepCut:
             case Fail():
                 is_kept = True
             case Return():
-                names = self._demands.replies[self._name]
+                names = self._demands.replies[self._operation.name]
                 step = replace(step, values=self._select_values(step, step.values, names))
                 is_kept = step.rollback or position.is_followed or bool(names)
             case Publish() | Call() if is_send(step):
-                step, is_kept = self._cut_send(step)
-                is_kept |= position.keeps_faults or _has_handler(step)
-                is_kept |= position.keeps_timeouts and isinstance(step, Call)
+                step, is_kept = self._cut_send(step, position)
             case Call() | Lookup():
                 step, is_kept = self._cut_external_call(step)
                 is_kept |= step.target != ORACLE and (position.keeps_timeouts or _has_handler(step))
@@ -216,40 +166,48 @@ class StepCut:
         name = self._service.name, step.name
         if step.steps or step.on_busy or step.lifetime == "unlimited":
             self._demands.locks.add(name)
+            self._demands.tested_locks.update([name] * (step.on_busy is not None))
         return name in self._demands.locks
 
-    def _cut_send(self, step: Publish | Call) -> tuple[Publish | Call, bool]:
+    def _cut_send(self, step: Publish | Call, position: _Position) -> tuple[Step, bool]:
         demands, channel = self._demands, get_output_channel(step)
-        has_effect = bool(step.counts) or channel in demands.channels
-        self.has_effect |= has_effect
+        is_kept = bool(step.counts) or position.keeps_faults or _has_handler(step)
+        is_kept |= step.index in self._failing_steps or demands.has_receiver(step)
         if step.counts:  # All values decide whether a publish is a repeat.
             demands.fields[channel].update(step.values)
             demands.counted_topics.add(channel)
-        values = self._select_values(step, step.values, demands.fields[channel])
-        step = replace(step, values=dict.fromkeys(step.values, Constant(None)) | values)
         if isinstance(step, Publish):
-            return step, has_effect or channel in demands.counted_topics
-        members = self._list_used_members(step.binding)
-        demands.replies[step.target].update(members)
-        return step, has_effect or bool(members) or step.target in demands.callees
+            is_kept |= channel in demands.counted_topics
+        else:
+            members = self._list_used_members(step.binding)
+            demands.replies[step.target].update(members)
+            is_kept |= bool(members) or step.target in demands.callees or position.keeps_timeouts
+        if is_kept:
+            demands.add_sent_literals(self._operation, step)
+        values = self._select_values(step, step.values, demands.fields[channel])
+        return replace(step, values=dict.fromkeys(step.values, Constant(None)) | values), is_kept
 
     def _cut_external_call(self, step: Call | Lookup) -> tuple[Call | Lookup, bool]:
-        is_used = bool(self._list_used_members(step.binding))
-        if isinstance(step, Lookup):
-            self.key_steps += [step] * is_used
-            return step, is_used
+        """The keys of other services are assumed to differ, unless the step counts or looks up."""
+        is_used, service = bool(self._list_used_members(step.binding)), self._service.name
         if step.target == ORACLE:
             return step, is_used
-        external = self._externals[step.target]
-        has_effect = bool(step.counts) or (self._name, step.index) in self._demands.calls
-        self.has_effect |= has_effect
+        if isinstance(step, Lookup):
+            self._observe_key(step, ALL_SERVICES if is_used else None)
+            return step, is_used
+        external, is_kept = self._externals[step.target], self._demands.is_changed_by(service, step)
         if external.idempotency in ("none", "read_only") or not step.key:
-            return replace(step, values=self._select_values(step, step.values, ())), (
-                has_effect or is_used
-            )
-        is_observer = bool(step.counts) or is_used or self._can_be_refused(step, external)
-        self.key_steps += [step] * is_observer
-        return step, has_effect or is_observer
+            return replace(
+                step, values=self._select_values(step, step.values, ())
+            ), is_kept or is_used
+        is_used = is_used or self._can_be_refused(step, external)
+        self._observe_key(step, ALL_SERVICES if step.counts else service if is_used else None)
+        return step, is_kept or is_used
+
+    def _observe_key(self, step: Call | Lookup, service: str | None) -> None:
+        if service is not None:
+            self._demands.observe_cells(service, self._operation, step, [PRESENCE])
+            self.shared_targets.update([step.target] * (service == ALL_SERVICES))
 
     def _can_be_refused(self, step: Call, external: External) -> bool:
         """Tell whether the service can send the key of `step` with other values."""
@@ -263,7 +221,7 @@ class StepCut:
             and bool(other.values or step.values)
             for operation in self._service.operations.values()
             for other in iter_steps(operation.steps)
-            if isinstance(other, Call) and can_share_key(step, other)
+            if isinstance(other, Call) and _can_share_key(step, other)
         )
 
     def _cut_statement(self, step: TableStatement | PrefixRead, position: _Position) -> Step | None:
@@ -282,8 +240,7 @@ class StepCut:
             elif ROW_LOCK in self._demands.collect_columns(service, step):
                 observed.add(PRESENCE)
         if isinstance(step, Write):
-            has_effect = bool(step.counts) or self._demands.is_changed_by(service, step)
-            self.has_effect |= has_effect
+            has_effect = self._demands.is_changed_by(service, step)
             can_conflict = isinstance(step, Insert) and step.on_conflict == "fail" and table.unique
             if has_effect or (can_conflict and not is_new_row):
                 observed.add(PRESENCE)
@@ -309,8 +266,7 @@ class StepCut:
         return replace(step, assignments=self._select_values(step, step.assignments, columns))
 
     def _observe_cells(self, step: TableStatement | PrefixRead, columns: Iterable[str]) -> None:
-        rows = create_row_pattern(step)
-        self._demands.cells[self._service.name, step.table].update((rows, c) for c in columns)
+        self._demands.observe_cells(self._service.name, self._operation, step, columns)
 
     def _select_values(
         self, step: Step, values: dict[str, Expression], names: Container[str]
@@ -335,7 +291,7 @@ class StepCut:
         return nodes
 
 
-def can_share_key(first: Call | Lookup, second: Call | Lookup) -> bool:
+def _can_share_key(first: Call, second: Call) -> bool:
     """Tell whether two steps name one external, by keys that no literal tells apart."""
     return (
         first.target == second.target

@@ -1,0 +1,76 @@
+"""The size of the search of a saga, and what it does not depend on."""
+
+import pytest
+
+from tests.support.models import load_document
+from tests.support.reports import edit_document
+from tests.support.runs import InlineExecutor, run_model
+from tests.support.sagas import build_saga
+
+
+def decide_saga(document):
+    executor = InlineExecutor()
+    report = run_model(load_document(document), select=("sale/*",), executor=executor)
+    (task,) = executor.tasks
+    return report.obligations[0], task
+
+
+def test_saga_of_eight_services_with_a_wide_handler_is_proven_in_few_states():
+    obligation, task = decide_saga(build_saga(7, is_wide=True))
+    assert len({item.name.partition(".")[0] for item in task.slice.peers}) == 8
+    assert obligation.verdict == "proven"
+    assert obligation.coverage.state_count < 250_000
+
+
+def test_fault_in_a_wide_handler_has_the_lines_of_the_model():
+    document = build_saga(3, is_wide=True)
+    steps = document["services"]["stage1"]["operations"]["run"]["steps"][0]["transaction"]
+    steps[-1]["values"]["result"] = "refused"
+    obligation, _ = decide_saga(document)
+    events = obligation.counterexample.segments[0].events
+    (publish,) = (e for e in events if e.kind == "outbox" and e.operation == "stage1.run")
+    loaded = load_document(document)
+    step_count = len(loaded.locations["stage1.run"].steps)
+    assert (obligation.verdict, publish.step.index) == ("disproven", step_count - 1)
+
+
+def test_roots_that_share_a_row_do_not_multiply_by_the_order_of_their_messages():
+    obligation, _ = decide_saga(build_saga(3, shares_stock=True))
+    assert obligation.verdict == "proven"
+    assert obligation.coverage.state_count < 400_000
+
+
+def test_other_users_of_a_platform_service_leave_the_task_unchanged():
+    obligation, task = decide_saga(build_saga(2, platform_user_count=0))
+    assert obligation.verdict == "proven"
+    assert "screening.check" in task.slice.callees
+    assert decide_saga(build_saga(2, platform_user_count=60))[1] == task
+
+
+def test_user_with_the_same_purpose_joins_the_slice():
+    purpose = {"services/user0/operations/run/steps/0/values/purpose": "sale"}
+    _, task = decide_saga(edit_document(build_saga(2, platform_user_count=2), purpose))
+    names = {item.name for item in task.slice.peers}
+    assert "user0.run" in names and "user1.run" not in names
+
+
+@pytest.mark.parametrize(
+    ("step", "is_kept"),
+    [
+        ({"insert": "details", "key": ["note", "input.sku"], "on_conflict": "ignore"}, False),
+        ({"publish": "audit", "values": {"order_id": "fresh()", "sku": "input.sku"}}, False),
+        ({"call": "scores"}, False),
+        ({"insert": "details", "key": ["note", "input.sku"]}, True),
+        (
+            {"call": "refunds0", "key": ["note", "input.sku"], "values": {"id": "input.order_id"}},
+            True,
+        ),
+        ({"delete": "holds", "key": "input.order_id"}, True),
+    ],
+    ids=["ignored insert", "other topic", "query", "conflict", "refusal", "observed row"],
+)
+def test_added_step_changes_the_task_only_if_it_can_influence_a_count(step, is_kept):
+    document = build_saga(2)
+    _, task = decide_saga(document)
+    document["services"]["stage1"]["operations"]["run"]["steps"].insert(0, step)
+    assert (decide_saga(document)[1] != task) == is_kept
