@@ -12,6 +12,7 @@ services:
             key: input.order_id
             values: {amount: input.amount}
             as: payment
+            counts: {fulfilment.charged: input.order_id}
           - if: payment.outcome == declined
             then:
               - return: declined

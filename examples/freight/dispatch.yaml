@@ -28,13 +28,22 @@ services:
             as: slot
           - if: slot.outcome == full
             then:
-              - {update: bookings, key: input.order_id, set: {status: no_capacity}}
+              - update: bookings
+                key: input.order_id
+                set: {status: no_capacity}
+                counts: {fulfilment.turned_down: input.order_id}
               - return: ok
-          - {call: carrier, key: input.order_id, as: tender}
+          - call: carrier
+            key: input.order_id
+            as: tender
+            counts: {fulfilment.tendered: input.order_id}
           - if: tender.outcome == unavailable
             then:
               - fail: try_again
-          - {update: bookings, key: input.order_id, set: {status: booked}}
+          - update: bookings
+            key: input.order_id
+            set: {status: booked}
+            counts: {fulfilment.booked: input.order_id}
 
 runtime:
   operations:

@@ -37,6 +37,17 @@ externals:
   carrier: {idempotency: by_key, once_per: order_id, transient_outcomes: [unavailable]}
   label_printer: {idempotency: by_key, once_per: [order_id, barcode], on_mismatch: fail}
 
+# A rule across orders, billing, dispatch and capacity. Steps add to its counters with `counts`.
+flows:
+  fulfilment:
+    key: order_id
+    counters: [charged, tendered, booked, turned_down]
+    invariant: row.tendered <= row.charged # No carrier is booked for an order that is not paid.
+    final_state:
+      - row.booked + row.turned_down == row.charged
+      - row.tendered == row.booked
+    covers: [card_processor, carrier]
+
 runtime:
   topics:
     parcel_scans:

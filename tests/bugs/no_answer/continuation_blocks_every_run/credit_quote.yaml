@@ -1,6 +1,5 @@
 # From a generated company: a direct publish before the commit, to two subscribers of the same rows.
 # expect hazmat_workflow.credit_quote/idempotency: not_disproven
-# expected failure: a search with two continuations reaches the limit on states, and has no verdict
 topics:
   quote_exceptions:
     fields:
