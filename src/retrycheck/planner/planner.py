@@ -417,7 +417,9 @@ def _have_other_hazards(old: ServiceQueries, new: ServiceQueries) -> bool:
 def _build_draft(plan: RunPlan, name: str) -> _Draft:
     reads = set[Subject]([("profiles", name)])
     view, profile = create_view(plan.derived, reads), plan.index.profiles[name]
-    return build_service_context(view, profile, plan.options.bounds, finds_hazards=False), reads
+    return build_service_context(
+        view, profile, plan.options.operation_bounds, finds_hazards=False
+    ), reads
 
 
 def _count_changes(plan: RunPlan, new: Model) -> tuple[int, bool]:
