@@ -56,12 +56,8 @@ documents, the later ones aimed at gaps that the earlier had shown. **11 of the 
 Afterwards no fault of those pairs is proven (88 disproven, 19 unknown), and 96 repairs are; these are tuned figures. The pairs are in
 `tests/intent/flow_pairs`, but for one repair that takes over 20 s.
 
-## Not built
+## What followed
 
-- **Callees.** Inlining fails for nested transactions and for work after the caller's timeout. The design: the send creates an input
-  that is never retried, the caller waits for a cell that the callee's return, failure or crash fills, and a timeout is a fault that
-  leaves the callee running. Its input must be reused once the reply is consumed, or free retries never end.
-- **A cut of the slice.** With `once_per` by a name on each external of the generated company at scale 0.3, 13 of 14 slices had 126
-  to 266 roots, since senders and writers of tables connect nearly everything. Such an obligation is unknown.
-- **Further findings** after the first, and **cycles of messages** under `final_state`, which have no stuck state to detect.
-- Using the search to confirm the traces of one service, or to replace lints.
+[callees-and-cuts.md](callees-and-cuts.md) has callees, the cut and further findings. Before the cut, with `once_per` by a name on each
+external of the generated company at scale 0.3, 13 of 14 slices had 126 to 266 roots. Cycles of messages under `final_state` have no
+stuck state to detect, and stay unknown.

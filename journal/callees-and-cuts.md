@@ -1,0 +1,104 @@
+# Callees, cuts and the size of a composed search
+
+[composed-search.md](composed-search.md) describes the first version. All labels are model-labelled. Times are CPU-seconds of one
+core on a busy machine, from single runs; counts of states are exact.
+
+## The problem
+
+- A flow with a call of an operation on the way was unknown: 9 of 26 cases that only intent closes.
+- The slice had every sender and every writer, so it spanned most of a generated company.
+- Once the slice was small, 5 of the 7 sagas of a generated company (scale 0.3, seed 5) still did not end in 20 s.
+- Of 107 independent pairs, 88 faults were disproven and 96 repairs proven.
+
+## Callees
+
+| Option | Result |
+|---|---|
+| Inline the callee | Fails for nested transactions, and for work after the caller's timeout. Not built. |
+| One carrier input for each callee, with the request in the attempt | No input would grow, but routing by key, retention and the trace all need the fields of an input. Not built. |
+| An input for each request, which may be redelivered | With two attempts of one input, an attempt that began before a send could answer it. |
+| An input with one attempt, reused once it has ended, and `resend` at every call | **Chosen.** A resend is what a proxy does, and gives concurrent and late duplicates too. |
+
+A failed callee costs its caller no further fault. With absent pool facts, must puts all operations on one member, so a callee could never
+start. Its callers therefore never share its member. Counting only callers that wait was rejected: a second request could then enter an
+operation with `concurrency: 1`.
+
+The long random test hung in the kernel's random walks, which ended only at a final state. With free retries there need be none. That
+hang was older than callees.
+
+## The cut
+
+The cut is exact: it has the same violations as the whole model, which `test_cut_has_the_violations_of_the_whole_model` compares list by
+list (200 seeds passed). A superset for proofs with a whole slice for traces would need less care, but each edit of a removed step would then
+change the check.
+
+What looks removable and is not:
+
+- **A step that can fail by itself.** An insert that conflicts on the retry blocks the publish behind it without any fault.
+- **A write whose only use is its row lock.** Without it the search finds races that the database excludes. A second statement on a locked row, and an
+  append, are no locks. Keeping those had held most branches of each wide handler.
+- **A call inside a lease.** Its timeout frees the lease for one fault, and a crash with an expiry needs two.
+
+A platform service that stores its answers observes its own table, which drew in all its callers: 44 operations for a saga of 13. The cut now follows
+the literals that senders give a field. Callers without a distinguishing literal still join the slice.
+
+## States
+
+`tests/support/sagas.py` builds the sagas. The rows are in the order of the changes.
+
+| Change | Saga | Before | After |
+|---|---|---|---|
+| Copies of a message are one input with a count; a send that only adds inputs joins the block before it; dead late calls are removed; faults stop only once all inputs have started | generated, 10 operations | 67,502 states, 1.9 s | 4,795, 0.1 s |
+| | generated, 22 operations | over 20 s | 96,363, 16 s |
+| No move is computed once the faults are spent; a cell for each returned input; inputs are related only on a miss of the memo | the same | 16 s | 1.1 s, with equal states |
+| A fixed position for each root and operation | 3 stages, two orders share a stock row | over 25 s | 244,000 states, 2.4 s |
+| | 4 stages | over 25 s | 682,000, 5.5 s |
+
+The changes within one row were not measured apart. The first matters because a duplicate used to stay in the list of inputs for good, so no state
+after an absorbed fault was subsumed by the one without it. The last removes the orders in which two roots' messages arrive.
+
+Eight services with a timer, compensations and a handler with 24 branches take 169,000 states and 1.0 s.
+
+## Wide handlers
+
+A count was added to a call in each of 10 generated handlers of 46 to 91 steps. Their cases, and not their states, reached the limit: each way to
+meet a condition is a case, and two roots multiply them even if they are independent.
+
+| Version | Proven within 15 s |
+|---|---|
+| The first cut | 1 |
+| Without redundant locks and setup roots; a comparison shows that a row exists | 4 |
+| Conditions become stored choices, after the cut | 4: the 2^k stored answers replaced the cases (5.8 million states for one root) |
+| Choices before the cut, stored only outside transactions | 5 |
+| A column is data even if a branch on data or an insert sets it to a literal; unreached writes need no mark | 6 |
+
+Of the other four, one has over 48 operations, and three have two roots with several keyed calls on one row.
+`expired()` cannot serve as the choice: it is always true once faults have stopped, which would hide stuck inputs.
+
+## Verdicts
+
+| Cause | Change |
+|---|---|
+| May started from later values of stored counters, with no counts | The search starts from the declared rows, and raises the bound until the counter can pass its limit. |
+| No root named a generated value | Such a `fresh()` becomes a call, whose result the scenario can supply. |
+| Windows did not add up | An expiry ends the inputs of its root whose summed windows are shorter. |
+| The rule's dependency failed | The search decides. |
+| Missing facts were sought only at roots | They are sought at each operation. |
+
+Two wrong proofs appeared on the way, and the pairs caught both. Two roots named two values from the retries of one input, but each input had one
+result; now all share them. And a pending copy of a message had to be settled before an expiry, although its own window had not begun.
+
+Afterwards 98 of 107 faults are disproven and 105 of 106 repairs proven; these are tuned figures. Eight of the nine other faults need a fact that
+their model omits. One needs two windows that only together exceed a retention, which must cannot confirm without times.
+
+## Continuations
+
+A relaxed search did not fuse a continuation whose message can repeat. It now grants a start for each repeat. That decides
+`credit_quote.yaml` in about 30 s; `submit_credit.yaml` still reaches 30 million states.
+
+## Not built
+
+- **Partial-order reduction between two roots that share one row.** Their product grows threefold with each stage. The design: expand only one root
+  while none of its moves touches a cell of the conflict, and restart if the joint search finds a new such cell.
+- **Confirming the traces of one service.** Its monitors compare with a baseline, which has no running callees.
+- **A stub for a platform service.** An answer that can change breaks each saga's retry, and one that cannot needs `result_replay` as a dependency.
