@@ -1,11 +1,11 @@
 """The cases in which a composed search without a violation is no proof."""
 
 from collections.abc import Iterator
-from graphlib import CycleError, TopologicalSorter
 
 from retrycheck.analysis.call_graphs import map_callers
-from retrycheck.analysis.footprints import Channel, get_input_channel, get_output_channel, is_send
+from retrycheck.analysis.footprints import get_input_channel, get_output_channel, is_send
 from retrycheck.checker.guards import check_unsearched_behaviors
+from retrycheck.checker.message_cycles import has_endless_cycle
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.steps import (
     Call,
@@ -58,7 +58,7 @@ def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
         yield "its steps can tell a result that is `null`, an integer or equal to another"
     if not slice_.tables[composition.table].final_state:
         return
-    if _has_message_cycle(slice_):
+    if has_endless_cycle(slice_):
         yield "its messages form a cycle, which might never reach a final state"
     yield from _iter_waits_for_callers(slice_)
     paths = (("services", get_service_name(item.name), "lock_wait") for item in operations)
@@ -79,19 +79,6 @@ def _iter_waits_for_callers(slice_: Slice) -> Iterator[str]:
         for name, names in callers.items():
             if get_service_name(name) == service and not targets.isdisjoint({name, *names}):
                 yield f"{name} can wait for a lock of {operation.name}, which waits for it"
-
-
-def _has_message_cycle(slice_: Slice) -> bool:
-    graph = TopologicalSorter[Channel]()
-    for operation in list_operations(slice_):
-        for step in iter_steps(operation.steps):
-            if is_send(step):
-                graph.add(get_output_channel(step), get_input_channel(operation))
-    try:
-        graph.prepare()
-    except CycleError:
-        return True
-    return False
 
 
 def _iter_unreached_steps(slice_: Slice, may: SearchResult) -> Iterator[str]:

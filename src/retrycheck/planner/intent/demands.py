@@ -1,7 +1,7 @@
 """What the kept steps of a cut observe, and which steps can change that."""
 
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Mapping, Sized
+from collections.abc import Iterable, Iterator, Sized
 from itertools import product
 
 from retrycheck.analysis.footprints import (
@@ -12,23 +12,25 @@ from retrycheck.analysis.footprints import (
     get_output_channel,
     is_send,
 )
+from retrycheck.analysis.literal_paths import (
+    Literals,
+    collect_sent_literals,
+    get_literal,
+    list_reachable_steps,
+)
 from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Binary, Constant, Expression, InputField, Unary
+from retrycheck.model.expressions import Constant, Expression, InputField
 from retrycheck.model.steps import (
     Call,
     Fail,
-    If,
     Lock,
     Lookup,
     PrefixRead,
     Publish,
-    Return,
     Step,
     TableStatement,
-    Transaction,
     Update,
     Write,
-    get_blocks,
 )
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
@@ -41,9 +43,7 @@ ALL_SERVICES = ""
 _MAX_PATTERN_COUNT = 16
 
 _KeyedStep = TableStatement | PrefixRead | Call | Lookup
-# The fields of an input that are known to be literals.
-_Literals = Mapping[str, Scalar]
-_NO_LITERALS: _Literals = {}
+_NO_LITERALS: Literals = {}
 
 
 class Demands:
@@ -98,15 +98,15 @@ class Demands:
         return (value.value if isinstance(value, Constant) else None,)
 
     def collect_columns(
-        self, service: str, step: _KeyedStep, literals: _Literals = _NO_LITERALS
+        self, service: str, step: _KeyedStep, literals: Literals = _NO_LITERALS
     ) -> set[str]:
         """Return what kept steps observe of the rows or keys that `step` can name."""
         target = _get_target(step)
-        rows = RowPattern(target, tuple(_get_literal(part, literals) for part in get_key(step)))
+        rows = RowPattern(target, tuple(get_literal(part, literals) for part in get_key(step)))
         cells = self.cells.get((service, target), ())
         return {name for other, name in cells if other.overlaps(rows)}
 
-    def is_changed_by(self, service: str, step: Step, literals: _Literals = _NO_LITERALS) -> bool:
+    def is_changed_by(self, service: str, step: Step, literals: Literals = _NO_LITERALS) -> bool:
         """Tell whether `step` itself counts, or changes something observed. It is no send."""
         if getattr(step, "counts", ()):
             return True
@@ -127,15 +127,17 @@ class Demands:
         """Tell whether the literals of `send` let a receiver have an effect."""
         return self._reaches_effect(list(self._iter_inputs(send, {})))
 
-    def _reaches_effect(self, inputs: list[tuple[Operation, _Literals]]) -> bool:
+    def _reaches_effect(self, inputs: list[tuple[Operation, Literals]]) -> bool:
         """An input that fails for good can block the others of its subscriber."""
         visited = set[tuple[str, tuple[tuple[str, Scalar], ...]]]()
         for operation, literals in inputs:
             if (key := (operation.name, tuple(literals.items()))) in visited:
                 continue
             visited.add(key)
-            service, steps = get_service_name(operation.name), list[Step]()
-            _add_reachable_steps(operation.steps, literals, steps)
+            service, steps = (
+                get_service_name(operation.name),
+                list_reachable_steps(operation.steps, literals),
+            )
             is_subscriber = operation.name in self.receivers.get(
                 Channel(operation.topic or "", True), ()
             )
@@ -151,10 +153,9 @@ class Demands:
         return False
 
     def _iter_inputs(
-        self, send: Publish | Call, literals: _Literals
-    ) -> Iterator[tuple[Operation, _Literals]]:
-        values = ((name, _get_literal(value, literals)) for name, value in send.values.items())
-        sent = {name: value for name, value in values if value is not None}
+        self, send: Publish | Call, literals: Literals
+    ) -> Iterator[tuple[Operation, Literals]]:
+        sent = collect_sent_literals(send, literals)
         receivers = self.receivers.get(get_output_channel(send), {})
         return ((receiver, sent) for receiver in receivers.values())
 
@@ -162,45 +163,3 @@ class Demands:
 def _get_target(step: _KeyedStep) -> str:
     """Provider keys of different lengths differ."""
     return f"{step.target} {len(step.key)}" if isinstance(step, Call | Lookup) else step.table
-
-
-def _get_literal(value: Expression, literals: _Literals) -> Scalar:
-    """Return `None` unless `value` is known to be a literal other than `null`."""
-    if isinstance(value, InputField):
-        return literals.get(value.name)
-    return value.value if isinstance(value, Constant) else None
-
-
-def _evaluate_condition(condition: Expression, literals: _Literals) -> bool | None:
-    """Return `None` if `literals` do not decide it."""
-    match condition:
-        case Unary("not", operand):
-            return None if (value := _evaluate_condition(operand, literals)) is None else not value
-        case Binary("and" | "or" as operator, left, right):
-            values = _evaluate_condition(left, literals), _evaluate_condition(right, literals)
-            deciding_value = operator == "or"
-            if deciding_value in values:
-                return deciding_value
-            return None if None in values else not deciding_value
-        case Binary("==" | "!=" as operator, left, right):
-            sides = _get_literal(left, literals), _get_literal(right, literals)
-            return None if None in sides else (sides[0] == sides[1]) == (operator == "==")
-    return literal if isinstance(literal := _get_literal(condition, literals), bool) else None
-
-
-def _add_reachable_steps(block: tuple[Step, ...], literals: _Literals, steps: list[Step]) -> bool:
-    """Return whether an attempt can reach the end of `block`."""
-    for step in block:
-        steps.append(step)
-        blocks = get_blocks(step)
-        if (
-            isinstance(step, If)
-            and (value := _evaluate_condition(step.condition, literals)) is not None
-        ):
-            blocks = (step.then_steps if value else step.else_steps,)
-        ends = [_add_reachable_steps(item, literals, steps) for item in blocks]
-        if isinstance(step, Return | Fail) or (
-            isinstance(step, If | Transaction) and not any(ends)
-        ):
-            return False
-    return True
