@@ -91,6 +91,13 @@ result; now all share them. And a pending copy of a message had to be settled be
 Afterwards 98 of 107 faults are disproven and 105 of 106 repairs proven; these are tuned figures. Eight of the nine other faults need a fact that
 their model omits. One needs two windows that only together exceed a retention, which must cannot confirm without times.
 
+## Cycles of messages
+
+An endless exchange of messages has no stuck state, so the search would find no violation of `final_state`. The first version gave unknown for each
+cycle between operations, which includes an orchestrator that hears its own steps' answers on one topic. A cycle now counts only if the literals of
+its messages admit it, and none of its sends is behind a write that can succeed only once. Detecting cycles of states in the kernel would be exact, but
+subsumption and the partitioned search keep no edges.
+
 ## Continuations
 
 A relaxed search did not fuse a continuation whose message can repeat. It now grants a start for each repeat. That decides

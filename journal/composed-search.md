@@ -59,5 +59,4 @@ Afterwards no fault of those pairs is proven (88 disproven, 19 unknown), and 96 
 ## What followed
 
 [callees-and-cuts.md](callees-and-cuts.md) has callees, the cut and further findings. Before the cut, with `once_per` by a name on each
-external of the generated company at scale 0.3, 13 of 14 slices had 126 to 266 roots. Cycles of messages under `final_state` have no
-stuck state to detect, and stay unknown.
+external of the generated company at scale 0.3, 13 of 14 slices had 126 to 266 roots.
