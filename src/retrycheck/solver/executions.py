@@ -1,7 +1,7 @@
 """All executions of a list of inputs within the bounds, apart from the facts that admit them."""
 
 from collections.abc import Sequence
-from itertools import combinations, pairwise
+from itertools import combinations, pairwise, permutations
 
 from retrycheck.model.steps import Call, Write, iter_steps
 from retrycheck.semantics.execution.runtime import Ordering
@@ -75,6 +75,9 @@ class Executions(World):
                 if earlier.is_writer == later.is_writer:
                     self.constraints.append(self.order.is_before(first, second))
         self._order_unstarted_runs([each.run for attempts in faulty for each in attempts])
+        self._separate_exclusive_runs(
+            [each.run for each in self.attempts if each.timeline.is_exclusive]
+        )
         self.drops: list[list[Event]] = [[] for _ in inputs]
         self.stale_events: dict[AttemptRun, Event] = {}
         self.deadlock: Event | None = None
@@ -87,6 +90,13 @@ class Executions(World):
         for first, second in combinations(runs, 2):
             self.exclude(-second.is_started, -is_before(first.end, second.start))
             self.exclude(second.is_started, -first.is_started, -is_before(second.end, first.start))
+
+    def _separate_exclusive_runs(self, runs: list[AttemptRun]) -> None:
+        """One comparison of starts orders all events of two of `runs`. Markers see that order."""
+        order = self.order
+        for first, second in permutations(runs, 2):
+            is_earlier = order.is_before(first.start, second.start)
+            self.exclude(is_earlier, -order.compare_clocks(first.end, second.start))
 
     def _count_stores(self, retention: Retention, attempt_count: int) -> int:
         """Return how often an input can store something: in each attempt, or by a late call."""
@@ -104,6 +114,7 @@ class Executions(World):
         is_started = self.terms.create_variable("Bool")
         if mode == "faulty":
             timeline = self.add_timeline(index, is_started)
+            timeline.is_exclusive = self.problem.is_sequential
         elif len(self.problem.inputs) == 1:
             timeline = self.add_timeline(index, is_started, phase=2 + number, is_alone=True)
         else:

@@ -28,13 +28,16 @@ def guess_order(queries: Queries, first: int, second: int) -> Term:
     if first > second:
         return -guess_order(queries, second, first)
     executions, terms = queries.executions, queries.terms
-    conflicts = _find_conflicts(queries, first, second)
-    if not conflicts[first]:
+    # All pairs of symmetric inputs get the same marks, so these conditions form a total preorder.
+    is_symmetric = second < queries.problem.symmetric_input_count
+    pair = (0, 1) if is_symmetric else (first, second)
+    conflicts = _find_conflicts(queries, *pair)
+    if not conflicts[pair[0]]:
         return TRUE
     marks: dict[int, list[tuple[Term, Event]]] = {}
     for index in (first, second):
         operations = queries.problem.operations
-        pattern = first if operations[index] is operations[first] else index
+        pattern = pair[0] if operations[index] is operations[first] else index
         start = min(event.index for event in conflicts[pattern])
         commits = _list_work_commits(executions.faulty[pattern][0])
         sites = [event.site for _, event in commits if event.index >= start][:_MAX_MARK_COUNT]

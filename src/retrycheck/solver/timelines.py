@@ -58,7 +58,8 @@ class Timeline:
     """The events of `run` in time. Those of a smaller `phase` precede them all.
 
     `is_atomic`: no other event falls between them. `is_alone`: the phase has no other timeline.
-    With `can_pause`, only the events between two of `run.pauses` are atomic.
+    With `can_pause`, only the events between two of `run.pauses` are atomic. Timelines that are
+    `is_exclusive` do not overlap each other, but a marker can fall between their events.
     """
 
     def __init__(
@@ -77,6 +78,7 @@ class Timeline:
         self.is_atomic = is_atomic or is_alone
         self.is_alone = is_alone
         self.can_pause = can_pause
+        self.is_exclusive = False
         self.clocks = clocks
         self.created_clocks: dict[int, Term] = {}
 
@@ -119,6 +121,13 @@ class EventOrder:
         left, right = self.timelines[first.run.number], self.timelines[second.run.number]
         if left.phase != right.phase:
             return convert_bool(left.phase < right.phase)
+        if left.is_exclusive and right.is_exclusive:
+            first, second = first.run.start, second.run.start
+        return self.compare_clocks(first, second)
+
+    def compare_clocks(self, first: Event, second: Event) -> Term:
+        """Compare two events of different timelines in one phase by their own clocks."""
+        left, right = self.timelines[first.run.number], self.timelines[second.run.number]
         clock, other_clock = left.get_clock(first), right.get_clock(second)
         if first.run.number > second.run.number:
             return -self._terms.compare_at_most(other_clock, clock)
