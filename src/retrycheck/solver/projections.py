@@ -3,13 +3,15 @@
 docs/solver.md has the arguments.
 """
 
+from retrycheck.slices.widths import is_wide
 from retrycheck.solver.activities import Activity
 from retrycheck.solver.executions import Executions
 from retrycheck.solver.queries import Queries
 from retrycheck.solver.reductions import Visibility
-from retrycheck.symbolic.terms import FALSE, Term
+from retrycheck.symbolic.terms import FALSE, TRUE, Term
 
-# With more writers, or with one monitored input, the second formula costs more than it saves.
+# With more writers, or with one monitored input and no wide peer,
+# the second formula costs more than it saves.
 _MAX_WRITER_COUNT = 2
 
 
@@ -21,9 +23,12 @@ def _prove_lemma(queries: Queries, premise: Term, lemma: Term) -> bool:
 
 
 def project_single_attempts(
-    queries: Queries, visibility: Visibility, premise: Term
+    queries: Queries, visibility: Visibility, premise: Term, has_drops: bool
 ) -> Queries | None:
-    """Keep one attempt of each monitored input, if `premise` allows only one to be visible."""
+    """Keep one attempt of each monitored input, if `premise` allows only one to be visible.
+
+    With `has_drops`, an input that is dropped without a visible attempt keeps none.
+    """
     terms, problem, counts = queries.terms, queries.problem, []
 
     def may_remain(activity: Activity) -> Term:
@@ -34,9 +39,11 @@ def project_single_attempts(
         visible = {each: visibility.is_visible(each, may_remain) for each in activities}
         lemma = terms.limit_count(visible.values(), 1)
         if index in problem.monitored:
+            ends = [each.run.is_returned for each in activities]
+            ends += [queries.executions.is_dropped(index, queries.executions.final)] * has_drops
             lemma = terms.conjoin(
                 lemma,
-                terms.disjoin(*visible.values(), *[each.run.is_returned for each in activities]),
+                terms.disjoin(*visible.values(), *ends),
                 *[terms.imply(visible[each], visibility.has_change(each)) for each in activities],
             )
         if _prove_lemma(queries, premise, lemma):
@@ -48,7 +55,10 @@ def project_single_attempts(
     projection = Executions(problem, counts, [0] * len(counts))
     projected, terms = Visibility(projection), projection.terms
     projection.constraints += [
-        terms.disjoin(projected.has_change(each), each.run.is_returned)
+        terms.imply(
+            each.run.is_started if has_drops else TRUE,
+            terms.disjoin(projected.has_change(each), each.run.is_returned),
+        )
         if each.is_monitored
         else terms.imply(each.run.is_started, projected.is_active(each))
         for each in projection.activities
@@ -59,7 +69,7 @@ def project_single_attempts(
 def project_writers(queries: Queries, visibility: Visibility, premise: Term) -> Queries | None:
     """List first the attempts that change a cell, so that no read has to consider the others."""
     terms, problem, writer_counts, counts = queries.terms, queries.problem, [], []
-    if len(problem.monitored) < 2:
+    if len(problem.monitored) < 2 and sum(map(is_wide, problem.operations)) < 2:
         return None
     for index, activities in enumerate(queries.executions.by_input):
         changes = [visibility.changes_cell(each) for each in activities]

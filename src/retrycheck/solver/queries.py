@@ -50,7 +50,7 @@ class Queries:
             *executions.constraints,
             *(-self.terms.conjoin(each.condition, each.is_void) for each in self.collisions),
         )
-        self._is_simplifying = False
+        self.is_simplifying = False
 
     def check_consistency(self) -> None:
         """Raise `UndecidedError` if a scenario exists, but not even its empty execution.
@@ -70,7 +70,7 @@ class Queries:
             return None
         solver.declare_terms([*roots, *list_trace_terms(self.executions)])
         condition = prepare_concretization(solver, scenario, condition)
-        if self._is_simplifying:
+        if self.is_simplifying:
             solver.solve_with_preferences([condition], self._list_fault_preferences())
             assumptions = solver.get_assumptions()
             for preferences in (self._list_step_preferences(), list_value_preferences(scenario)):
@@ -130,10 +130,10 @@ class Queries:
             return None
         budget = self.solver.budget
         self.solver.budget = Budget(_SIMPLIFICATION_UNITS, budget.should_stop)
-        self._is_simplifying = True
+        self.is_simplifying = True
         with suppress(UndecidedError):
             witness = find_violation() or witness
-        self.solver.budget, self._is_simplifying = budget, False
+        self.solver.budget, self.is_simplifying = budget, False
         return decode_trace(self.executions, *witness)
 
     def _list_fault_preferences(self) -> list[Term]:

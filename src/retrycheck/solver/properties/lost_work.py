@@ -1,8 +1,8 @@
 """Lost work: a total of settled inputs that the complete totals of the baseline do not explain."""
 
+from collections.abc import Iterator
 from functools import cached_property
 
-from retrycheck.schema.traces import Trace
 from retrycheck.semantics.properties.findings import list_loss_keys
 from retrycheck.semantics.properties.labels import Label
 from retrycheck.slices.violations import ViolationCode
@@ -12,13 +12,9 @@ from retrycheck.solver.baselines import (
     StrategyBaseline,
     build_return_witness,
 )
-from retrycheck.solver.features import DELETION_FEATURES
-from retrycheck.solver.projections import project_single_attempts, project_writers
 from retrycheck.solver.properties.comparison import KnownStrategies, TotalComparison
 from retrycheck.solver.properties.fallbacks import Fallbacks, has_any_label
-from retrycheck.solver.properties.recoverability import has_dropped_input, is_total_judged
 from retrycheck.solver.queries import Queries, Witness
-from retrycheck.solver.reductions import Visibility
 from retrycheck.solver.refinement import ConcreteBaseline
 from retrycheck.solver.totals import (
     Total,
@@ -35,32 +31,13 @@ from retrycheck.symbolic.smt.assignments import Assignment
 from retrycheck.symbolic.terms import FALSE, TRUE, Term
 
 
-def find_lost_work(known: KnownStrategies) -> Trace | None:
-    masks = known.queries.problem.masks
-    has_equal_masks = masks.closed_targets["lost-work"] == masks.closed_targets["dropped-input"]
-    has_drop = has_dropped_input(known.queries.executions)
-    if has_drop == FALSE or (has_equal_masks and not masks.qualified_keys):
-        return _find_loss(known, TRUE, "lost-work")
-    return _find_loss(known, -has_drop, "lost-work") or _find_loss(known, has_drop, "dropped-input")
-
-
-def _find_loss(known: KnownStrategies, condition: Term, kind: ViolationCode) -> Trace | None:
-    queries = known.queries
-    terms, premise = queries.terms, is_total_judged(queries.executions)
-    has_closed_work = _has_closed_work(queries, kind)
-    if queries.problem.allows_reduction(DELETION_FEATURES):
-        visibility = Visibility(queries.executions)
-        # The lemmas of a projection must hold for all executions, and not only for minimal ones.
-        if not (known.baselines or has_closed_work) and _prove_by_projection(
-            queries, visibility, terms.conjoin(premise, condition), kind
-        ):
-            return None
-        premise = terms.conjoin(premise, visibility.is_minimal())
-    trace = queries.find_trace(_LossComparison(known, premise, kind, condition).find_violation)
-    if trace is None and has_closed_work:
-        comparison = _ClosedWorkComparison(known, premise, kind, condition)
-        return queries.find_trace(comparison.find_violation)
-    return trace
+def iter_comparisons(
+    known: KnownStrategies, premise: Term, kind: ViolationCode, condition: Term = TRUE
+) -> Iterator[TotalComparison]:
+    """Yield the comparisons that together find each loss of `kind` whose finding is open."""
+    yield _LossComparison(known, premise, kind, condition)
+    if _has_closed_work(known.queries, kind):
+        yield _ClosedWorkComparison(known, premise, kind, condition)
 
 
 def _has_closed_work(queries: Queries, kind: ViolationCode) -> bool:
@@ -69,21 +46,6 @@ def _has_closed_work(queries: Queries, kind: ViolationCode) -> bool:
     keys = list_loss_keys(queries.problem.slice, kind)
     open_keys = (key for key in keys if key not in goal.closed_findings)
     return bool(targets - {goal.operation}) and any(k.target != goal.operation for k in open_keys)
-
-
-def _prove_by_projection(
-    queries: Queries, visibility: Visibility, premise: Term, kind: ViolationCode
-) -> bool:
-    """Return whether no work is lost under `premise`. `False` proves nothing."""
-    if projected := project_single_attempts(queries, visibility, premise):
-        is_judged = -projected.executions.is_abandoned()
-    elif queries.solver.is_satisfiable(premise, has_dropped_input(queries.executions)):
-        return False
-    elif projected := project_writers(queries, visibility, premise):
-        is_judged = is_total_judged(projected.executions)
-    else:
-        return False
-    return _LossComparison(KnownStrategies(projected), is_judged, kind).find_violation() is None
 
 
 class _LossComparison(TotalComparison):
