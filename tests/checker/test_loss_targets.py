@@ -1,4 +1,4 @@
-"""The targets of `lost-work` do not depend on which execution a search finds first."""
+"""The targets of a difference in totals do not depend on which execution a search finds first."""
 
 import random
 
@@ -23,6 +23,9 @@ EFFECTS = [
     *({"call": name, **KEY} for name in ("psp", "mailer", "carrier")),
     *({"insert": name, **KEY, "on_conflict": "ignore"} for name in ("invoices", "parcels")),
 ]
+# Without `delivery`, only a may execution drops an input.
+RETRIED = {"delivery": "at_least_once"}
+FACTS = {"lost-work": RETRIED, "surplus-work": RETRIED, "dropped-input": {}}
 MARKS = ("first_marks", "second_marks")
 
 
@@ -43,7 +46,7 @@ def generate_steps(generator):
     return steps
 
 
-def create_slice(steps):
+def create_slice(steps, kind):
     table = {"key": "id", "initial": "absent"}
     tables = {
         name: table | {"bookkeeping": name in MARKS} for name in (*MARKS, "invoices", "parcels")
@@ -57,45 +60,50 @@ def create_slice(steps):
                 "operations": {"ship": {"subscribe": "orders", "steps": steps}},
             }
         },
-        "runtime": {"operations": {"shop.ship": {"delivery": "at_least_once"}}},
+        "runtime": {"operations": {"shop.ship": FACTS[kind]}},
         "bounds": {"inputs": 1},
     }
     model = load_files({"model.yaml": yaml.safe_dump(document)}).model
-    return build_requirement_slice(model, "shop.ship/recoverability")
+    requirement = "idempotency" if kind == "surplus-work" else "recoverability"
+    return build_requirement_slice(model, f"shop.ship/{requirement}")
 
 
-def find_targets(slice_, generator):
+def find_targets(slice_, kind, generator):
     """Return the discovered and the selected targets, if losses on random targets come first."""
     runner = SearchRunner(CheckTask(slice_, False, True), {}, SearchBudget(600, 2**31))
     search = LayeredSearch(runner, use_solver=True)
-    collector, keys = FindingCollector(slice_, search), list_loss_keys(slice_, "lost-work")
+    collector, keys = FindingCollector(slice_, search), list_loss_keys(slice_, kind)
     for _ in keys:
         closed = tuple(sorted(generator.sample(keys, generator.randrange(len(keys)))))
         variant = replace(slice_, goal=replace(slice_.goal, closed_findings=closed))
-        collector.add_may_findings(search.run_search(variant, "must").list_violations())
+        semantics = "may" if kind == "dropped-input" else "must"
+        collector.add_may_findings(search.run_search(variant, semantics).list_violations())
     assert MayLoop(collector, search).find_all_findings().verdict == "proven"
     return tuple(
-        frozenset(each.key.target for each in findings if each.key.kind == "lost-work")
-        for findings in (collector.findings, select_loss_findings(collector, search))
+        frozenset(each.key.target for each in findings if each.key.kind == kind)
+        for findings in (collector.findings, select_loss_findings(collector, search, slice_.bounds))
     )
 
 
-def compare_orders(seed):
+def compare_orders(seed, kind):
     """Return whether the discovered targets differ between the orders."""
     generator = random.Random(seed)
-    slice_ = create_slice(generate_steps(generator))
-    discovered, selected = zip(*(find_targets(slice_, generator) for _ in range(4)), strict=True)
+    slice_ = create_slice(generate_steps(generator), kind)
+    discovered, selected = zip(
+        *(find_targets(slice_, kind, generator) for _ in range(4)), strict=True
+    )
     assert len(set(selected)) == 1, seed
     assert bool(selected[0]) == bool(discovered[0]), seed
     return len(set(discovered)) > 1
 
 
+@pytest.mark.parametrize("kind", FACTS)
 @pytest.mark.parametrize("seeds", list_seed_batches(12, 6), ids=str)
-def test_targets_are_the_same_in_each_order(seeds):
+def test_targets_are_the_same_in_each_order(seeds, kind):
     for seed in seeds:
-        compare_orders(seed)
+        compare_orders(seed, kind)
 
 
-@pytest.mark.parametrize("seed", [19, 58])
-def test_targets_are_the_same_although_the_discovered_ones_differ(seed):
-    assert compare_orders(seed)
+@pytest.mark.parametrize(("seed", "kind"), [(19, "lost-work"), (58, "lost-work")])
+def test_targets_are_the_same_although_the_discovered_ones_differ(seed, kind):
+    assert compare_orders(seed, kind)
