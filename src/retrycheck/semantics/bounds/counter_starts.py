@@ -1,10 +1,13 @@
 """What the writes of a slice store in each column, and which columns are counters."""
 
+import threading
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import product
 from typing import NamedTuple
+
+from cachetools import LRUCache, cached
 
 from retrycheck.analysis.footprints import Column
 from retrycheck.model.declarations import Operation
@@ -29,13 +32,16 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
-from retrycheck.schema.values import Scalar
+from retrycheck.schema.values import Scalar, compute_digest
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.slices.slices import Slice
 
 _COMPARISONS = frozenset(("==", "!=", "<", "<=", ">", ">="))
 # Branches can give each name of a sum several definitions. Further combinations are widened.
 _MAX_SUM_COUNT = 64
+
+# The names of the columns of each table.
+_Columns = dict[str, tuple[str, ...]]
 
 
 class _Sum(NamedTuple):
@@ -62,6 +68,14 @@ class ColumnUse:
     is_compared: bool = False
     thresholds: set[int] = field(default_factory=set)
 
+    def add_use(self, other: "ColumnUse") -> None:
+        self.stored_literals += other.stored_literals
+        self.stores_other |= other.stores_other
+        self.directions |= other.directions
+        self.is_set_by_arithmetic |= other.is_set_by_arithmetic
+        self.is_compared |= other.is_compared
+        self.thresholds |= other.thresholds
+
     @property
     def is_limited_counter(self) -> bool:
         return bool(self.directions and self.thresholds)
@@ -69,8 +83,23 @@ class ColumnUse:
 
 def collect_column_uses(slice_: Slice) -> defaultdict[Column, ColumnUse]:
     uses = defaultdict[Column, ColumnUse](ColumnUse)
+    columns = {name: tuple(table.columns) for name, table in slice_.tables.items()}
     for operation in (slice_.operation, *slice_.peers):
-        _OperationUses(slice_, operation, uses).add_uses()
+        for column, use in _collect_operation_uses(operation, columns).items():
+            uses[column].add_use(use)
+    return uses
+
+
+def _compute_key(operation: Operation, columns: _Columns) -> bytes:
+    written = [columns[s.table] for s in iter_steps(operation.steps) if isinstance(s, Insert)]
+    return compute_digest((operation.poll, operation.steps, operation.input.fields, written))
+
+
+@cached(LRUCache(256), _compute_key, threading.Lock())
+def _collect_operation_uses(operation: Operation, columns: _Columns) -> dict[Column, ColumnUse]:
+    """An operation is a peer in many slices, and each check asks several times."""
+    uses = defaultdict[Column, ColumnUse](ColumnUse)
+    _OperationUses(columns, operation, uses).add_uses()
     return uses
 
 
@@ -82,9 +111,9 @@ def collect_counter_literals(slice_: Slice) -> dict[Column, frozenset[int]]:
 
 class _OperationUses:
     def __init__(
-        self, slice_: Slice, operation: Operation, uses: defaultdict[Column, ColumnUse]
+        self, columns: _Columns, operation: Operation, uses: defaultdict[Column, ColumnUse]
     ) -> None:
-        self._slice, self._operation, self._uses = slice_, operation, uses
+        self._columns, self._operation, self._uses = columns, operation, uses
         self._read_tables = defaultdict[str | None, list[str]](list)
         # What each name of `let` can stand for, in terms that use no such name.
         self._sums = defaultdict[str, list[_Sum]](list)
@@ -107,7 +136,7 @@ class _OperationUses:
 
     def _iter_assignments(self, step: Step) -> Iterator[tuple[str, Expression]]:
         if isinstance(step, Insert):
-            for column in self._slice.tables[step.table].columns:
+            for column in self._columns[step.table]:
                 yield column, step.values.get(column, Constant(None))
         yield from get_updates(step).items()
 
