@@ -231,8 +231,7 @@ FAULTS = {
         "solver.reductions",
         "self.is_visible(each), is_needed",
         "self.is_visible(each)",
-        "calls",
-        19,
+        "corpus/busy_lock_drops_job.yaml",
     ),
     "projection_without_lemma": Fault(
         "solver.projections",
