@@ -1,17 +1,20 @@
 """A list of inputs that the solver has covered is not searched again, unless it has changed."""
 
 import random
+import threading
 from itertools import islice
 
 import pytest
 from msgspec.structs import replace
 
-from retrycheck.checker.covered_lists import compute_list_keys
+from retrycheck.checker.covered_lists import CoveredLists, compute_list_keys
+from retrycheck.checker.task_trees import TaskTree
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.relations.index import ModelIndex
 from retrycheck.semantics.bounds.input_lists import list_input_lists
 from retrycheck.slices import widths
+from retrycheck.slices.engines import SearchBudget
 from retrycheck.slices.features import collect_features
 from retrycheck.slices.searches import ScenarioSearch
 from retrycheck.solver import engine
@@ -116,3 +119,20 @@ def test_lists_with_equal_keys_have_equal_results(seeds):
         decided_pairs = (pair for pair in pairs if not any(each.limit for each in pair))
         for first, second in islice(decided_pairs, 4):
             assert describe_summary(first) == describe_summary(second), seed
+
+
+def test_list_that_ended_beside_a_violation_is_not_searched_again():
+    slice_ = build_requirement_slice(load_text(MODEL % "new").model, OBLIGATION_ID)
+    slice_ = replace(slice_, peers=slice_.peers[::-1])
+    search = ScenarioSearch(slice_, "may", True, "solver")
+    solver, budget = engine.create_solver_engine(search), SearchBudget(600, 2**31)
+    tree = TaskTree(solver.list_count, search.limits)
+    for task in tree.list_root_tasks():
+        tree.add_result(solver.search_task(task, budget, threading.Event()))
+    counts = []
+    for keeps_later_lists in (False, True):
+        covered, result = CoveredLists(()), tree.build_result(keeps_later_lists)
+        covered.add_result(search, result)
+        goal = replace(slice_.goal, closed_findings=result.records[-1].summary.exhausting_findings)
+        counts.append(len(covered.list_results(replace(search, slice=replace(slice_, goal=goal)))))
+    assert counts[0] < counts[1] == solver.list_count

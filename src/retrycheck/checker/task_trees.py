@@ -87,15 +87,18 @@ class TaskTree:
             (indexes.add if results.ends_search else indexes.discard)(first.list_index)
             self._last_list_index = min(indexes, default=self.list_count - 1)
 
-    def build_result(self) -> SearchResult:
+    def build_result(self, keeps_later_lists: bool = False) -> SearchResult:
         """The first record of each list holds the reached steps and repeats of the whole list."""
         records: list[CoverageRecord] = []
+        later_records: list[CoverageRecord] = []
         limit = _TOO_MANY_LISTS if self.list_count > MAX_LIST_COUNT else None
         for list_index, results in sorted(self._lists.items()):
             if list_index <= self._last_list_index:
                 records += _list_records(results)
                 limit = limit or results.limit
-        return SearchResult(self.list_count, tuple(records), limit)
+            elif keeps_later_lists:
+                later_records += _list_records(results)
+        return SearchResult(self.list_count, tuple(records), limit, tuple(later_records))
 
     def _ends_list(self, summary: ExplorationSummary) -> bool:
         """Other cubes may have a violation, so the limit of one does not end a full search."""

@@ -151,11 +151,14 @@ class SearchResult(Value, frozen=True):
     """The records of a search, in the order of their tasks and partitions.
 
     A search stops at a violation, and a list at `limit`, so other records may be missing.
+    `later_records` are those of later lists that other workers had finished by then. They depend on
+    timing, and only save the next search its work.
     """
 
     list_count: int
     records: tuple[CoverageRecord, ...]
     limit: str | None = None
+    later_records: tuple[CoverageRecord, ...] = ()
 
     @property
     def is_skipped(self) -> bool:

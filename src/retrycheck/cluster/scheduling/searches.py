@@ -399,7 +399,7 @@ class SearchTable:
             queue.discard_item(job, job.queued_flows)
         checks, job.checks = job.checks, {}
         has_result = fault is None or job.tree.has_violation
-        outcome = encode_raw(job.tree.build_result()) if has_result else str(fault)
+        outcome = encode_raw(job.tree.build_result(job.uses_solver)) if has_result else str(fault)
         for check in checks:
             check.scenario_search = None
             self._resume_check(check, job.key, outcome)
