@@ -20,6 +20,16 @@ If each trace violates with all other targets closed, as most do, there is no fu
 
 With four random orders for each of 80 handlers, the discovered sets differed for 2, and the selected ones for none.
 
+## Dropped inputs and surplus work
+
+The same selection now covers both kinds, also if all findings of a kind are only possible, as those of a dropped input usually are. Its confirming search
+starts from later rows and includes the longer lists, as the first search does: on the declared rows alone, it could have opened a target whose violation needs later ones.
+
+The first version opened the targets of surplus work in the order of their steps. Of two exclusive steps, a single execution blames the first by name, so that would have
+changed findings that an `accept` names. They are opened in the order of their names.
+
+With four random orders for each of 80 handlers, neither the discovered nor the selected targets of these two kinds differed. So that test shows only that the selection does no harm to them.
+
 ## Limits
 
-The discovered set stands if a loss needs an absent fact, or a search reaches a limit. `dropped-input` and `surplus-work` are not selected.
+The discovered set stands if only some findings of a kind need an absent fact, or a search reaches a limit.
