@@ -63,7 +63,9 @@ class CoveredLists:
     def add_result(self, search: ScenarioSearch, result: SearchResult) -> None:
         if search.engine == "kernel" and is_exhaustive(result):
             return
-        records_by_list = groupby((*result.records, *result.later_records), attrgetter("list_index"))
+        records_by_list = groupby(
+            (*result.records, *result.later_records), attrgetter("list_index")
+        )
         summaries = {
             index: records[0].summary
             for index, records in ((index, list(group)) for index, group in records_by_list)
