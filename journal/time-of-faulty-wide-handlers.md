@@ -35,12 +35,6 @@ Four searches ended at a limit of the solver. With 100 million units after a cou
 The price is 63 s, and two paths of 33 and 40 s in place of 10 and 25. A check that reaches the limit anyway waits longer: with 75 million units for each further finding too, `transaction_event_report_bug` took 146 s.
 So that budget stays at 25 million. An incomplete check blocks each edit of its handler, which is worse than the wait.
 
-## Pollers and repeated messages
-
-The kernel relaxed neither. It now merges their budgets, and each repeat of a message gives its input one attempt back. The review of that argument: a repeat takes effect only after a return or a drop, a drop needs no running attempt,
-and a refund keeps the order of two budgets, so subsumption holds. A slice of several services has no relaxation, and is unchanged. The prototype measured 117 s against 38 on eight checks of `tests/bugs/no_answer`. Here, `credit_quote` gets its
-verdict. `submit_credit` and the atomic job with `retention` still reach their limits.
-
 ## What failed, or was left
 
 - **Splitting integer comparisons at once,** as for strings. On the six checks, 98 s became 109 for equalities with one conditional term, 123 for all such comparisons, and 202 with two: the conflicts move to Z3.
