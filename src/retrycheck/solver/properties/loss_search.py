@@ -107,10 +107,10 @@ class LossSearch:
         projections, queries = self._single_projections, self._queries
         if self._can_add_projection(projections, condition):
             premise = queries.terms.conjoin(self._premise, condition)
-            projected = project_single_attempts(queries, self._visibility, premise, has_drops)
-            projections[condition] = projected and _SmallFormula(
-                KnownStrategies(projected), -projected.executions.is_abandoned()
-            )
+            projections[condition] = None
+            if projected := project_single_attempts(queries, self._visibility, premise, has_drops):
+                is_judged = -projected.executions.is_abandoned()
+                projections[condition] = _SmallFormula(KnownStrategies(projected), is_judged)
         return projections.get(condition) or projections.get(TRUE)
 
     def _project_writers(self, condition: Term, has_drops: bool) -> _SmallFormula | None:
