@@ -196,12 +196,13 @@ class _ReportChecker:
             declaration = _describe_declaration(obligation)
             if declaration != self._reference.obligations[obligation.id].declaration:
                 yield Promise.REPORT_MATCHES_ITS_MODEL, f"{obligation.id} has {declaration}"
-        # The report of a run that kept failing has no summaries.
-        is_fault_report = not report.services and all(
-            o.cause == "fault" for o in report.obligations
+        # A run that kept failing, or that ended before it was planned, has no summaries or proofs.
+        is_unplanned = not report.services and all(
+            o.verdict == "disproven" or o.cause in TRANSIENT_CAUSES for o in report.obligations
         )
-        if not is_fault_report and _digest_summaries(report) != self._reference.summaries_digest:
-            yield Promise.REPORT_MATCHES_ITS_MODEL, "its `services` or `digests` differ"
+        if not is_unplanned and _digest_summaries(report) != self._reference.summaries_digest:
+            message = f"its `digests` or its {len(report.services)} `services` differ"
+            yield Promise.REPORT_MATCHES_ITS_MODEL, message
         # These are results of checks, so an interruption can remove some, but add none.
         reference = decode_report(self._reference_content)
         if _is_interrupted(report):
