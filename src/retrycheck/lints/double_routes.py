@@ -149,12 +149,12 @@ def _iter_shared_failures(relations: Relations, name: str, topic: str) -> Iterat
     """Two subscribers of one message can both fail, and then both start its compensation."""
     repeats = _map_failure_work(relations, name)
     by_label = _group_by_failure_work(relations, topic) if repeats else {}
+    targets = frozenset(get_work_target(group[0]) for group in repeats.values())
+    get_work = functools.cache(lambda sibling: _map_failure_work(relations, sibling, targets))
     for label, group in repeats.items():
-        targets = frozenset([get_work_target(group[0])])
         for sibling in (other for other in by_label.get(label, ()) if other != name):
             cause = f"It and {sibling} can both fail for one message"
-            originals = _map_failure_work(relations, sibling, targets)
-            pairs = iter_repeats(originals, {label: group}, is_same_work)
+            pairs = iter_repeats(get_work(sibling), {label: group}, is_same_work)
             yield from (hazards := [h for p in pairs for h in iter_repeat_hazards(name, cause, p)])
             if any(hazard.reason for hazard in hazards):
                 break

@@ -52,10 +52,11 @@ class _SiblingPayments:
         if not (_has_siblings(self._relations, topic)[None] and self._get_payments(name)):
             return
         by_label = _group_by_payment(self._relations, topic)
+        targets = frozenset(get_work_target(g[0]) for g in self._get_payments(name).values())
         for label, payments in self._get_payments(name).items():
             target = get_work_target(payments[0])
             for sibling in (other for other in by_label.get(label, ()) if other != name):
-                hazards = list(self._iter_sibling_repeats(name, sibling, label, target))
+                hazards = list(self._iter_sibling_repeats(name, sibling, label, targets))
                 yield from hazards
                 # Further siblings add no finding, and a query that skips them outlives their edits.
                 if any(hazard.reason for hazard in hazards):
@@ -69,9 +70,10 @@ class _SiblingPayments:
                 yield Hazard(name, "works_once", target[1], reason)
 
     def _iter_sibling_repeats(
-        self, name: str, sibling: str, label: Hashable, target: Target
+        self, name: str, sibling: str, label: Hashable, targets: frozenset[Target]
     ) -> Iterator[Hazard]:
-        originals = self._get_payments(sibling, frozenset([target]))
+        target = get_work_target(self._get_payments(name)[label][0])
+        originals = self._get_payments(sibling, targets)
         for repeat in iter_repeats(
             originals, {label: self._get_payments(name)[label]}, _is_same_call
         ):
