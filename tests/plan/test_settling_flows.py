@@ -121,3 +121,16 @@ def test_edit_of_a_settled_operation_passes_the_gate(tmp_path):
         "--no-cache",
     )
     assert result.returncode == 0, result.stdout
+
+
+def test_flow_settles_two_postings_that_it_expects():
+    document = read_document("dependencies/second_poster/commands_on_topic_bug")
+    posting = "services/ledger/operations/post/steps/0/transaction/1/then/counts"
+    flow = {"key": "reference", "counters": ["due", "posted"]}
+    edits = {
+        "flows": {"fee": flow | {"final_state": "row.posted == row.due + row.due"}},
+        "services/billing/operations/post/counts": {"fee.due": "input.event_id"},
+        posting: {"fee.posted": "input.reference"},
+    }
+    name = "billing.post/idempotency"
+    assert check_obligation(edit_document(document, edits), name).verdict == "proven"
