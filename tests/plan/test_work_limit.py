@@ -1,6 +1,7 @@
 """The planner's limit on work gives unknown, and depends on the model alone."""
 
 import contextlib
+import math
 
 import pytest
 
@@ -18,7 +19,7 @@ from tests.support.runs import get_obligations, run_model
 
 @pytest.fixture(autouse=True)
 def run_queries_in_process(monkeypatch):
-    monkeypatch.setattr(forked_queries, "MIN_OPERATION_COUNT", 10**9)
+    monkeypatch.setattr(forked_queries, "MIN_FORKED_SECONDS", math.inf)
 
 
 @pytest.fixture
