@@ -15,7 +15,6 @@ import msgspec
 from msgspec.structs import replace
 
 from retrycheck.analysis.footprints import compute_footprint
-from retrycheck.analysis.memo import Memo
 from retrycheck.lints.queries import (
     Query,
     ServiceQueries,
@@ -58,8 +57,8 @@ from retrycheck.schema.values import compute_digest
 from retrycheck.slices.slices import Slice
 from retrycheck.slices.values import Hazard
 
-_MIN_SERVICE_CAPACITY = 500
-_VERSIONS_PER_SERVICE = 2
+# Plans of services that no kept run uses. A later push to the same pull request may use them.
+_MAX_SPARE_PLAN_COUNT = 300
 # Each pull request undoes the edit of the one before, so an earlier plan has its other contexts.
 _RECENT_PLAN_COUNT = 4
 _MAX_DRAFT_COUNT = 4
@@ -236,9 +235,11 @@ class Planner:
         self._recent_plans: list[RunPlan] = []
         self.base_plan: RunPlan | None = None
         self._unfinished_plan: RunPlan | None = None
-        self._profiles: Memo[tuple[str, bytes], ServiceProfile] = Memo()
+        self._active_plans: list[RunPlan] = []
+        self._profiles: dict[tuple[str, bytes], ServiceProfile] = {}
         self._members = WeakValueDictionary[Hashable, Member]()
-        self._service_plans: Memo[Hashable, ServicePlan] = Memo()
+        self._service_plans: dict[Hashable, ServicePlan] = {}
+        self._used_plan_count = 0
 
     @property
     def latest_plan(self) -> RunPlan | None:
@@ -257,9 +258,8 @@ class Planner:
         Other runs may be planned between two steps. If the generator is closed early, a later run
         continues from the services that it has planned.
         """
-        capacity = max(len(model.services), _MIN_SERVICE_CAPACITY) * _VERSIONS_PER_SERVICE
-        self._profiles.trim(capacity)
-        self._service_plans.trim(capacity)
+        if len(self._service_plans) > self._used_plan_count + _MAX_SPARE_PLAN_COUNT:
+            self._drop_spare_plans()
         parent = self._select_parent(model, options)
         old_services = parent.index.model.services if parent else {}
         replaced = find_replaced_keys(old_services, model.services)
@@ -296,6 +296,7 @@ class Planner:
             for name, each in old.items()
         }
         results = iter_query_results(derived, [job for group in jobs.values() for job in group])
+        self._active_plans.append(plan)
         try:
             edited = replaced & stale & old.keys() & parent.services.keys()
             drafts = {
@@ -321,6 +322,7 @@ class Planner:
             self._unfinished_plan = plan
             raise
         finally:
+            self._active_plans.remove(plan)
             results.close()
         self._recent_plans = [plan, *self._recent_plans][:_RECENT_PLAN_COUNT]
         self.base_plan = self.base_plan or plan
@@ -346,9 +348,8 @@ class Planner:
 
     def _select_parent(self, model: Model, options: RunOptions) -> RunPlan | None:
         """Return the plan whose model is closest to `model`. Any choice gives the same result."""
-        plans = filter(None, (self.base_plan, *self._recent_plans, self._unfinished_plan))
         return min(
-            plans,
+            self._list_kept_plans(),
             key=lambda plan: (plan.options != options, _count_changes(plan, model)),
             default=None,
         )
@@ -356,23 +357,36 @@ class Planner:
     def forget_earlier_runs(self) -> None:
         del self._recent_plans[1:]
         self.base_plan, self._unfinished_plan = self.latest_plan, None
-        if self.latest_plan is not None:
-            self._profiles.retain(self.latest_plan.index.profiles.values())
-            self._service_plans.retain(self.latest_plan.services.values())
+        self._drop_spare_plans()
+
+    def _list_kept_plans(self) -> list[RunPlan]:
+        return list(filter(None, (self.base_plan, *self._recent_plans, self._unfinished_plan)))
+
+    def _drop_spare_plans(self) -> None:
+        used = {
+            id(each)
+            for plan in (*self._list_kept_plans(), *self._active_plans)
+            for each in (*plan.services.values(), *plan.index.profiles.values())
+        }
+        self._profiles = {k: v for k, v in self._profiles.items() if id(v) in used}
+        self._service_plans = {k: v for k, v in self._service_plans.items() if id(v) in used}
+        self._used_plan_count = len(self._service_plans)
 
     def _get_profile(self, service: Service) -> ServiceProfile:
-        key = (service.name, service.digest)
-        return self._profiles.get_or_create(key, lambda: ServiceProfile(service))
+        if (key := (service.name, service.digest)) not in self._profiles:
+            self._profiles[key] = ServiceProfile(service)
+        return self._profiles[key]
 
     def _get_service_plan(
         self, plan: RunPlan, name: str, context: ServiceContext, hazards: tuple[Hazard, ...]
     ) -> ServicePlan:
         profile, options = plan.index.profiles[name], plan.options
         context = replace(context, hazards=hazards)
-        return self._service_plans.get_or_create(
-            (name, profile.service.digest, compute_digest(options), context.compute_key()),
-            lambda: ServicePlan(profile, context, options, self._key_salt, self._members),
-        )
+        key = (name, profile.service.digest, compute_digest(options), context.compute_key())
+        if (found := self._service_plans.get(key)) is None:
+            found = ServicePlan(profile, context, options, self._key_salt, self._members)
+            self._service_plans[key] = found
+        return found
 
 
 def _count_steps(profile: ServiceProfile) -> int:

@@ -2,13 +2,11 @@
 
 from functools import partial
 
-from msgspec.structs import replace
-
 from retrycheck.model.locations import OperationLocations
 from retrycheck.planner.planner import ServicePlan
 from retrycheck.premises.unreachable_steps import list_components, map_unreachable_steps
 from retrycheck.report.marks import describe_subject
-from retrycheck.report.service_memos import get_operation_value
+from retrycheck.report.service_memos import get_operation_value, strip_operation
 from retrycheck.schema.summaries import UnreachableStep
 
 
@@ -19,7 +17,7 @@ def map_unreachable_indexes(plan: ServicePlan) -> dict[str, list[int]]:
         declarations = list(map(profile.get_declarations, names))
         tables = {name: table for _, _, each in declarations for name, table in each.items()}
         inputs = (
-            [(footprint.digest, replace(each, steps=())) for footprint, each, _ in declarations],
+            [(f.digest, strip_operation(each, f)) for f, each, _ in declarations],
             tables,
             sorted(column for column in profile.null_tested_columns if column.table in tables),
             {
