@@ -43,6 +43,18 @@ The collisions and hazards of all 2,876 valid test models, and of five generated
 Two wrong guesses were in that fix. Comparing a send's own key with a receiver's key made the result depend on the names of fields. Exempting each send from the comparison with itself then missed 16 models, in which a cycle
 returns to the send's topic.
 
+## After an edit
+
+An edit that changes a send in a cycle computes the fixpoint downstream again, which is the whole tangled company. Inserting a step before a send counts as such a change, as edges hold step indexes.
+That took 2.2 to 4.3 CPU-seconds on a busy machine. Four changes together took it to 0.57 to 0.94, with equal collisions:
+
+- Nodes and arrivals are interned, so the fixpoint hashes no terms.
+- Groups of conflicting terms are shared between runs, as supersets.
+- The bit sets are joined once for each strongly connected component, in place of a worklist.
+- Edges are derived by service.
+
+The cold index rose from 11.8 to 15 s, in single runs under different loads.
+
 ## Left
 
-An edit that changes a send in a cycle computes the fixpoint downstream again, which is the whole tangled company: about 2 s. Inserting a step before a send counts as such a change, as edges hold step indexes.
+The work still follows the size of the component, and not that of the edit.
