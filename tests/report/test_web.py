@@ -123,7 +123,7 @@ def test_dependency_links_to_its_blocker_and_back(open_page):
     page.get_by_role("option").filter(has_text="It holds if").click()
     page.get_by_role("link", name="billing.charge/recoverability").first.click()
     expect(page.locator("h2")).to_have_text("disproven billing.charge/recoverability")
-    expect(page.get_by_role("heading", name="Blocked by billing.charge")).to_be_visible()
+    expect(page.get_by_role("heading", name="What billing.charge blocks")).to_be_visible()
 
 
 def test_comparison_is_the_first_view(open_page):

@@ -381,7 +381,6 @@ def test_component_does_not_use_up_the_manifest_of_its_project(cluster):
     assert project.list_pending_components() == ["mail"]
 
 
-@pytest.mark.xfail(strict=True, reason="A head does not record which copy came first.")
 def test_copy_of_an_external_does_not_block_its_first_declarer(cluster):
     project = Project(Api(cluster.url, cluster.token))
     dispatch, mail = (create_restricted_project(cluster, project, n) for n in ("dispatch", "mail"))

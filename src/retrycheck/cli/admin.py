@@ -1,4 +1,4 @@
-"""`retrycheck admin`: manage tokens, the result cache and backups, directly in the store."""
+"""`retrycheck admin`: manage tokens, policies, the result cache and backups, in the store."""
 
 import argparse
 import asyncio
@@ -17,9 +17,11 @@ from typing import IO
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cli.operating import add_log_argument, add_store_argument, convert_errors
+from retrycheck.cli.policies import read_policy
+from retrycheck.cli.projects import create_name_parser
 from retrycheck.service.durable_files import replace_file
 from retrycheck.service.local_cluster.directory import DataDirectory
-from retrycheck.service.storage import backup, results, runs, servers, tokens
+from retrycheck.service.storage import backup, policies, results, runs, servers, tokens
 from retrycheck.service.storage.acknowledgements import counts, merging
 from retrycheck.service.storage.acknowledgements.directory import get_default_path
 from retrycheck.service.storage.acknowledgements.log import AcknowledgementLog
@@ -83,6 +85,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_action(
         "revoke-token", _revoke_tokens, "revoke a token, or all of a submitter"
     ).add_argument("target", metavar="TOKEN_ID|SUBMITTER")
+    set_policy = add_action("set-policy", _set_policy, "replace the policy of a project")
+    set_policy.add_argument("project", type=create_name_parser("project"), metavar="PROJECT")
+    set_policy.add_argument("file", type=Path, metavar="FILE")
+    add_action("remove-policy", _set_policy, "remove the policy of a project").add_argument(
+        "project", type=create_name_parser("project"), metavar="PROJECT"
+    )
     add_action("evict-cache", _evict_cache, "delete cached results; reports stay").add_argument(
         "--unused-days",
         type=create_number_parser(int, minimum=0),
@@ -143,7 +151,7 @@ async def _attach_log(database: Database, arguments: argparse.Namespace) -> None
 
 
 async def _wait_for_servers(database: Database) -> None:
-    """If a failover can lose the last commit, wait until the log of a server has its tokens."""
+    """If a failover can lose the last commit, wait until the log of a server has its rows."""
     if database.guard is None:
         return
     first = state = await database.run(Mode.READ, counts.read_state)
@@ -249,6 +257,16 @@ async def _revoke_tokens(database: Database, arguments: argparse.Namespace) -> N
         raise CommandError(message, ExitCode.INVALID)
     await _wait_for_servers(database)
     print(f"revoked tokens: {count}")
+
+
+async def _set_policy(database: Database, arguments: argparse.Namespace) -> None:
+    policy, project = (
+        read_policy(arguments.file) if "file" in arguments else None,
+        arguments.project,
+    )
+    version = await database.run(Mode.WRITE, policies.set_policy, project, policy)
+    await _wait_for_servers(database)
+    print(f"{'removed' if policy is None else 'set'} the policy: {project} is at version {version}")
 
 
 async def _evict_cache(database: Database, arguments: argparse.Namespace) -> None:

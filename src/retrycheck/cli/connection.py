@@ -34,6 +34,7 @@ _INVALID_INPUT_CODES = (
     "invalid_model",
     "invalid_request",
     "idempotency_key_reused",
+    "not_approvable",
     "not_found",
     "stale_publication",
 )

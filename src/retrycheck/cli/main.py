@@ -26,6 +26,8 @@ _COMMANDS = {
     "publish": "replace the files of a component in the head of a project",
     "pull": "write the files of a project's head, or of a run",
     "runs": "list runs",
+    "status": "print the verdicts of a project by owner, and their trend",
+    "approve": "approve the weakenings and regressions of a run",
     "graph": "print who sends to whom",
     "impact": "list what a change of a topic, table, external or fact can affect",
     "replay": "replay the counterexamples of a report",
@@ -40,7 +42,7 @@ _COMMANDS = {
     "server": "run one server node",
     "worker": "run one worker node",
     "store": "run one node of the replicated store",
-    "admin": "manage tokens, the result cache and backups",
+    "admin": "manage tokens, policies, the result cache and backups",
 }
 
 

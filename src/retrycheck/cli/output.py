@@ -69,7 +69,7 @@ class ReportWriter:
         end_time: float = math.inf,
     ) -> None:
         self._arguments, self._end_time = arguments, end_time
-        self._format = get_format(arguments)
+        self._format, self._has_policy = get_format(arguments), False
         self._settings = ViewSettings(
             model_root=get_model_root(arguments),
             file_prefix="" if component is None else get_component_prefix(component),
@@ -82,9 +82,9 @@ class ReportWriter:
         summary = " ".join(line.strip() for line in text.splitlines()[:_MAX_NOTICE_LINE_COUNT])
         self._settings = self._settings._replace(notices=(*self._settings.notices, summary))
 
-    def note_pending_components(
-        self, transport: Transport, run: "RunStatus | RunReference"
-    ) -> None:
+    def note_project(self, transport: Transport, run: "RunStatus | RunReference") -> None:
+        """Take the pending components and the policy of `run` into account."""
+        self._has_policy = run.has_policy
         if names := [name for name in run.pending_components if name != run.component]:
             pending = create_client(transport).get_pending_names(run)
             self._settings = self._settings._replace(
@@ -127,12 +127,14 @@ class ReportWriter:
         self._settings = self._settings._replace(page_url=get_page_url(transport, run_id, base_id))
         try:
             if base_json is not None:
+                self._read_policy(transport, run_id)
                 report_json = create_client(transport).wait_for_report(run_id)
                 return self.write_report(report_json, base_json)
             if base_id is None and self._can_copy_report():
                 return self._copy_report(create_client(transport).stream_report(run_id))
             if comparison := self._request_comparison(transport, run_id, base_id):
                 return self._write_comparison(transport, run_id, comparison)
+            self._read_policy(transport, run_id)
             return self._write_excerpts(transport, run_id, base_id)
         except RefusalError as error:
             if error.reply.code == "invalid_model":
@@ -165,6 +167,12 @@ class ReportWriter:
             renderer = import_renderer(self._format)
             content = renderer.render_errors(parse_errors(text), self._settings)
             write_blocks(self._arguments, [content], "The model is invalid", ExitCode.INVALID)
+
+    def _read_policy(self, transport: Transport, run_id: str) -> None:
+        """The server applies it to what it renders, so only the other outputs need this request."""
+        if self._has_policy:
+            policy = create_client(transport).get_policy(run_id)
+            self._settings = self._settings._replace(policy=policy)
 
     def _request_comparison(
         self, transport: Transport, run_id: str, base_id: str | None

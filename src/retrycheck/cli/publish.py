@@ -18,6 +18,7 @@ from retrycheck.cli.revisions import read_revision
 from retrycheck.client.errors import ServiceError
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.protocol import COMMIT_LABEL
+from retrycheck.client.runs import get_run
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -60,6 +61,17 @@ def run_command(arguments: argparse.Namespace) -> int:
             revision=read_revision(labels.get(COMMIT_LABEL), arguments.models),
             allow_older=arguments.allow_older,
         )
+        if status.review_run is not None:
+            exit_code = ExitCode.UNKNOWN
+            if not arguments.no_wait:
+                review = get_run(transport, status.review_run)
+                writer.note_project(transport, review)
+                exit_code = writer.write_run_report(transport, review.id, review.base) or exit_code
+            raise CommandError(
+                f"{status.error}\nThe policy of {project} holds this change of {component}, so its "
+                f"head stays as it is. The change is saved, and its run is {status.review_run}.",
+                exit_code,
+            )
         if status.error is not None:
             writer.write_errors(status.error)
             raise CommandError(
@@ -70,12 +82,17 @@ def run_command(arguments: argparse.Namespace) -> int:
             )
         verb = "removed" if arguments.remove else "published"
         print(f"{verb} {component}: {project} is at version {status.version}", file=sys.stderr)
+        if status.released:
+            names = ", ".join(status.released)
+            writer.add_notice(
+                f"the pending {names} entered the head too, so the changes include theirs"
+            )
         if (run := status.run) is not None and arguments.no_wait:
             print(run.id)
         elif run is not None:
             with announce_run(transport, "the new head is", run.id, run.base):
                 try:
-                    writer.note_pending_components(transport, run)
+                    writer.note_project(transport, run)
                     writer.write_run_report(transport, run.id, run.base)
                 except (ServiceError, CommandError) as error:
                     print(f"the publication is saved, but has no report: {error}", file=sys.stderr)

@@ -30,7 +30,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             base_id = run.base
         # Without the directory of the component, its name tells its files from the others.
         writer = ReportWriter(arguments, None if arguments.model_root is None else run.component)
-        writer.note_pending_components(transport, run)
+        writer.note_project(transport, run)
         if base_id != run.base:
             writer.note_missing_base_model()
         return writer.write_run_report(transport, run.id, base_id)

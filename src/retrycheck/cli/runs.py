@@ -2,18 +2,17 @@
 
 import argparse
 import sys
-import time
 
 import msgspec
 
 from retrycheck.cli.connection import add_connection_arguments, open_client
 from retrycheck.cli.numbers import create_number_parser
 from retrycheck.cli.projects import add_project_arguments, get_labels
+from retrycheck.cli.tables import format_table, format_time
 from retrycheck.client.limits import DEFAULT_LISTED_RUN_COUNT
-from retrycheck.client.protocol import RunStatus
-from retrycheck.model.escaping import escape_controls
+from retrycheck.client.protocol import RunStatus, describe_gate
 
-_HEADINGS = ("RUN", "STATE", "SUBMITTED", "SUBMITTER", "COMPONENT", "LABELS")
+_HEADINGS = ("RUN", "STATE", "GATE", "SUBMITTED", "SUBMITTER", "COMPONENT", "LABELS")
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,13 +31,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     limit, labels = arguments.limit, get_labels(arguments)
     with open_client(arguments) as client:
-        runs = list(client.iter_runs(limit + 1, arguments.project, arguments.component, labels))
+        runs = list(
+            client.iter_runs(
+                limit + 1, arguments.project, arguments.component, labels, has_gate=True
+            )
+        )
     if arguments.format == "json":
         sys.stdout.buffer.write(msgspec.json.encode(runs[:limit]) + b"\n")
     elif runs:
-        rows = [_HEADINGS, *map(_format_row, runs[:limit])]
-        widths = [max(map(len, column)) for column in zip(*rows, strict=True)]
-        print(*("  ".join(map(str.ljust, row, widths)).rstrip() for row in rows), sep="\n")
+        print(format_table(_HEADINGS, map(_format_row, runs[:limit])))
     if not runs or len(runs) > limit:
         print("older runs exist; raise --limit" if runs else "no run matches", file=sys.stderr)
     return 0
@@ -46,12 +47,12 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _format_row(run: RunStatus) -> tuple[str, ...]:
     component = "-" if run.project is None else f"{run.project}/{run.component or '*'}"
-    cells = (
+    return (
         run.id,
         "cancelled" if run.is_cancelled else run.state,
-        time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(run.submitted_at)),
+        describe_gate(run.gate) if run.gate else "-",
+        format_time(run.submitted_at),
         run.submitter,
         f"{component} (published)" if run.is_publication else component,
         " ".join(f"{key}={value}" for key, value in sorted(run.labels.items())),
     )
-    return tuple(map(escape_controls, cells))

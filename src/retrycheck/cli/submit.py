@@ -72,7 +72,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         if base_id is None or base_id != run.base:
             writer.note_missing_base_model()
         with announce_run(transport, "submitted", run.id, base_id):
-            writer.note_pending_components(transport, run)
+            writer.note_project(transport, run)
             return writer.write_run_report(transport, run.id, base_id, base.report_json)
 
 

@@ -23,6 +23,7 @@ from retrycheck.files import MAX_FILE_COUNT
 from retrycheck.report.settings import DEFAULT_TEXT_WIDTH, Outcome
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.pending import PendingNames
+from retrycheck.schema.policy import Policy
 
 # The SHA-256 digest of some content, in lowercase hexadecimal. `$` alone accepts a final newline.
 HexDigest = Annotated[str, Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
@@ -191,6 +192,7 @@ class RunStatus(msgspec.Struct, frozen=True, omit_defaults=True):
     `submitted_at` and `finished_at` are seconds since the Unix epoch. `base` is the run to compare
     with: that of the head before this change, or the `base` of the submission.
     `pending_components` had publications that the head lacked when the run was submitted.
+    `gate` is the outcome against `base`, and is set only in a listing that asks for it.
     """
 
     id: str
@@ -209,6 +211,8 @@ class RunStatus(msgspec.Struct, frozen=True, omit_defaults=True):
     component: str | None = None
     is_publication: bool = False
     pending_components: list[str] = []
+    has_policy: bool = False
+    gate: Outcome | None = None
 
     @property
     def has_ended(self) -> bool:
@@ -218,6 +222,10 @@ class RunStatus(msgspec.Struct, frozen=True, omit_defaults=True):
     def error_code(self) -> str:
         """The code of the refusal to send the report of a run that has `error`."""
         return "invalid_model" if self.state == "invalid" else "run_failed"
+
+
+def describe_gate(outcome: Outcome) -> str:
+    return {"proven": "passed", "incomplete": "incomplete"}.get(outcome, f"failed: {outcome}")
 
 
 class RunList(msgspec.Struct, frozen=True):
@@ -244,12 +252,14 @@ class ComponentStatus(msgspec.Struct, frozen=True, omit_defaults=True):
 
     With `error` it is *pending*: it would make the model invalid, so the head keeps the earlier
     files of the component, if any. It enters with the first publication that makes it valid.
+    With `review_run` it is valid, but the policy holds it for the regressions of that run.
     """
 
     name: str
     publisher: str
     published_at: float
     error: str | None = None
+    review_run: str | None = None
 
 
 class ProjectStatus(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -259,13 +269,15 @@ class ProjectStatus(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     components: list[ComponentStatus]
     run: str | None = None
+    policy: Policy | None = None
 
 
 class PublicationStatus(msgspec.Struct, frozen=True, omit_defaults=True):
     """A saved publication, which gave its project the version `version`.
 
     With `error` it is pending, as in `ComponentStatus`. Otherwise it is in the head. `run` checks
-    the new head, unless that has no file or the publication is pending.
+    the new head, unless that has no file or the publication is pending. `released` are the
+    pending components that entered with `run`. The reply to a retry lacks them.
     """
 
     project: str
@@ -273,6 +285,21 @@ class PublicationStatus(msgspec.Struct, frozen=True, omit_defaults=True):
     version: int
     run: RunStatus | None = None
     error: str | None = None
+    review_run: str | None = None
+    released: list[str] = []
+
+
+class ApprovalStatus(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`approver` has approved `change_count` changes. `open_changes` need other approvers.
+
+    `publication` is set if the content of the run was pending, and has been decided again.
+    """
+
+    run_id: str
+    approver: str
+    change_count: int
+    open_changes: list[str]
+    publication: PublicationStatus | None = None
 
 
 class ErrorReply(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -28,6 +28,7 @@ class RunReference(NamedTuple):
     component: str | None = None
     pending_components: list[str] = []
     progress: Any = None
+    has_policy: bool = False
 
 
 class RenderedComparison(NamedTuple):

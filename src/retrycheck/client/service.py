@@ -12,6 +12,7 @@ from retrycheck.client.connection import Response
 from retrycheck.client.errors import RefusalError, ServiceError
 from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS, MAX_LISTED_RUN_COUNT
 from retrycheck.client.protocol import (
+    ApprovalStatus,
     EncodedExcerpt,
     ErrorReply,
     ExcerptRequest,
@@ -25,11 +26,13 @@ from retrycheck.client.protocol import (
     Submission,
 )
 from retrycheck.client.runs import POLL_SECONDS, RunReference, get_run_path, quote_name
+from retrycheck.client.summaries import ProjectSummary
 from retrycheck.client.transport import Request, Transport
 from retrycheck.client.uploads import RUNS_PATH, FileSender
 from retrycheck.report.header import END_OF_REPORT
 from retrycheck.schema.options import RunOptions
 from retrycheck.schema.pending import PendingNames
+from retrycheck.schema.policy import RunPolicy
 
 # During an upgrade, a server can lack these members of `Publication`.
 _ORDER_MEMBERS = ("revision", "allow_older")
@@ -105,6 +108,19 @@ class ServiceClient:
         response = self._transport.send_request(Request("GET", _get_project_path(project)))
         return _decode_reply(response, ProjectStatus, "the status of a project")
 
+    def get_summary(self, project: str, trend_seconds: float) -> ProjectSummary:
+        path = f"{_get_project_path(project)}/summary?since={trend_seconds}"
+        response = self._transport.send_request(Request("GET", path))
+        return _decode_reply(response, ProjectSummary, "the summary of a project")
+
+    def get_policy(self, run_id: str) -> RunPolicy:
+        response = self._transport.send_request(Request("GET", f"{get_run_path(run_id)}/policy"))
+        return _decode_reply(response, RunPolicy, "a policy that this client knows")
+
+    def approve_run(self, run_id: str) -> ApprovalStatus:
+        response = self._transport.send_request(Request("POST", f"{get_run_path(run_id)}/approval"))
+        return _decode_reply(response, ApprovalStatus, "an approval")
+
     def get_files(self, run_id: str) -> dict[str, bytes]:
         response = self._transport.send_request(Request("GET", f"{get_run_path(run_id)}/files"))
         return _decode_reply(response, RunFiles, "the files of a run").files
@@ -125,6 +141,7 @@ class ServiceClient:
         project: str | None = None,
         component: str | None = None,
         labels: Mapping[str, str] | None = None,
+        has_gate: bool = False,
     ) -> Iterator[RunStatus]:
         """Yield the newest `limit` runs that have all of the given attributes."""
         label_values = [f"{key}={value}" for key, value in (labels or {}).items()]
@@ -132,6 +149,7 @@ class ServiceClient:
             "project": project,
             "component": component,
             "label": label_values,
+            "gate": int(has_gate),
         }
         while limit > 0:
             query["limit"] = min(limit, MAX_LISTED_RUN_COUNT)

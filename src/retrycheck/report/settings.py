@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Literal, NamedTuple
 if TYPE_CHECKING:
     from retrycheck.schema.locations import Location
     from retrycheck.schema.pending import PendingNames
+    from retrycheck.schema.policy import RunPolicy
 
 # What sets the exit code: the worst verdict, or with a base the worst change.
 Outcome = Literal["proven", "unknown", "disproven", "incomplete"]
@@ -21,7 +22,7 @@ INVALID_BASE_NOTICE = (
 def describe_pending_components(project: str | None, names: Iterable[str]) -> str:
     return (
         f"the head of {project} lacks the latest publication of {', '.join(names)}, "
-        "which would make it invalid"
+        "which would make it invalid, or awaits an approval"
     )
 
 
@@ -51,12 +52,14 @@ class ViewSettings(NamedTuple):
     lacks_base_model: bool = False
     pending_components: Mapping[str, "PendingNames | None"] = {}
     has_invalid_base: bool = False
+    policy: "RunPolicy | None" = None
 
     @property
     def needs_review(self) -> bool:
         """Whether a report without a comparison fails, even if all of it is proven."""
         has_doubt = bool(self.pending_components) or self.has_invalid_base
-        return has_doubt and not self.allow_weakened
+        is_unjudged = self.has_invalid_base and self.policy is not None
+        return is_unjudged or (has_doubt and not self.allow_weakened)
 
     def judge_counts(self, counts: Mapping[str, int]) -> Outcome:
         """Return the outcome of a report without a base, from its effective verdicts."""

@@ -8,6 +8,7 @@ import msgspec
 
 from retrycheck.model.intent import ONCE_PER_STEP
 from retrycheck.report.comparison.compare import compare_reports
+from retrycheck.report.comparison.policy import compare_under_policy
 from retrycheck.report.comparison.rollouts import get_rollout
 from retrycheck.report.comparison.weakening import is_mark_applicable
 from retrycheck.report.header import append_members, format_count, format_summary
@@ -183,7 +184,10 @@ def create_lazy_view(
 ) -> ReportView:
     """Like `create_view`, for reports that are already open."""
     comparison = None
-    if base is not None:
+    if base is not None and settings.policy is not None:
+        with attribute_errors_to_base():
+            comparison, _ = compare_under_policy(base, report, settings.policy, settings)
+    elif base is not None:
         with attribute_errors_to_base():
             comparison = compare_reports(
                 base,

@@ -3,56 +3,68 @@
 A publication is decided against one version of the head, and saved only if that is still the
 head. One that would add an error to the model is saved as *pending*, and each later publication
 tries the pending ones again. Components that need each other can so be published in any order.
+
+Under a policy, the new head is checked before it is saved, and a regression that is not approved
+also leaves the component pending.
 """
 
 import asyncio
 import contextlib
-import functools
+import hashlib
 import time
-from collections.abc import Awaitable, Callable, Collection, Hashable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Collection, Mapping, Sequence
 from http import HTTPStatus
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 from weakref import WeakValueDictionary
 
+from msgspec.structs import replace
+
+from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.names import get_component_prefix
 from retrycheck.client.protocol import Publication, PublicationStatus
-from retrycheck.model.errors import Diagnostic, InvalidModelError, build_limit_error
+from retrycheck.model.errors import Diagnostic, InvalidModelError
+from retrycheck.schema.options import RunOptions
+from retrycheck.schema.policy import Owners
+from retrycheck.schema.values import compute_digest
 from retrycheck.service.coordinator import Coordinator
 from retrycheck.service.errors import (
-    LimitExceededError,
+    InvalidRequestError,
     LostRunError,
     NotFoundError,
     RequestError,
     UnavailableError,
 )
+from retrycheck.service.gate import Gate, describe_open_regressions
 from retrycheck.service.planner.channel import CallError
-from retrycheck.service.planner.messages import ValidateModel
+from retrycheck.service.planner.handle import Planner
+from retrycheck.service.planner.messages import RemoveCopies, ValidateModel
 from retrycheck.service.planner.pool import PlannerCall, PlannerPool
+from retrycheck.service.proposals import Proposal, find_needed_components, select_components
 from retrycheck.service.storage import projects
+from retrycheck.service.storage.admission import NewRun
+from retrycheck.service.storage.blobs import compress_blobs
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
+from retrycheck.service.storage.policies import compute_content_id
 from retrycheck.service.storage.projects import Head, HeadChange, PublicationRequest
 from retrycheck.service.storage.publication_order import (
     build_origin,
     check_order,
     sum_missing_versions,
 )
-from retrycheck.service.storage.runs import RunDetails
-from retrycheck.service.storage.transactions import DamagedDataError, Mode
+from retrycheck.service.storage.runs import PolicyScope, RunDetails
+from retrycheck.service.storage.transactions import DamagedDataError, Mode, StoreError
 from retrycheck.service.submissions import (
     Sender,
     SentFiles,
     SubmissionService,
     compute_request_digest,
-    replace_components,
 )
 
 _MAX_STORED_DIAGNOSTIC_COUNT = 100
-# While many components wait for each other, validating each alone would delay every publication.
-_MAX_EXAMINED_COMPONENT_COUNT = 16
 
-# Returns the errors that the head gains if these components enter it.
-FindErrors = Callable[[Collection[str]], Awaitable[Sequence[Diagnostic]]]
+
+_Reply = TypeVar("_Reply")
 
 
 class PublicationTarget(NamedTuple):
@@ -67,6 +79,11 @@ class PublicationTarget(NamedTuple):
     is_connected: Callable[[], bool]
 
 
+class _SavedPublication(NamedTuple):
+    status: PublicationStatus
+    followers: Sequence[str] = ()
+
+
 class PublicationService:
     def __init__(
         self,
@@ -74,7 +91,9 @@ class PublicationService:
         coordinator: Coordinator,
         database: Database,
         planners: PlannerPool,
+        gate: Gate,
     ) -> None:
+        self._gate = gate
         self._submissions = submissions
         self._coordinator = coordinator
         self._manifests = coordinator.manifests
@@ -105,35 +124,91 @@ class PublicationService:
         request = PublicationRequest(
             *sender, digest, project, component, files, has_project_scope, origin
         )
-        status = None
+        saved = None
         async with self._locks.setdefault(project, asyncio.Lock()):
-            while status is None:
-                status = await self._try_publication(request, body, is_connected)
+            while saved is None:
+                saved = await self._try_publication(request, body, is_connected)
+        return await self._finish_publication(saved)
+
+    async def release_component(
+        self, project: str, component: str, content_ids: Collection[str] | None = None
+    ) -> PublicationStatus | None:
+        """Publish the pending files of `component` again, for their publisher.
+
+        Return `None` if there are none, or if they are not among `content_ids`.
+        """
+        saved = None
+        async with self._locks.setdefault(project, asyncio.Lock()):
+            while saved is None:
+                head = await self._read_head(project)
+                if (request := await self._build_release(project, component, head)) is None:
+                    return None
+                head_files = (await self._manifests.read_files(head.manifest)).list_files()
+                content_id = compute_content_id(component, request.files.list_files(), head_files)
+                if content_ids is not None and content_id not in content_ids:
+                    return None
+                body = Publication(is_removal=not request.files.manifest)
+                change = await self._decide_change(request, body, head)
+                saved = await self._save_change(request, change)
+        return await self._finish_publication(saved)
+
+    async def _build_release(
+        self, project: str, component: str, head: Head
+    ) -> PublicationRequest | None:
+        status = await self._database.run(Mode.READ, projects.get_project, project)
+        publishers = {item.name: item.publisher for item in status.components} if status else {}
+        if component not in head.pending_manifests or component not in publishers:
+            return None
+        files = await self._manifests.read_files(head.pending_manifests[component])
+        digest = compute_digest((project, component, head.version))
+        has_project_scope = component in head.unrestricted_components
+        return PublicationRequest(
+            publishers[component],
+            digest.hex(),
+            digest,
+            project,
+            component,
+            files,
+            has_project_scope,
+        )
+
+    async def _finish_publication(self, saved: _SavedPublication) -> PublicationStatus:
         self._coordinator.claim_queued_runs()
-        return status
+        for name in saved.followers:
+            # One whose check outlasts the request is tried again by the next publication.
+            with contextlib.suppress(RequestError, StoreError):
+                await self.release_component(saved.status.project, name)
+        return saved.status
+
+    async def _read_head(self, project: str) -> Head:
+        heads = await self._database.look_up(Mode.READ, projects.get_heads, [project])
+        return heads.get(project, Head())
 
     async def _try_publication(
         self, request: PublicationRequest, body: Publication, is_connected: Callable[[], bool]
-    ) -> PublicationStatus | None:
+    ) -> _SavedPublication | None:
         database, project = self._database, request.project
-        head = (await database.look_up(Mode.READ, projects.get_heads, [project])).get(
-            project, Head()
-        )
+        head = await self._read_head(project)
         await self._restore_publications(request, head)
         # If a retry is saved after this read, the head is out of date, and so is not replaced.
         if status := await self._find_publication(request):
             await database.confirm_earlier_writes()
-            return status
+            return _SavedPublication(status)
         if not body.allow_older:
             await database.run(Mode.READ, check_order, project, request.component, request.origin)
         change = await self._decide_change(request, body, head)
         if not is_connected():
             # `head` may have a newer publication, which the client sent after it gave this one up.
             raise UnavailableError("the client has disconnected, so nothing was published")
-        status = await database.run(Mode.WRITE, projects.save_publication, request, change)
+        return await self._save_change(request, change)
+
+    async def _save_change(
+        self, request: PublicationRequest, change: HeadChange
+    ) -> _SavedPublication | None:
+        status = await self._database.run(Mode.WRITE, projects.save_publication, request, change)
         if status is not None and change.run is not None:
             self._manifests.remember_files(change.run.files)
-        return status
+        return _SavedPublication(status, change.followers) if status else None
 
     async def _restore_publications(self, request: PublicationRequest, head: Head) -> None:
         """A row that a damaged page hides would let an earlier commit or a retry be published."""
@@ -158,61 +233,92 @@ class PublicationService:
         self, request: PublicationRequest, body: Publication, head: Head
     ) -> HeadChange:
         component = request.component
-        head_files = (await self._manifests.read_head(head.manifest, request.files)).list_files()
-        if body.is_removal and not _has_component(head, head_files, component):
+        proposal = await self._build_proposal(request, head)
+        if body.is_removal and not _has_component(head, proposal.head_files, component):
             raise NotFoundError(f"the project {request.project!r} has no component {component!r}")
-        candidates = {component: request.files.list_files()}
-        for name in head.pending_manifests.keys() - {component}:
+        found = await select_components(component, proposal.candidates.keys(), proposal.find_errors)
+        errors = {name: _format_errors(found.get(name)) for name in proposal.candidates}
+        valid = [name for name, error in errors.items() if error is None]
+        if head.policy is None:
+            return HeadChange(head, errors, await self._create_head_run(proposal, body, valid))
+        # A held component keeps its reason until it is approved or published again.
+        errors = {
+            name: error
+            for name, error in errors.items()
+            if error is not None and (name == component or name not in head.held_components)
+        }
+        if component in errors:
+            return HeadChange(head, errors, None)
+        entering = await find_needed_components(component, valid, proposal.find_errors)
+        change = await self._review_components(proposal, body, entering)
+        followers = sorted(set(valid) - entering - head.held_components) if change.run else []
+        return change._replace(errors={**errors, **change.errors}, followers=followers)
+
+    async def _build_proposal(self, request: PublicationRequest, head: Head) -> Proposal:
+        head_files = (await self._manifests.read_head(head.manifest, request.files)).list_files()
+        candidates = {request.component: request.files.list_files()}
+        for name in head.pending_manifests.keys() - {request.component}:
             # A damaged component stays pending until it is published again.
             with contextlib.suppress(DamagedDataError):
                 pending_files = await self._manifests.read_files(head.pending_manifests[name])
                 candidates[name] = pending_files.list_files()
+        return Proposal(
+            request, head, head_files, candidates, self._manifests, self._validate_model
+        )
 
-        def build_model(names: Collection[str]) -> VerifiedFiles:
-            files = replace_components(head_files, {name: candidates[name] for name in names})
-            return self._manifests.build_files(files, request.files)
+    async def _review_components(
+        self, proposal: Proposal, body: Publication, names: Collection[str]
+    ) -> HeadChange:
+        """Check the head with the components `names`, and let them enter if the policy allows."""
+        request, head = proposal.request, proposal.head
+        # The options of a publisher could leave out what the policy covers.
+        deadline_seconds = max(body.deadline_seconds, DEFAULT_DEADLINE_SECONDS)
+        body = replace(body, options=RunOptions(), deadline_seconds=deadline_seconds)
+        if (run := await self._create_head_run(proposal, body, names)) is None:
+            message = f"{request.project} has a policy, so its last component cannot be removed"
+            raise InvalidRequestError(message)
+        # A retry of the request finds the same run.
+        key = compute_digest((request[1:3], head.manifest, run.files.manifest, run.details))
+        review = run._replace(
+            id=self._database.generate_run_id(),
+            idempotency_key=key.hex(),
+            base_id=self._database.generate_run_id(),
+            details=replace(run.details, is_publication=False),
+        )
+        review_id = (await self._coordinator.submit_run(review)).status.id
+        judgement = await self._gate.judge_run(review_id)
+        if judgement.outcome == "proven":
+            return HeadChange(head, dict.fromkeys(names), run)
+        lines = (judgement.summary, *describe_open_regressions(judgement))
+        return HeadChange(head, {request.component: "\n".join(lines)}, None, review_id)
 
-        @functools.cache
-        def validate_model(names: frozenset[str]) -> asyncio.Task[list[Diagnostic]]:
-            # A pending component does not gain the scope of a later publication's token.
-            own_names = {component} if request.has_project_scope else set()
-            restricted_names = names - (head.unrestricted_components - {component}) - own_names
-            return asyncio.create_task(
-                self._validate_model(build_model(names), restricted_names, head.manifest)
-            )
-
-        async def find_errors(names: Collection[str]) -> list[Diagnostic]:
-            try:
-                errors = await validate_model(frozenset(names))
-            except LimitExceededError as error:
-                if {*names} == {component}:
-                    raise
-                # The files of a pending component must not get another's publication refused.
-                return list(build_limit_error(error.reply.message).diagnostics)
-            # A later release can reject a head. Its components must then be able to repair it.
-            known_errors = await validate_model(frozenset()) if errors else []
-            known_keys = set(map(_get_error_key, known_errors))
-            return [error for error in errors if _get_error_key(error) not in known_keys]
-
-        errors = await select_components(component, candidates.keys(), find_errors)
-        entering = [name for name in candidates if name not in errors]
-        manifests = {**head.pending_manifests, component: request.files.manifest}
-        pending = {name: each for name, each in manifests.items() if name not in entering}
-        run = None
-        if entering and (model := build_model(entering)).manifest:
-            run = self._submissions.create_run(Sender(request.submitter, ""), body, model)
-            run = run._replace(
-                idempotency_key=run.id,
-                project=request.project,
-                component=component,
-                details=RunDetails(
-                    body.labels, None, True, sorted(pending), pending_manifests=pending
-                ),
-                base_manifest=head.manifest,
-                predecessor_id=head.run_id,
-            )
-        return HeadChange(
-            head, {name: _format_errors(errors.get(name)) for name in candidates}, run
+    async def _create_head_run(
+        self, proposal: Proposal, body: Publication, entering: Collection[str]
+    ) -> NewRun | None:
+        request, head = proposal.request, proposal.head
+        if not entering or not (model := proposal.build_model(entering)).manifest:
+            return None
+        model = await self._remove_copies(proposal, entering, model)
+        manifests = {**head.pending_manifests, request.component: request.files.manifest}
+        pending = {name: manifest for name, manifest in manifests.items() if name not in entering}
+        scope = (
+            PolicyScope(head.policy, proposal.list_content_ids(entering)) if head.policy else None
+        )
+        run = self._submissions.create_run(Sender(request.submitter, ""), body, model)
+        return run._replace(
+            idempotency_key=run.id,
+            project=request.project,
+            component=request.component,
+            details=RunDetails(
+                body.labels,
+                None,
+                True,
+                sorted(pending),
+                pending_manifests=pending,
+                policy_scope=scope,
+            ),
+            base_manifest=head.manifest,
+            predecessor_id=head.run_id,
         )
 
     async def _validate_model(
@@ -223,84 +329,40 @@ class PublicationService:
         frames = {blob.digest: blob.frame for blob in files.new_blobs}
         prefixes = sorted(map(get_component_prefix, restricted_components))
         request = ValidateModel(files.manifest, frames, prefixes, head_manifest)
+        diagnostics = await self._call_planner(files, lambda p: p.validate_model(request))
+        if diagnostics is None:
+            raise DamagedDataError("a stored file of the project is damaged; publish it again")
+        return diagnostics
+
+    async def _remove_copies(
+        self, proposal: Proposal, entering: Collection[str], model: VerifiedFiles
+    ) -> VerifiedFiles:
+        """A token with the scope of the project can change every copy, so its own ones stay."""
+        head, components = proposal.head, sorted(proposal.select_restricted(entering))
+        owners = head.policy.owners if head.policy else Owners()
+        if not (components or owners.topics or owners.externals):
+            return model
+        frames = {blob.digest: blob.frame for blob in model.new_blobs}
+        sections = {"topics": owners.topics, "externals": owners.externals}
+        request = RemoveCopies(model.manifest, frames, head.manifest, components, sections)
+        if not (changed := await self._call_planner(model, lambda p: p.remove_copies(request))):
+            return model
+        files = {n: StoredFile(hashlib.sha256(c).digest(), len(c)) for n, c in changed.items()}
+        blobs = compress_blobs((files[name].digest, content) for name, content in changed.items())
+        source = proposal.request.files
+        source = source._replace(new_blobs=[*source.new_blobs, *blobs])
+        return self._manifests.build_files(model.list_files() | files, source)
+
+    async def _call_planner(
+        self, files: VerifiedFiles, send_call: Callable[[Planner], Awaitable[_Reply]]
+    ) -> _Reply:
         call = PlannerCall(files.manifest)
         for is_isolated in (False, True):
-            try:
+            with contextlib.suppress(CallError):
                 async with self._planners.use_planner(call, is_isolated) as assignment:
-                    diagnostics = await assignment.planner.validate_model(request)
-            except CallError:
-                continue
-            if diagnostics is None:
-                raise DamagedDataError("a stored file of the project is damaged; publish it again")
-            return diagnostics
+                    return await send_call(assignment.planner)
         message = "the checker crashes while it loads the model, so nothing was published"
         raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "run_failed", message)
-
-
-async def select_components(
-    published: str, candidates: Collection[str], find_errors: FindErrors
-) -> dict[str, Sequence[Diagnostic]]:
-    """Return the `candidates` that must stay out of the head, each with its errors.
-
-    All are tried together, without those that cause errors. That repeats for the rejected ones,
-    until none enters.
-    """
-    entered: set[str] = set()
-
-    async def find_added_errors(names: Collection[str]) -> Sequence[Diagnostic]:
-        return await find_errors(entered.union(names))
-
-    while True:
-        rejected: dict[str, Sequence[Diagnostic]] = {}
-        entering = set(candidates) - entered
-        while entering and (errors := await find_added_errors(entering)):
-            rejected |= await _find_causes(entering, errors, published, find_added_errors)
-            entering -= rejected.keys()
-        if not entering and published in rejected:
-            rejected[published] = await find_added_errors({published})
-            entering = set() if rejected[published] else {published}
-        if not entering:
-            return rejected
-        entered |= entering
-
-
-async def _find_causes(
-    names: set[str], errors: Sequence[Diagnostic], published: str, find_errors: FindErrors
-) -> Mapping[str, Sequence[Diagnostic]]:
-    """Return at least one of the components `names` that cause `errors`, with its errors."""
-    blamed = {name: own for name in names if (own := _select_own_errors(errors, name))}
-    is_head_valid = sum(map(len, blamed.values())) == len(errors)
-    if is_head_valid and len(blamed) > _MAX_EXAMINED_COMPONENT_COUNT:
-        return blamed
-    keys = set(map(_get_error_key, errors))
-    # No other component resolves an error that remains from the component's attempt alone.
-    for suspects in (blamed.keys(), names - blamed.keys()):
-        causes = {}
-        for name in sorted(suspects):
-            if remaining := [e for e in await find_errors({name}) if _get_error_key(e) in keys]:
-                causes[name] = remaining
-        if causes:
-            return causes
-    # The components conflict with each other. One that can enter alone is left out last.
-    ranks = {name: (not await find_errors({name}), name == published, name) for name in names}
-    order = sorted(names, key=ranks.__getitem__)
-    for name in (each for each in order if not ranks[each][0]):
-        if not await find_errors(names - {name}):
-            return {name: errors}
-    for name in order:
-        if _get_error_key(errors[0]) not in map(_get_error_key, await find_errors(names - {name})):
-            return {name: errors}
-    return {order[0]: errors}
-
-
-def _get_error_key(error: Diagnostic) -> Hashable:
-    """The hint is left out, because it lists names that other components declare."""
-    return error.location, error.code, error.message
-
-
-def _select_own_errors(errors: Sequence[Diagnostic], component: str) -> list[Diagnostic]:
-    prefix = get_component_prefix(component)
-    return [error for error in errors if error.location and error.location.file.startswith(prefix)]
 
 
 def _has_component(head: Head, head_files: Mapping[str, StoredFile], component: str) -> bool:

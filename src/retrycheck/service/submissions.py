@@ -20,8 +20,10 @@ from retrycheck.service.errors import (
 from retrycheck.service.storage.admission import NewRun
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import StoredFile, VerifiedFiles
+from retrycheck.service.storage.policies import compute_content_id
 from retrycheck.service.storage.runs import (
     Ownership,
+    PolicyScope,
     RunDetails,
     StoredRun,
     compute_content_digest,
@@ -166,6 +168,10 @@ class SubmissionService:
         scopes = scopes | {component: has_project_scope or scopes.get(component, False)}
         restricted = sorted(name for name, has_scope in scopes.items() if not has_scope)
         ownership = Ownership(component, restricted) if restricted else None
+        policy_scope = None
+        if head.policy is not None:
+            content_id = compute_content_id(component, changes[component], head_files)
+            policy_scope = PolicyScope(head.policy, [content_id])
         return run._replace(
             files=self._manifests.build_files(replace_components(head_files, changes), run.files),
             project=project,
@@ -175,6 +181,7 @@ class SubmissionService:
                 pending_components=sorted(pending),
                 ownership=ownership,
                 pending_manifests=pending,
+                policy_scope=policy_scope,
             ),
             base_manifest=head.manifest,
             predecessor_id=head.run_id,

@@ -1,7 +1,7 @@
 // The views, the filters and the selection. The URL's fragment holds all of them.
 
 const PAGE_ROW_COUNT = 10;
-const LABELS = [...wording.labels, "better"];
+const LABELS = [...wording.labels, "better", "unchecked"];
 
 const changeKeys = new Set(wording.change_keys);
 const changes = [...items.filter((item) => changeKeys.has(item.key)), ...facts.filter((f) => f.factChange)];
@@ -11,6 +11,7 @@ const views = new Map([
   ...(dependencyItems.length ? [["Dependencies", dependencyItems]] : []),
   ["Facts", facts],
   ...(assumptions.length ? [["Assumptions", assumptions]] : []),
+  ...(nodes.length ? [["Map", nodes]] : []),
 ]);
 const DEFAULT_VIEW = changes.length ? "Changes" : "Obligations";
 // `group` restricts the list to the items of one fact or assumption.
@@ -37,6 +38,7 @@ function selectEntry(entry) {
   state.selection = entry;
   const showItems = () => followLink({ [`with-${entry.parameter}`]: entry.key });
   if (!entry) showDetails(createElement("p.muted", "Nothing to show."));
+  else if (entry.parameter === "node") showDetails(listNodeDetails(entry));
   else showDetails(entry.items ? listGroupDetails(entry, showItems) : listItemDetails(entry));
 }
 
@@ -55,12 +57,17 @@ function replaceButtons(id, buttons) {
   buttons[focusedIndex]?.focus();
 }
 
+// An obligation, and a change of one, has a row for each finding.
+function countSubjects(view) {
+  if (view === "Obligations") return report.obligations.length;
+  const getSubject = ({ change, key }) => (view === "Changes" && change ? `${change.kind} ${change.id}` : key);
+  return new Set(views.get(view).map(getSubject)).size;
+}
+
 function showFilters(matches) {
-  const tabs = [...views].map(([name, entries]) => {
-    // An obligation has a row for each finding.
-    const count = name === "Obligations" ? report.obligations.length : entries.length;
-    return createToggle("button", name === state.view, () => showView(name), name, count);
-  });
+  const tabs = [...views.keys()].map((name) =>
+    createToggle("button", name === state.view, () => showView(name), name, countSubjects(name)),
+  );
   const presentLabels = new Set(views.get(state.view).map(getLabel));
   const labels = LABELS.filter((x) => presentLabels.has(x) || state.labels.has(x));
   const chips = labels.map((label) => {
@@ -79,7 +86,7 @@ function applyFilters(preferredEntry = null) {
   state.entries = matches.filter((entry) => !state.labels.size || state.labels.has(getLabel(entry)));
   showFilters(matches);
   const counts = [state.entries, views.get(state.view)].map((x) => x.length.toLocaleString("en"));
-  const hasOtherUnit = state.view === "Obligations" && views.get(state.view).length !== report.obligations.length;
+  const hasOtherUnit = views.get(state.view).length !== countSubjects(state.view);
   const unit = hasOtherUnit ? " rows. A row is one finding or proof, and the buttons above count rows." : "";
   document.getElementById("count").textContent = `Showing ${counts.join(" of ")}${unit}`;
   list.setEntries(state.entries);
@@ -97,10 +104,8 @@ function showView(view, preferredEntry = null) {
   applyFilters(preferredEntry);
 }
 
-// Only links add to the history, so that Back returns to the state in which one was followed.
-function changeState(applyChange) {
-  applyChange();
-  const { view, labels, group, selection } = state;
+function formatFragment(selection) {
+  const { view, labels, group } = state;
   const parameters = [
     ...(selection ? [[selection.parameter ?? "id", selection.key]] : []),
     ...(view === DEFAULT_VIEW ? [] : [["view", view]]),
@@ -108,7 +113,23 @@ function changeState(applyChange) {
     ...[...labels].map((label) => ["label", label]),
     ...(group ? [[`with-${group.parameter}`, group.key]] : []),
   ];
-  history.replaceState(null, "", `#${new URLSearchParams(parameters)}`);
+  return `#${new URLSearchParams(parameters)}`;
+}
+
+// Only links add to the history, so that Back returns to the state in which one was followed.
+function changeState(applyChange) {
+  applyChange();
+  history.replaceState(null, "", formatFragment(state.selection));
+}
+
+// A link keeps the filters, unless they hide its target.
+function handleLinkClick(event) {
+  const link = event.target.closest("a");
+  const [[parameter, key] = []] = new URLSearchParams(link?.hash.slice(1));
+  const entry = entriesByParameter[parameter]?.get(key);
+  if (!state.entries.includes(entry) || event.ctrlKey || event.metaKey || event.shiftKey) return;
+  event.preventDefault();
+  location.hash = formatFragment(entry);
 }
 
 function followLink(parameters) {
@@ -163,6 +184,7 @@ function showHeader() {
   if (causes.length) subtitle.after(createElement("p.root-causes", causes));
 }
 
+details.addEventListener("click", handleLinkClick);
 query.addEventListener("input", () => changeState(applyFilters));
 query.addEventListener("keydown", handleListKey);
 listElement.addEventListener("keydown", handleListKey);

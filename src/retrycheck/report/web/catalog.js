@@ -86,11 +86,13 @@ function listItems() {
 function listDependencyItems() {
   const checks = services.flatMap((service) => service.blocking_checks ?? []);
   return checks.flatMap(({ goal, location, findings, step_locations: stepLocations }) =>
-    findings.map((finding) => {
+    findings.map((finding, index) => {
+      const isAlike = ({ kind, target }) => kind === finding.kind && target === finding.target;
+      const number = findings.slice(0, index + 1).filter(isAlike).length;
       const isPossible = finding.semantics === "may";
       const { explanation, fix } = wording.violations[finding.kind] ?? {};
       return {
-        key: `${goal} (dependency, ${finding.kind}: ${finding.target})`,
+        key: `${goal} (dependency, ${finding.kind}: ${finding.target}${number > 1 ? `, ${number}` : ""})`,
         id: goal,
         label: finding.acceptance ? "accepted" : isPossible ? "unknown" : "disproven",
         message: finding.reason,

@@ -104,7 +104,13 @@ function listProofSections(obligation) {
 
 function createGoalLink(goal, key = null) {
   const item = findBlockingItem(goal, key);
-  return item ? createLink("id", item.key, goal) : goal;
+  if (item) return createLink("id", item.key, goal);
+  // A check without an execution has no row, so the link leads to its operation, or else its service.
+  const name = getOperationName(goal);
+  const [[other] = [], location] = [itemsByOperation.get(name), operations.get(name)?.location];
+  if (!location) return goal;
+  const link = other ? createLink("id", other.key, goal) : createLink("node", `service ${name.split(".")[0]}`, goal);
+  return [link, ` (${formatLocation(location)})`];
 }
 
 function describeDependency({ description, is_assumed: isAssumed, blocking_goal: goal }, blockers) {
@@ -171,7 +177,7 @@ function listItemDetails(item) {
     item.change ? createChangeSection(item) : null,
     createListSection("Other findings of this requirement", listItemLinks(findings)),
     listEvidenceSections(item),
-    createListSection(`Blocked by ${name}`, listItemLinks(blocked)),
+    createListSection(`What ${name} blocks`, listItemLinks(blocked)),
     createListSection(`Also required of ${name}`, listItemLinks(siblings)),
   ];
 }

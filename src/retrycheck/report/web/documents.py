@@ -12,6 +12,8 @@ _SCRIPT_NAMES = (
     "filters.js",
     "diagram.js",
     "details.js",
+    "topology.js",
+    "map.js",
     "list.js",
     "application.js",
 )

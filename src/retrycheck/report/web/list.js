@@ -57,7 +57,10 @@ class EntryList {
     const { items, isMissing, change, finding } = entry;
     const usage = items && formatCount(countObligations(entry), isMissing ? "unknown" : "proof");
     const label = getLabel(entry) ?? (isMissing ? "unknown" : "proven");
-    const summary = change && !finding ? `${change.kind}: ${change.causes.join("; ")}` : entry.message;
+    // The end of a summary is cut off, so it starts with what tells the findings of one check apart.
+    const hasSiblings = finding?.kind && itemsByOperation.get(getOperationName(entry.id)).some((x) => x !== entry && x.id === entry.id);
+    const prefix = hasSiblings ? `${entry.key.slice(entry.id.length + 2, -1).replace(/^dependency, /, "")} · ` : "";
+    const summary = change && !finding ? `${change.kind}: ${change.causes.join("; ")}` : prefix + entry.message;
     const row = createElement(
       "div.row",
       createElement("span.name", addBreakPoints(items ? entry.key.replace("runtime.", "") : entry.id)),

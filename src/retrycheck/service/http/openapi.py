@@ -7,6 +7,7 @@ import msgspec
 
 from retrycheck.client import limits, protocol
 from retrycheck.client.protocol import (
+    ApprovalStatus,
     ComparisonReply,
     ComparisonRequest,
     ErrorReply,
@@ -21,6 +22,8 @@ from retrycheck.client.protocol import (
     Submission,
     Upload,
 )
+from retrycheck.client.summaries import DEFAULT_TREND_SECONDS, ProjectSummary, TrendSeconds
+from retrycheck.schema.policy import RunPolicy
 from retrycheck.schema.report import Report
 
 _SCHEMA_REFERENCE = "#/components/schemas/{name}"
@@ -91,6 +94,7 @@ _PARAMETERS = {
             ("component", "The component that they change.", {"type": "string"}),
             ("label", "KEY=VALUE. Each must match.", msgspec.json.schema(list[str])),
             ("before", "A run. Only earlier ones are listed.", {"type": "string"}),
+            ("gate", "Add `gate` to the runs with a base.", {"type": "boolean"}),
             ("limit", "The most runs to list.", msgspec.json.schema(protocol.ListedRunCount)),
         )
     },
@@ -99,6 +103,12 @@ _PARAMETERS = {
         "in": "query",
         "description": "Seconds to wait for the run to end.",
         "schema": msgspec.json.schema(protocol.WaitSeconds) | {"default": 0},
+    },
+    "since": {
+        "name": "since",
+        "in": "query",
+        "description": "The seconds that the trend covers.",
+        "schema": msgspec.json.schema(TrendSeconds) | {"default": DEFAULT_TREND_SECONDS},
     },
     "base": {
         "name": "base",
@@ -186,7 +196,37 @@ ROUTES = (
         "get_project_page",
         "Get the page of a project",
         {200: Reply("The page.", "text/html"), 404: _UNKNOWN_PROJECT},
-        parameters=("project",),
+        parameters=("project", "since"),
+    ),
+    Route(
+        "GET",
+        "/v1/projects/{project}/summary",
+        "get_project_summary",
+        "Get the verdicts of a head by owner and by component, and their trend",
+        {200: Reply("The summary.", ProjectSummary), 404: _UNKNOWN_PROJECT},
+        parameters=("project", "since"),
+    ),
+    Route(
+        "GET",
+        "/v1/runs/{run_id}/policy",
+        "get_policy",
+        "Get the policy that applies to a run, and the approvals of its content",
+        {200: Reply("The policy.", RunPolicy), 404: Reply("There is no such run with a policy.")},
+        parameters=("run_id",),
+    ),
+    Route(
+        "POST",
+        "/v1/runs/{run_id}/approval",
+        "approve_run",
+        "Approve the weakenings and regressions of a run",
+        {
+            200: Reply("The approval is durable.", ApprovalStatus),
+            403: Reply("The token's submitter is no approver, or submitted the run."),
+            404: _UNKNOWN_RUN,
+            422: Reply("The run needs no approval, or breaks the policy: `not_approvable`."),
+        },
+        parameters=("run_id",),
+        is_write=True,
     ),
     Route(
         "POST",

@@ -6,15 +6,17 @@ import msgspec
 from aiohttp import hdrs, web
 
 from retrycheck.client.protocol import ProjectStatus, RunStatus
+from retrycheck.client.summaries import ProjectSummary
 from retrycheck.report.settings import describe_pending_components
 from retrycheck.report.web.documents import PAGE_HEADERS
 from retrycheck.report.web.statuses import (
     render_error_page,
-    render_project_page,
     render_status_page,
 )
+from retrycheck.schema.policy import RunPolicy
 from retrycheck.service.errors import RequestError
 from retrycheck.service.http.downloads import accepts_encoding
+from retrycheck.service.http.project_page import render_project_page
 from retrycheck.service.pending_names import PendingNameCache
 from retrycheck.service.renderer.messages import RenderPage
 from retrycheck.service.renderer.pool import RendererPool
@@ -31,7 +33,11 @@ class PageRenderer:
         self._renderers = renderers
 
     async def render_report(
-        self, request: web.Request, runs: list[StoredRun], notices: tuple[str, ...]
+        self,
+        request: web.Request,
+        runs: list[StoredRun],
+        notices: tuple[str, ...],
+        policy: RunPolicy | None,
     ) -> web.Response:
         """`runs` holds a finished run, and optionally its finished base."""
         is_compressed = accepts_encoding(request, "gzip")
@@ -44,7 +50,7 @@ class PageRenderer:
         pages, *bases = [await self._reports.read_pages(run.report_page_digests) for run in runs]
         base_pages = bases[0] if bases else []
         digests, base_digests = ([page.digest for page in report] for report in (pages, base_pages))
-        call = RenderPage(digests, base_digests, notices, pending, is_compressed)
+        call = RenderPage(digests, base_digests, notices, pending, is_compressed, policy)
         rendering = await self._renderers.render_page(call, [*pages, *base_pages])
         if rendering.error is not None:
             raise RequestError(HTTPStatus.UNPROCESSABLE_ENTITY, "invalid_base", rendering.error)
@@ -57,12 +63,17 @@ class PageRenderer:
 def render_status(status: RunStatus, *, is_base: bool) -> web.Response:
     progress = msgspec.structs.asdict(status.progress) if status.progress else None
     name = f"The base {status.id}" if is_base else status.id
-    body = render_status_page(name, status.state, progress, status.error)
+    is_ending = status.is_cancelled and not status.has_ended
+    body = render_status_page(
+        name, "being cancelled" if is_ending else status.state, progress, status.error
+    )
     return web.Response(body=body, headers=PAGE_HEADERS)
 
 
-def render_project(project: ProjectStatus, runs: list[RunStatus]) -> web.Response:
-    body = render_project_page(msgspec.to_builtins(project), msgspec.to_builtins(runs))
+def render_project(
+    project: ProjectStatus, runs: list[RunStatus], summary: ProjectSummary | RequestError
+) -> web.Response:
+    body = render_project_page(project, runs, summary)
     return web.Response(body=body, headers=PAGE_HEADERS)
 
 

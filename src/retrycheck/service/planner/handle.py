@@ -29,6 +29,7 @@ from retrycheck.service.planner.messages import (
     GetVersion,
     PlannerRequest,
     PreloadModel,
+    RemoveCopies,
     RunPlanned,
     ServerRequest,
     SkipInheritedChecks,
@@ -131,6 +132,9 @@ class Planner:
 
     async def validate_model(self, request: ValidateModel) -> list[Diagnostic] | None:
         return await self._call_or_kill(request, list[Diagnostic] | None)
+
+    async def remove_copies(self, request: RemoveCopies) -> dict[str, bytes]:
+        return await self._call_or_kill(request, dict[str, bytes])
 
     async def fork_planner(self) -> "Planner":
         """Return a planner with the memos of this one. Calls must not overlap."""

@@ -63,6 +63,16 @@ class ValidateModel(Request, frozen=True):
     head_manifest: bytes = b""
 
 
+class RemoveCopies(Request, frozen=True):
+    """`dict[str, bytes]`: the files of a new head that change, as `copies.list_copies` says."""
+
+    manifest: bytes
+    frames: dict[bytes, bytes]
+    head_manifest: bytes
+    components: list[str]
+    owners: dict[str, dict[str, str]]
+
+
 class ForkPlanner(Request, frozen=True):
     """`int`: the process ID of a copy of the planner, which has its memos but none of its runs.
 
@@ -107,6 +117,7 @@ PlannerRequest = (
     ExecuteRun
     | PreloadModel
     | ValidateModel
+    | RemoveCopies
     | ForkPlanner
     | SkipInheritedChecks
     | CancelRun

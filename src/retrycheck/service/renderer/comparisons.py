@@ -31,7 +31,9 @@ def render_call(
 
 
 def _render_page(call: RenderPage, pages: Sequence[Page], base_pages: Sequence[Page]) -> bytes:
-    settings = ViewSettings(notices=call.notices, pending_components=call.pending_components)
+    settings = ViewSettings(
+        notices=call.notices, pending_components=call.pending_components, policy=call.policy
+    )
     view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
     content = b"".join(render_output(view, "html", Terminal(), is_verbose=False).blocks)
     return gzip.compress(content, compresslevel=1) if call.is_compressed else content
@@ -49,6 +51,7 @@ def _build_reply(
         request.allow_weakened,
         call.lacks_base_model,
         call.pending_components,
+        policy=call.policy,
     )
     view = create_lazy_view(*open_stored_reports(pages, base_pages), settings)
     terminal = Terminal(request.width, request.has_color)

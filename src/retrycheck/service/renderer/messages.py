@@ -4,6 +4,7 @@ import msgspec
 
 from retrycheck.client.protocol import ComparisonRequest
 from retrycheck.schema.pending import PendingNames
+from retrycheck.schema.policy import RunPolicy
 
 
 class RenderComparison(msgspec.Struct, tag=True):
@@ -14,6 +15,7 @@ class RenderComparison(msgspec.Struct, tag=True):
     base_page_digests: list[bytes]
     pending_components: dict[str, PendingNames | None]
     lacks_base_model: bool
+    policy: RunPolicy | None = None
 
 
 class RenderPage(msgspec.Struct, tag=True):
@@ -24,6 +26,22 @@ class RenderPage(msgspec.Struct, tag=True):
     notices: tuple[str, ...]
     pending_components: dict[str, PendingNames | None]
     is_compressed: bool
+    policy: RunPolicy | None = None
+
+
+class JudgeRun(msgspec.Struct, tag=True):
+    """Its reply is a `Rendering`, with the JSON of a `Judgement`."""
+
+    page_digests: list[bytes]
+    base_page_digests: list[bytes]
+    pending_components: dict[str, PendingNames | None]
+    policy: RunPolicy | None
+
+
+class SummarizeReport(msgspec.Struct, tag=True):
+    """Its reply is a `Rendering`, with the JSON of a `HeadSummary`."""
+
+    page_digests: list[bytes]
 
 
 class PreloadReport(msgspec.Struct, tag=True):
@@ -49,5 +67,7 @@ class GetChunks(msgspec.Struct, tag=True):
     digests: set[bytes]
 
 
-RendererRequest = RenderComparison | RenderPage | PreloadReport
+# Equal calls of these types share one result.
+SharedCall = RenderComparison | JudgeRun | SummarizeReport
+RendererRequest = SharedCall | RenderPage | PreloadReport
 ServerRequest = ListChunks | GetChunks

@@ -16,11 +16,11 @@ from retrycheck.service.planner.channel import CallError, Channel, open_channel
 from retrycheck.service.renderer.messages import (
     ListChunks,
     PreloadReport,
-    RenderComparison,
     RendererRequest,
     Rendering,
     RenderPage,
     ServerRequest,
+    SharedCall,
 )
 from retrycheck.service.report_cache import Page
 from retrycheck.service.tasks import TaskSet
@@ -110,7 +110,7 @@ class RendererPool:
         await self._tasks.close()
 
     async def render_comparison(
-        self, call: RenderComparison, pages: Sequence[Page], timeout_seconds: float
+        self, call: SharedCall, pages: Sequence[Page], timeout_seconds: float
     ) -> Rendering | None:
         """Return `None` after the timeout. The work goes on, and an equal call gets its result."""
         key = msgspec.msgpack.encode(call, order="deterministic")
@@ -157,7 +157,7 @@ class RendererPool:
         await asyncio.gather(*calls, return_exceptions=True)
         self._is_preloading = False
 
-    async def _run_call(self, key: bytes, call: RenderComparison, pages: Sequence[Page]) -> None:
+    async def _run_call(self, key: bytes, call: SharedCall, pages: Sequence[Page]) -> None:
         try:
             rendering = await self._render_on_free_renderer(call, pages)
         except (CallError, OSError) as error:
@@ -169,7 +169,7 @@ class RendererPool:
             del self._running[key]
 
     async def _render_on_free_renderer(
-        self, call: RenderComparison | RenderPage, pages: Sequence[Page]
+        self, call: SharedCall | RenderPage, pages: Sequence[Page]
     ) -> Rendering:
         async with self._free_slots:
             renderer = next(renderer for renderer in self._renderers if not renderer.is_rendering)

@@ -14,14 +14,18 @@ from retrycheck.report.reading import prepare_decoders
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.planner.channel import Channel, open_channel
 from retrycheck.service.renderer.comparisons import render_call
+from retrycheck.service.renderer.judgements import judge_run
 from retrycheck.service.renderer.messages import (
     GetChunks,
+    JudgeRun,
     ListChunks,
     PreloadReport,
     RendererRequest,
     Rendering,
+    SummarizeReport,
 )
 from retrycheck.service.renderer.reports import outline_page
+from retrycheck.service.renderer.summaries import summarize_pages
 from retrycheck.service.report_cache import Chunk, ReportCache
 
 # The outlines are many long-lived objects, which frequent collections would only rescan.
@@ -55,7 +59,11 @@ async def _serve_server(server_socket: socket.socket) -> None:
                 outline_page(page)
                 await asyncio.sleep(_PAUSE_SECONDS)
             return None
+        if isinstance(request, SummarizeReport):
+            return summarize_pages(pages)
         base_pages = await reports.read_pages(request.base_page_digests)
+        if isinstance(request, JudgeRun):
+            return judge_run(request, pages, base_pages)
         return render_call(request, pages, base_pages)
 
     await channel.serve_calls(_REQUEST_DECODER, handle_request, lambda _: None)

@@ -42,7 +42,12 @@ _PROJECT_TABLE_KEYS = _INITIAL_TABLE_KEYS | {
     "run_labels": ("key", "value", "run_id"),
 }
 # The identity comes first, so that a merge refuses the backup of another store at once.
-_TABLE_KEYS = {"store_identities": ("id",), "log_segments": ("id",)} | _PROJECT_TABLE_KEYS
+_TABLE_KEYS = {
+    "store_identities": ("id",),
+    "log_segments": ("id",),
+    **_PROJECT_TABLE_KEYS,
+    "approvals": ("project", "content_id", "approver", "run_id"),
+}
 _EARLIER_TABLE_KEYS = {1: _INITIAL_TABLE_KEYS, 2: _PROJECT_TABLE_KEYS, 3: _PROJECT_TABLE_KEYS}
 _RESERVATION_SCHEMA_VERSION = 3
 _RUN_INDEX_SCHEMA_VERSION = 5

@@ -18,6 +18,7 @@ TABLE_KEYS = {
     "runs": ("id",),
     "run_labels": ("key", "value", "run_id"),
     "publications": ("submitter", "idempotency_key"),
+    "approvals": ("project", "content_id", "approver", "run_id"),
     "projects": ("name",),
 }
 LOGGED_TABLES = (*TABLE_KEYS, "components")

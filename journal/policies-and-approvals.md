@@ -1,0 +1,56 @@
+# The server enforces a project's policy
+
+## Problem
+
+With its own token, a component published a double charge with three requirements set to `false`. `publish` exited 0, and another component lost four
+proofs. `--allow-weakened` was the client's choice, and nobody's approval was recorded. Any remedy must leave the wait of a pull request as it is.
+
+## Where the rules run
+
+| Option | Result |
+|---|---|
+| On the two loaded models, in a planner | Not built. A pull request would wait for a planner a second time, and formats that the client renders would need another path |
+| On the two reports, after their comparison | Chosen. A summary already had opt-outs, acceptances and uses, and gained `owner` and `tier`. Only services whose chunks differ are decoded. The same function serves the renderer, the client, the page, `publish` and `approve` |
+
+A run stores its policy, from the head that admission reads anyway. A project without one pays nothing, and one with a policy pays one indexed read of its approvals.
+
+## When a publication is decided
+
+| Option | Result |
+|---|---|
+| Save it as pending, and let a background loop promote it | Not built. Every harmless merge would be pending for a moment, and a pending component makes the edits of its neighbours weakenings. Older clients would exit 2 for each merge |
+| Check within the request | Chosen. A reply still means "decided". The client repeats a request after 6 s, so the server waits 4 s and then answers 503; the key of the check's run derives from the request, so the retry finds it. The project's lock is held only that long, so a slow check delays no other merge by more |
+
+The check ignores the publisher's options: `select` or `bounds` would have been the simplest way past it. It also ignores pending components, since otherwise one team
+could make its neighbours need approvals by leaving a broken file pending. Each pending component is judged when it enters.
+
+Without a policy, a publication takes along every pending component that it makes valid. Under one, that would let a weakening ride in with another team's merge, or
+hold that merge for it. So a publication enters only with those that it needs, and each other one is then published by itself.
+
+## What an approval covers
+
+The files alone were the first idea. They would let an approved weakening be published again after its repair, and cover regressions that appear only against a later head. An
+approval therefore names the files, the files that they replace, and a digest of each change. The causes of a worse verdict are not in that digest, as they list
+other teams' edits, and would void an approval with every merge.
+
+Tiers have no order in the file. Comparing their rules gives one. Comparing only a service's old and new `tier` missed a renamed service, which the gate accepts as a rename.
+
+## Storage
+
+The policy is a column of `projects`, and setting it makes a version. It is thereby in the log, in each server's verified memory and in the compare-and-set of a publication,
+with no new code. A table of its own could be hidden by a stale page, and a project would then seem to have no policy. Approvals have a table, since losing sight of one only holds a publication.
+
+## `expires`
+
+| Option | Result |
+|---|---|
+| The date as an option of the run | Not built. Options key the planner's memos and the reuse of reports, so every model would be planned from nothing each day |
+| Apply it when a report is shown | Not built. A JSON report's `effective_summary` would be wrong, or its exit code would change |
+| The loader marks expired entries | Chosen. Only a service with such an entry gets another digest. A report has a `date`, and is reused only that day, if the model has any `expires` |
+
+A base is checked on the day of its edit, so an expiry appears in both and fails no pull request. It shows in `status`, and in `check` without a base.
+
+## The view of a project
+
+Counts and gate outcomes are derived from stored reports on request and kept in memory. Storing them would add a write to each run. Two further renderer processes do that work, and start
+on first use. The trend samples ten heads at fixed multiples of its interval, so that later requests find them cached.

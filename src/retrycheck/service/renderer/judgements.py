@@ -1,0 +1,57 @@
+"""Decides the gate for a run without rendering it, under any policy of its project."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from retrycheck.report.comparison.compare import compare_reports
+from retrycheck.report.comparison.policy import Regression, compare_under_policy
+from retrycheck.report.header import VERDICTS_BY_SEVERITY
+from retrycheck.report.reading import InvalidReportError, LazyReport
+from retrycheck.report.settings import Outcome, ViewSettings
+from retrycheck.report.view import ReportView, format_comparison_summary
+from retrycheck.service.renderer.messages import JudgeRun, Rendering
+from retrycheck.service.renderer.reports import open_stored_reports
+from retrycheck.service.report_cache import Page
+
+
+class Judgement(msgspec.Struct):
+    """`regressions` is empty without a policy."""
+
+    outcome: Outcome
+    summary: str
+    regressions: list[Regression]
+
+
+def judge_run(call: JudgeRun, pages: Sequence[Page], base_pages: Sequence[Page]) -> Rendering:
+    try:
+        return Rendering(msgspec.json.encode(_build_judgement(call, pages, base_pages)))
+    except InvalidReportError as error:
+        return Rendering(error=str(error))
+
+
+def _build_judgement(
+    call: JudgeRun, pages: Sequence[Page], base_pages: Sequence[Page]
+) -> Judgement:
+    report, base = open_stored_reports(pages, base_pages)
+    if base is None:
+        report = report.get_whole_report()
+        base = _create_empty_report(report)
+    settings = ViewSettings(pending_components=call.pending_components)
+    regressions: list[Regression] = []
+    if call.policy is None:
+        comparison = compare_reports(base, report, pending_components=call.pending_components)
+    else:
+        comparison, regressions = compare_under_policy(base, report, call.policy, settings)
+    outcome = ReportView(report, comparison, settings).outcome
+    return Judgement(outcome, format_comparison_summary(comparison), regressions)
+
+
+def _create_empty_report(report: LazyReport) -> LazyReport:
+    """Return that of a model without declarations, against which every finding is new."""
+    header, counts = report.header, dict.fromkeys(VERDICTS_BY_SEVERITY, 0)
+    members = {name: getattr(header, name) for name in ("format", "checker_version", "options")}
+    members |= {"model_hash": "none", "summary": counts, "effective_summary": counts}
+    return LazyReport(
+        msgspec.json.encode(members | {"obligations": [], "digests": {}, "services": {}})
+    )
