@@ -14,7 +14,7 @@ from tests.service.test_policies import (
     Service,
 )
 from tests.support.browser import launch_browser
-from tests.support.cluster import get_metric, wait_until
+from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.nodes import Deployment
 
 VERDICTS = ("disproven", "unknown", "accepted", "proven")
@@ -117,3 +117,27 @@ def test_page_has_the_counts_of_the_json_and_leads_to_the_map(company, summary, 
         page.keyboard.press("Enter")
         expect(page.locator("h2")).to_have_text("disproven service billing", timeout=60_000)
     assert problems == []
+
+
+def test_local_check_uses_the_other_components_of_the_head(company):
+    def check_mail(text, *options):
+        return company.run_in_repository("check", "mail", text, "--jobs", "1", *options)
+
+    assert check_mail(ACCEPTING_MAIL).returncode == 0
+    faulty = ACCEPTING_MAIL + "      again: {subscribe: orders, steps: [{call: psp}]}\n"
+    result = check_mail(faulty)
+    assert (result.returncode, "mail.again/idempotency" in result.stdout) == (3, True)
+    assert re.search(rf"--> {company.service.directory}/\w+/model.yaml:", result.stdout)
+    result = check_mail(faulty.replace("subscribe: orders", "subscribe: order"))
+    assert (result.returncode, "`orders`" in result.stderr) == (2, True)
+    assert check_mail(faulty, "--base", ".").returncode == 2
+
+
+def test_local_check_uses_the_cached_head_while_the_server_is_down(sqlite_deployment, tmp_path):
+    company = Company(Service(sqlite_deployment, tmp_path), policy=None)
+    arguments = ("check", "billing", DOUBLE_CHARGE, "--jobs", "1")
+    assert company.run_in_repository(*arguments).returncode == 1
+    kill_process_tree(company.service.server.process.pid)
+    result = company.run_in_repository(*arguments)
+    assert (result.returncode, "using the cached version 3" in result.stderr) == (1, True)
+    assert company.run_in_repository(*arguments, "--no-cache", "--retry-seconds=0").returncode == 4

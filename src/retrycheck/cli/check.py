@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from typing import TYPE_CHECKING, Any
 
 from retrycheck.cli.bases import Base, read_base
+from retrycheck.cli.connection import add_connection_arguments
 from retrycheck.cli.destinations import add_output_arguments, protect_sources
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.options import (
@@ -21,6 +22,7 @@ from retrycheck.cli.options import (
 )
 from retrycheck.cli.output import ReportWriter
 from retrycheck.cli.progress import open_progress_line
+from retrycheck.cli.projects import add_component_arguments
 from retrycheck.local.resident_client import ResidentSlot, open_resident_slot
 from retrycheck.paths import ModelSource
 
@@ -30,6 +32,8 @@ if TYPE_CHECKING:
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_run_arguments(parser)
+    add_component_arguments(parser)
+    add_connection_arguments(parser)
     add_output_arguments(parser)
     add_jobs_argument(parser)
     add_deadline_argument(parser, default=None)
@@ -40,9 +44,13 @@ class _InvalidModelError(Exception):
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    source, writer = read_source(arguments.models), ReportWriter(arguments)
+    source, writer = read_source(arguments.models), ReportWriter(arguments, arguments.component)
     protect_sources(arguments, [source])
-    base = read_base(arguments, accepts_run=False)
+    if arguments.project is None and arguments.component is None:
+        base, base_name = read_base(arguments, accepts_run=False), " ".join(arguments.base)
+    else:
+        source, base = _add_project(arguments, source, writer)
+        base_name = arguments.project
     with contextlib.ExitStack() as resources:
         try:
             files = {} if arguments.no_cache else source.files
@@ -50,12 +58,31 @@ def run_command(arguments: argparse.Namespace) -> int:
         except ValueError as error:
             raise CommandError(str(error), ExitCode.INVALID) from error
         checker = _Checker(arguments, writer, slot)
-        exit_code = _check_with_base(checker, writer, source, base, " ".join(arguments.base))
+        exit_code = _check_with_base(checker, writer, source, base, base_name)
         if slot is not None and checker.memos is not None:
             from retrycheck.local.resident import start_resident_process
 
             start_resident_process(slot, checker.memos)
     return exit_code
+
+
+def _add_project(
+    arguments: argparse.Namespace, source: ModelSource, writer: ReportWriter
+) -> tuple[ModelSource, Base]:
+    """Return the head with the files of the component, and the head itself as its base."""
+    if None in (arguments.project, arguments.component) or arguments.base:
+        message = "--project and --component need each other, and take the head in place of --base"
+        raise CommandError(message, ExitCode.INVALID)
+
+    from retrycheck.cli.heads import build_project_models
+
+    try:
+        edit, head, notices = build_project_models(arguments, source)
+    except OSError as error:
+        raise _create_cache_error(error) from error
+    for notice in notices:
+        writer.add_notice(notice)
+    return edit, Base(source=head if head.files else None)
 
 
 def _check_with_base(
@@ -148,5 +175,9 @@ def _convert_errors() -> Iterator[None]:
     except InvalidModelError as error:
         raise _InvalidModelError(str(error)) from error
     except (OSError, StoreError) as error:
-        hint = "set RETRYCHECK_CACHE_DIR to a writable directory, or pass --no-cache"
-        raise CommandError(f"{error}\n  hint: {hint}", ExitCode.SERVICE_FAILED) from error
+        raise _create_cache_error(error) from error
+
+
+def _create_cache_error(error: Exception) -> CommandError:
+    hint = "set RETRYCHECK_CACHE_DIR to a writable directory, or pass --no-cache"
+    return CommandError(f"{error}\n  hint: {hint}", ExitCode.SERVICE_FAILED)

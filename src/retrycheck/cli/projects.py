@@ -8,7 +8,7 @@ from retrycheck.client.limits import MAX_LABEL_COUNT
 from retrycheck.client.names import check_label, check_name
 
 
-def add_project_arguments(parser: argparse.ArgumentParser, *, is_required: bool = False) -> None:
+def add_component_arguments(parser: argparse.ArgumentParser, *, is_required: bool = False) -> None:
     for name, text in (
         ("project", "a model that several repositories share"),
         ("component", "one repository's part of the project"),
@@ -16,6 +16,10 @@ def add_project_arguments(parser: argparse.ArgumentParser, *, is_required: bool 
         parser.add_argument(
             f"--{name}", type=create_name_parser(name), required=is_required, help=text
         )
+
+
+def add_project_arguments(parser: argparse.ArgumentParser, *, is_required: bool = False) -> None:
+    add_component_arguments(parser, is_required=is_required)
     parser.add_argument(
         "--label",
         action="append",

@@ -47,7 +47,11 @@ def map_fields(
         if rank_uses(old_name, name) > 1 and old_name not in names and name not in names.values():
             names[old_name] = name
     names |= _select_best_pairs(list_open_pairs(), lambda _old_name, _name: 1)
-    return names | dict(zip(old.get("key", ()), new.get("key", ()), strict=False))
+    old_key, key = old.get("key", ()), new.get("key", ())
+    if len(old_key) != len(key) and not set(old_key).isdisjoint(key):
+        # A key that gains or loses a column shifts the positions of those that it keeps.
+        return names | {name: name for name in old_key if name in key}
+    return names | dict(zip(old_key, key, strict=False))
 
 
 def drop_unused_fields(old: Members, new: Members, old_uses: FieldUses) -> Members:

@@ -52,9 +52,13 @@ def render_report(view: ReportView) -> bytes:
             for t in view.list_summary_lines() + notes
         ),
     ]
+    results = [_create_result(view, item) for item in items]
+    if any("suppressions" in result for result in results):
+        # SARIF requires the member on all results of a run, or on none.
+        results = [{"suppressions": []} | result for result in results]
     return _encode_run(
         {"version": header.checker_version, "rules": rules},
-        [_create_result(view, item) for item in items],
+        results,
         invocations=[{"executionSuccessful": True, "toolExecutionNotifications": notifications}],
         properties={"modelHash": header.model_hash},
     )
