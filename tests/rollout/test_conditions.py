@@ -3,6 +3,7 @@
 import pytest
 import yaml
 
+from retrycheck.rollout import moved_inputs
 from retrycheck.rollout.checks import RolloutCheck
 from retrycheck.rollout.routes import Routes, is_same_work
 from retrycheck.schema.options import RunOptions
@@ -170,3 +171,11 @@ def test_route_beyond_the_limit_on_its_length_is_other_work():
     model = load_document(document).model
     start = model.get_operation("shop.start")
     assert not is_same_work(*(Routes(model).collect_leaves(step, start) for step in start.steps))
+
+
+def test_edit_that_changes_no_condition_evaluates_no_value(monkeypatch):
+    calls = []
+    monkeypatch.setattr(moved_inputs, "compute_reach", lambda *arguments: calls.append(arguments))
+    base = divide_inputs("input.a < 5")
+    build_rollout(base, {name: f"{{call: risk}}, {steps}" for name, steps in base.items()})
+    assert calls == []

@@ -85,7 +85,7 @@ def _iter_candidates(
                 # One message can arrive with and without these fields.
                 steps = substitute_in_steps(new.steps, {InputField(n): NULL for n in fields})
                 candidates[new.name] = replace(new, steps=steps), new
-    if releases.old.facts is not releases.new.facts:
+    if releases.old.facts is not releases.new.facts and releases.old.facts != releases.new.facts:
         for path, value in releases.new.facts.items():
             is_changed = path[2] in ("routing", "pool") and releases.old.facts.get(path) != value
             if is_changed and is_rerouted(releases, name := path[1]):

@@ -74,25 +74,35 @@ _Work = dict[WorkTarget, list[Conditions]]
 
 
 def iter_moved_inputs(releases: Releases) -> Iterator[Hazard]:
-    reported = set[tuple[str, str]]()
-    yield from _iter_moved_values(releases, reported)
-    yield from _iter_undecided_moves(releases, reported)
-
-
-def _iter_moved_values(releases: Releases, reported: set[tuple[str, str]]) -> Iterator[Hazard]:
-    """Decide the conditions that compare one field with literals, and name a value that moves."""
     pairs = [
-        (old, new)
-        for old, new in releases.edited_parties
-        if old.steps != new.steps and releases.is_checked(new.name)
+        pair for name, pair in releases.changed_operations.items() if releases.is_checked(name)
     ]
+    losses, gains = list[_Shift](), list[_Shift]()
+    for old, new in pairs if len(pairs) > 1 else ():
+        old_work, work = _map_conditions(old, releases.old), _map_conditions(new, releases.new)
+        operation = new or old
+        assert operation is not None
+        losses += _iter_shifts(operation, old_work, work, is_edited=bool(old and new))
+        gains += _iter_shifts(operation, work, old_work, is_edited=bool(old and new))
+    if losses and gains:
+        names = {shift.change.operation.name for shift in (*losses, *gains)}
+        reported = set[tuple[str, str]]()
+        yield from _iter_moved_values(releases, names, reported)
+        yield from _iter_undecided_moves(releases, losses, gains, reported)
+
+
+def _iter_moved_values(
+    releases: Releases, shifted_names: set[str], reported: set[tuple[str, str]]
+) -> Iterator[Hazard]:
+    """Decide the conditions that compare one field with literals, and name a value that moves."""
+    pairs = [(old, new) for old, new in releases.edited_parties if new.name in shifted_names]
     if len(pairs) < 2:
         return
     tests = [_collect_tests(*pair) for pair in pairs]
     cell_pairs = [
         (_map_cells(old, releases.old), _map_cells(new, releases.new)) for old, new in pairs
     ]
-    for fields in _group_fields([new for _, new in pairs], tests):
+    for fields in _group_fields([new for _, new in releases.edited_parties], tests):
         literals = set[Scalar]().union(*(item.literals for item in tests if fields & item.fields))
         losses, gains = (defaultdict[Scalar, list[_Change]](list) for _ in range(2))
         for (old, new), (old_cells, cells) in zip(pairs, cell_pairs, strict=True):
@@ -113,18 +123,10 @@ def _iter_moved_values(releases: Releases, reported: set[tuple[str, str]]) -> It
                     yield _create_hazard(value, loss, gain)
 
 
-def _iter_undecided_moves(releases: Releases, reported: set[tuple[str, str]]) -> Iterator[Hazard]:
+def _iter_undecided_moves(
+    releases: Releases, losses: list[_Shift], gains: list[_Shift], reported: set[tuple[str, str]]
+) -> Iterator[Hazard]:
     """Take any other edit of a condition to move inputs, unless it only adds or drops conjuncts."""
-    pairs = [
-        pair for name, pair in releases.changed_operations.items() if releases.is_checked(name)
-    ]
-    losses, gains = list[_Shift](), list[_Shift]()
-    for old, new in pairs if len(pairs) > 1 else ():
-        old_work, work = _map_conditions(old, releases.old), _map_conditions(new, releases.new)
-        operation = new or old
-        assert operation is not None
-        losses += _iter_shifts(operation, old_work, work, is_edited=bool(old and new))
-        gains += _iter_shifts(operation, work, old_work, is_edited=bool(old and new))
     for loss, gain in itertools.product(losses, gains):
         donor, recipient = loss.change.operation, gain.change.operation
         is_decided = loss.field is not None and loss.field == gain.field
