@@ -15,7 +15,7 @@ from retrycheck.slices.slices import Slice
 def _describe_plain_loss(slice_: Slice) -> str | None:
     """A history or an index hides the patterns of losses that need no retry, and prevents none."""
     if (plain := convert_operations(slice_, build_plain_operation)) is slice_:
-        return None
+        return describe_unanswered_call(slice_)
     plain = normalize_slice(plain)
     if reason := describe_loss_pattern(plain) or describe_unanswered_call(plain):
         return reason
@@ -34,7 +34,7 @@ def cover_serial_losses(slice_: Slice, result: LocalResult) -> LocalResult:
     """Return `result` unless it is a proof that a comparison of serial runs contradicts."""
     if result.verdict != "proven":
         return result
-    if reason := describe_unanswered_call(slice_) or _describe_plain_loss(slice_):
+    if reason := _describe_plain_loss(slice_):
         return create_unknown("unconfirmed", reason)
     if (candidates := find_candidates(slice_)) == Candidates():
         return result

@@ -17,6 +17,8 @@ def iter_bypassed_copies(slice_: Slice) -> Iterator[str]:
     for insert in iter_steps(operation.steps):
         if not (isinstance(insert, Insert) and insert.bookkeeping and insert.values):
             continue
+        if slice_.tables[insert.table].role:
+            continue  # The patterns read the plain form of a history or an index.
         flow = DataFlow(operation)
         if flow.collect_fields(insert.key).issuperset(operation.input.identity):
             for column in (name for name in insert.values if name not in get_updates(insert)):

@@ -81,7 +81,7 @@ class ArgumentCompiler:
             )
         parts: list[tuple[Node, Definition | None]] = []
         for item in items:
-            key = self._scope.find_key(item)
+            key = self._scope.find_key(item) if self._scope.has_list_arguments else None
             parts += [(item, part) for part in key.parts] if key else [(item, None)]
         terms, words, items = [], [], [item for item, _ in parts]
         for index, (item, part) in enumerate(parts):

@@ -237,7 +237,7 @@ class BlockCompiler:
         self.depth += 1
         outer_prelude, self._prelude = self._prelude, {}
         for item in get_items(node):
-            index = self.add_step(self.frame.locate_step(item))
+            index = self.add_step(Location(item.file, item.line, item.column, self.frame.uses))
             if not (kind := self.reader.read_step_kind(item)):
                 # Later uses of this step's binding are not further errors.
                 if binding := get_text(get_entries(item).get("as")):

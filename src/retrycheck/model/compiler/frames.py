@@ -23,6 +23,7 @@ class Frame:
     step_entries: list[dict[str, Node]]
     binding_names: frozenset[str]
     let_names: frozenset[str]
+    let_count: int
     parent: Frame | None = None
     procedure: str = ""
     prefix: str = ""
@@ -43,9 +44,6 @@ class Frame:
             self.arguments[name] if self.parameters.get(name := get_text(node)) == "table" else node
         )
 
-    def locate_step(self, node: Node) -> Location:
-        return Location(node.file, node.line, node.column, self.uses)
-
 
 def build_frame(
     owner: Node,
@@ -59,13 +57,15 @@ def build_frame(
     named = [step for step in steps if "as" in step]
     let_names = {name for step in steps if "let" in step for name in get_entries(step["let"])}
     binding_names = frozenset(let_names.union(get_text(step["as"]) for step in named))
-    let_names.update(get_text(step["as"]) for step in named if get_text(step.get("for_each")))
+    let_count, loops = len(let_names), [step for step in named if "for_each" in step]
+    let_names.update(get_text(step["as"]) for step in loops if get_text(step["for_each"]))
     uses = (Location(use.file, use.line, use.column), *use.uses) if use else ()
     return Frame(
         get_entries(owner).get("steps"),
         steps,
         binding_names,
         frozenset(let_names),
+        let_count,
         parent,
         procedure,
         prefix,

@@ -68,6 +68,7 @@ class Scope:
     operand_types: dict[Expression, ValueType] | None = None
     products: ProductBuilder = field(default_factory=ProductBuilder)
     has_derived_values: bool = False
+    has_list_arguments: bool = False
 
     def list_bindings(self) -> list[str]:
         return [name for name in self.bindings if not name.startswith(HIDDEN_PREFIX)]

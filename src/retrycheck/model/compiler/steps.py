@@ -91,7 +91,7 @@ def finish_steps(draft: DraftSteps, layouts: Mapping[str, IndexLayout]) -> Compi
     try:
         if layouts and is_valid:
             steps = lower_statements(blocks, steps, layouts)
-        if blocks.frame.let_names or blocks.generated_steps or blocks.has_frames():
+        if blocks.scope.lists or blocks.generated_steps or blocks.has_frames():
             _check_binding_count(steps)
     except StepLimitError:
         _report_step_limit(blocks.context, blocks.location)
@@ -125,11 +125,13 @@ def _compile_operation(
     context: ServiceContext, name: str, operation: Node, message: Message | None
 ) -> tuple[BlockCompiler, tuple[Step, ...]]:
     entries, frame = get_entries(operation), build_frame(operation)
-    if len(frame.step_entries) > MAX_STEPS_PER_OPERATION:
+    if len(frame.step_entries) > MAX_STEPS_PER_OPERATION or frame.let_count > MAX_LET_BINDINGS:
         raise StepLimitError
-    has_compensations = any("compensates" in step for step in frame.step_entries) or (
-        "dead_letters" in get_entries(entries.get("subscribe"))
-        or (any("use" in step for step in frame.step_entries) and context.imports.can_compensate())
+    keys = set[str]().union(*frame.step_entries)
+    has_compensations = (
+        "compensates" in keys
+        or "dead_letters" in get_entries(entries.get("subscribe"))
+        or ("use" in keys and context.imports.can_compensate())
     )
     identity = message.identity if message else ()
     header = OperationHeader(

@@ -9,6 +9,9 @@ from retrycheck.model.syntax.nodes import Node, get_entries
 def compile_body(blocks: BlockCompiler, operation: Node) -> Block:
     """Return the steps of `operation`, which is the one of `blocks` or has its dead letters."""
     entries = get_entries(operation)
+    if "durable" not in entries and not get_entries(entries.get("subscribe")):
+        blocks.scope.operand_types = None
+        return blocks.compile_block(entries.get("steps"))
     subscription = read_subscription(blocks.reader, entries)
     is_durable = blocks.reader.read_boolean(entries.get("durable"))
     if is_durable and subscription.is_transactional:

@@ -91,6 +91,7 @@ def _bind_argument(
 ) -> Definition:
     """Add the `let` that `node` needs to `steps`. A list is the key, or a part of one."""
     if isinstance(node, SequenceNode):
+        blocks.scope.has_list_arguments = True
         items = [
             _bind_argument(blocks, location, f"{core_name}#{number}", item, steps)
             for number, item in enumerate(node.items, 1)

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Mapping
 
 from retrycheck.model.constructs.topics import read_subscription
 from retrycheck.model.facts import DELIVERIES, Delivery, Mode, list_definitions, resolve_delivery
-from retrycheck.model.syntax.nodes import Node, get_entries
+from retrycheck.model.syntax.nodes import MappingNode, Node, get_entries
 from retrycheck.model.syntax.reader import NodeReader
 from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.values import Value
@@ -43,6 +43,11 @@ def describe_fact_lowering(
     """`consumers` has an entry for each of `operations` that is compiled on its own."""
     reader = NodeReader()
     entries = {f"{service}.{name}": get_entries(node) for name, node in operations.items()}
+    entries = {
+        name: item
+        for name, item in entries.items()
+        if "durable" in item or type(item.get("subscribe")) is MappingNode
+    }
     return FactLowering(
         tuple(name for name, item in entries.items() if read_subscription(reader, item).is_batch),
         tuple(name for name, item in entries.items() if reader.read_boolean(item.get("durable"))),

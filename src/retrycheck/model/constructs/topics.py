@@ -4,7 +4,8 @@ A topic with `messages` is lowered to one with the field `message` and the field
 of them is `optional`, since a key that can be `null` would make most verdicts unknown.
 """
 
-from collections.abc import Iterable
+import operator
+from collections.abc import Sequence
 from typing import Protocol
 
 from msgspec.structs import replace
@@ -111,12 +112,17 @@ def compile_topic(reader: NodeReader, node: Node) -> tuple[Message | None, Topic
 
 
 def add_topic_users(
-    name: str, options: TopicOptions, is_open: bool | None, users: Iterable[TopicUser]
+    name: str, options: TopicOptions, is_open: bool | None, users: Sequence[TopicUser]
 ) -> tuple[TopicOptions, bool | None]:
     """Return `options` and `is_open` of the topic `name`, with what follows from its `users`.
 
     A type that is handled and that nothing publishes comes from outside, so it opens the topic.
     """
+    subscriptions = (item for user in users for item in user.subscriptions.values())
+    if options == NO_OPTIONS and name not in map(
+        operator.attrgetter("dead_letters"), subscriptions
+    ):
+        return options, is_open
     published, handled = set[str](), set[str]()
     has_publisher, has_mixed_types, sender_count, service_count = False, False, 0, 0
     for user in users:
