@@ -594,6 +594,13 @@ class UncommittedRows:
                     f"commit or through an `outbox`, or let {start.operation} `fail` until the "
                     "row is written."
                 )
+                if write.operation != name:
+                    reason = (
+                        f"It {verb} {target} before {write.operation}, which it calls, has written "
+                        f"{write.step.table}, so {reaction.reader} can run too early, and skip its "
+                        f"work. Make that call first, or let {start.operation} `fail` until the "
+                        "row is written."
+                    )
                 yield Hazard(name, "publishes_late", target, reason)
 
     def _iter_blocked_commits(

@@ -131,7 +131,8 @@ class StaticPremises:
             yield from self._iter_forwarded_scopes(premise, operation)
         elif premise.kind in ("sends_value", "returns_value"):
             values = self._get_values(premise, operation)
-            yield from (get_premise("sends_value", *field) for field in values.fields)
+            fields = values.fields - self._optional_fields if values.fields else ()
+            yield from (get_premise("sends_value", *field) for field in fields)
             yield from map(get_result_premise, values.results)
         elif premise.kind == "avoids_lock":
             for channel in self._profile.footprints[operation].sends:
@@ -247,6 +248,17 @@ class StaticPremises:
             else self._analyze_values(result.operation).returned.get(result, NO_VALUE)
         )
 
+    @functools.cached_property
+    def _optional_fields(self) -> set[tuple[Channel, str]]:
+        """The analysis of values admits `null` in these, so it rests on no sender of them."""
+        optional: set[tuple[Channel, str]] = set()
+        required: set[tuple[Channel, str]] = set()
+        for operation in self._profile.service.operations.values():
+            for name, type_ in operation.input.fields.items():
+                is_optional = type_.optional and operation.poll is None
+                (optional if is_optional else required).add((get_input_channel(operation), name))
+        return optional - required
+
     def _get_values(self, premise: Premise, operation: str) -> ValueSet:
         if premise.kind == "returns_value":
             return self._get_returned_values(ResultField(operation, premise.subject, premise.field))
@@ -285,8 +297,8 @@ class StaticPremises:
                 )
         elif premise.kind == "sends_value" and self._get_values(premise, operation).can_be_null:
             return (
-                f"It can send null in {field}. Test the value before sending it, or declare the "
-                "field `{optional: ...}` and handle null in the receivers."
+                f"It can send null in {field} to {channel.name}. Test the value before sending it, "
+                "or declare the field `{optional: ...}` and handle null in the receivers."
             )
         elif premise.kind == "keeps_type":
             return self._explain_broken_list_key(premise, operation) or self._explain_broken_type(
