@@ -41,7 +41,8 @@ _WEAKENING_ADVICE = (
 )
 _READ_ONLY_CALLEE_ADVICE = (
     "Make the callee store and replay its result. If it only reads, add `bookkeeping: true` to "
-    "the call instead."
+    "the call instead. If the call has that, and the caller stores the first answer, model the "
+    "callee as a `read_only` external."
 )
 _ACCEPT_ADVICE = "If this finding is tolerable, add this to the operation, for a reviewer to see."
 _OPT_OUT_ADVICE = (
