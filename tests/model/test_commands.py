@@ -12,6 +12,7 @@ from retrycheck.model.facts import FACTS
 from retrycheck.model.json_schema import build_json_schema
 from retrycheck.model.presets import BROKERS
 from retrycheck.model.properties import PROPERTIES
+from retrycheck.report.codes import CAUSE_EXPLANATIONS, DEPENDENCY_CLAUSES
 from retrycheck.rules.catalog import EFFECT_RULE_EXPLANATIONS, RULE_EXPLANATIONS
 from retrycheck.slices.assumptions import ASSUMPTIONS
 from retrycheck.slices.questions import QUESTION_TEXTS
@@ -96,6 +97,8 @@ def test_explain_prints_every_code(capsys):
         "once_per",
         *PROPERTIES,
         *ASSUMPTIONS,
+        *DEPENDENCY_CLAUSES,
+        *CAUSE_EXPLANATIONS,
     }
     for code in codes:
         assert main(["explain", code.upper().replace("-", "_")]) == 0
@@ -105,6 +108,12 @@ def test_explain_prints_every_code(capsys):
 def test_explain_takes_an_obligation_identifier(capsys):
     assert main(["explain", "billing.charge/result_replay"]) == 0
     assert capsys.readouterr().out.startswith("result_replay (requirement)")
+
+
+@pytest.mark.parametrize("code", ["sends_value", "sends-value", "a.b/repeats_test", "unconfirmed"])
+def test_explain_knows_dependencies_and_causes(capsys, code):
+    assert main(["explain", code]) == 0
+    assert re.match(r"\w+ \((dependent check|cause)\)", capsys.readouterr().out)
 
 
 def test_explain_suggests_nearest_code(capsys):

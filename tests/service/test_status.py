@@ -13,6 +13,8 @@ from tests.service.test_policies import (
     Company,
     Service,
 )
+from tests.service.test_projects import Project
+from tests.support.api import Api
 from tests.support.browser import launch_browser
 from tests.support.cluster import get_metric, kill_process_tree, wait_until
 from tests.support.nodes import Deployment
@@ -141,3 +143,18 @@ def test_local_check_uses_the_cached_head_while_the_server_is_down(sqlite_deploy
     result = company.run_in_repository(*arguments)
     assert (result.returncode, "using the cached version 3" in result.stderr) == (1, True)
     assert company.run_in_repository(*arguments, "--no-cache", "--retry-seconds=0").returncode == 4
+
+
+def test_page_of_a_cancelled_run_does_not_wait_for_its_base(sqlite_deployment):
+    # Without workers, no run ends before its deadline.
+    project = Project(Api(sqlite_deployment.start_server().url, sqlite_deployment.token))
+    body = {"files": {"a.yaml": MODELS["orders"]}, "deadline_seconds": 3600}
+    base_id = project.api.call("POST", "/v1/runs", body)[1]["id"]
+    body |= {"files": {"a.yaml": MODELS["orders"] + "#"}, "base": base_id}
+    run_id = project.api.call("POST", "/v1/runs", body)[1]["id"]
+    project.api.call("POST", "/v1/runs/{run_id}/cancel", run_id=run_id)
+    project.api.get_report(run_id)
+    assert (
+        "The run was cancelled"
+        in project.api.call("GET", "/v1/runs/{run_id}/page", run_id=run_id)[1]
+    )

@@ -7,6 +7,7 @@ import textwrap
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.model.error_catalog import ERROR_CATALOG
 from retrycheck.model.properties import PROPERTIES
+from retrycheck.report.codes import CAUSE_EXPLANATIONS, DEPENDENCY_CLAUSES
 from retrycheck.rules.catalog import EFFECT_RULE_EXPLANATIONS, RULE_EXPLANATIONS
 from retrycheck.schema.intent import EFFECT_REQUIREMENT
 from retrycheck.slices.assumptions import ASSUMPTIONS
@@ -15,6 +16,10 @@ from retrycheck.slices.violations import VIOLATION_KINDS
 
 _TEXT_WIDTH = 88
 _EFFECT_DESCRIPTION = "No two calls of an external with equal values for its names both do work."
+_DEPENDENCY_REFERENCE = (
+    "It is no obligation: a report shows it with those that it blocks, so `--select` one of them. "
+    "See docs/dependencies.md."
+)
 _REQUIREMENT_REFERENCE = "See docs/cookbook.md for patterns, and docs/semantics.md for the rules."
 
 
@@ -67,6 +72,11 @@ def _build_catalogs() -> dict[str, dict[str, tuple[str, ...]]]:
             name: (explanation,)
             for name, explanation in (RULE_EXPLANATIONS | EFFECT_RULE_EXPLANATIONS).items()
         },
+        "dependent check": {
+            name: (f"It holds if {clause}.", _DEPENDENCY_REFERENCE)
+            for name, clause in DEPENDENCY_CLAUSES.items()
+        },
+        "cause": {name: (text,) for name, text in CAUSE_EXPLANATIONS.items()},
     }
 
 

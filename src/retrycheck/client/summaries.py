@@ -62,7 +62,10 @@ class OptOut(Attributed, frozen=True):
 
 
 class HeadSummary(msgspec.Struct, frozen=True):
-    """`date` is that of the report. It `is_whole` if the run had no `select` and no `bounds`."""
+    """`date` is that of the report. It `is_whole` if the run had no `select` and no `bounds`.
+
+    It `is_complete` unless a deadline, a cancellation or a fault ended a check.
+    """
 
     total: Counts = msgspec.field(default_factory=Counts)
     by_owner: dict[str, Counts] = {}
@@ -72,6 +75,7 @@ class HeadSummary(msgspec.Struct, frozen=True):
     opt_outs: list[OptOut] = []
     date: str | None = None
     is_whole: bool = True
+    is_complete: bool = True
 
 
 class TrendPoint(msgspec.Struct, frozen=True):

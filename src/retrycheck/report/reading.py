@@ -330,7 +330,7 @@ def check_selection(globs: Iterable[str], list_ids: Callable[[], Iterable[str]])
             raise SelectionError(
                 f"--select {glob!r} matches no obligation\n  hint: an identifier is "
                 "SERVICE.OPERATION/REQUIREMENT, EXTERNAL/once_per or FLOW/invariants, so select a "
-                "service with 'SERVICE.*'"
+                "service with 'SERVICE.*'. A dependency is shown with what it blocks"
             )
 
 

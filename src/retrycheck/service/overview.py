@@ -64,7 +64,7 @@ class Overview(Collector):
         end_time, run_id, head = time.monotonic() + WAIT_SECONDS, project.run, HeadSummary()
         if run_id is not None:
             found = await self._summarize_run(run_id, end_time)
-            if found is None or not found.is_whole or found.date not in (None, get_current_date()):
+            if found is None or not _is_current(found):
                 run_id = await self._check_again(run_id)
                 found = await self._summarize_run(run_id, end_time)
             if found is None:
@@ -156,6 +156,10 @@ class Overview(Collector):
             pending.pop(status.component or "", None)
             self._outcomes[key] = (await self._gate.judge_run(status.id, pending, seconds)).outcome
         return self._outcomes.get(key)
+
+
+def _is_current(summary: HeadSummary) -> bool:
+    return summary.is_whole and summary.is_complete and summary.date in (None, get_current_date())
 
 
 def _list_sample_times(seconds: float) -> list[float]:

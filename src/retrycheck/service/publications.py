@@ -277,11 +277,13 @@ class PublicationService:
         if (run := await self._create_head_run(proposal, body, names)) is None:
             message = f"{request.project} has a policy, so its last component cannot be removed"
             raise InvalidRequestError(message)
-        # A retry of the request finds the same run.
+        # A retry of the request finds the same run. No submission has this `request_digest`, so
+        # the publisher cannot put a run without the policy under the key.
         key = compute_digest((request[1:3], head.manifest, run.files.manifest, run.details))
         review = run._replace(
             id=self._database.generate_run_id(),
             idempotency_key=key.hex(),
+            request_digest=key,
             base_id=self._database.generate_run_id(),
             details=replace(run.details, is_publication=False),
         )

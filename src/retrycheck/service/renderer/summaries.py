@@ -11,6 +11,7 @@ from retrycheck.report.reading import LazyReport
 from retrycheck.schema.findings import AcceptEntry
 from retrycheck.schema.locations import Location
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.schema.verdicts import TRANSIENT_CAUSES
 from retrycheck.service.renderer.messages import Rendering
 from retrycheck.service.report_cache import Page, decompress_report
 
@@ -77,6 +78,9 @@ def summarize_report(report: LazyReport) -> HeadSummary:
         *(total, dict(by_owner), dict(by_component), causes, acceptances, opt_outs),
         report.header.date,
         is_whole=not (options.select or options.bounds),
+        is_complete=TRANSIENT_CAUSES.isdisjoint(
+            o.cause for o in report.unproven_obligations.values()
+        ),
     )
 
 
