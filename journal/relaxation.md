@@ -60,3 +60,11 @@ The three models of `benchmarks/held_back` were run once, after the last change,
 
 Besides `tests/search/test_reductions.py`, a fuzzer compared all reductions with all but relaxation and dead values, at a concurrency of up to 3. It met about
 14,200 scenarios without a violation and 1,900 with one, and found no disagreement and no additional reached step.
+
+## Pollers, and repeated messages under recovery
+
+A poller was not relaxed, nor a continuation whose message can repeat if the goal observes the end of faults. Each input that arose then multiplied the states by its own budgets and settlement.
+Both are relaxed now, and the input of a poller keeps only the fields that name its row. A prototype measured 29 million states against 5.7 for one check of race freedom, and 3.2 without those fields, and 117 s against 38
+for eight checks of `tests/bugs/no_answer`. Here, `payout_bug` went from 80 to 72 CPU seconds, in one run on a loaded machine. `submit_credit` and the atomic job with `retention` still reach their limits.
+
+The argument was reviewed before it was applied: a repeat takes effect only after a return or a drop, a drop needs no running attempt, and a refund keeps the order of two budgets, so subsumption holds.

@@ -62,6 +62,9 @@ class ListBuilder:
             self.words += (len(key), *key)
         return self._offsets[key]
 
+    def get_list(self, offset: int) -> list[int]:
+        return self.words[offset + 1 : offset + 1 + self.words[offset]]
+
     def copy(self) -> "ListBuilder":
         other = ListBuilder()
         other.words, other._offsets = self.words.copy(), self._offsets.copy()

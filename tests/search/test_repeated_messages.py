@@ -1,0 +1,64 @@
+"""A relaxed search gives a continuation every attempt that the repeats of its message admit."""
+
+import pytest
+import yaml
+
+from retrycheck.premises.slicing import build_requirement_slice
+from retrycheck.search.engine import Reduction, lower_search
+from retrycheck.slices.searches import ScenarioSearch
+from tests.support.kernel_searches import search_all
+from tests.support.models import load_document
+
+# The attempt of `work` with number ATTEMPT_NUMBER, and each later one, calls without a key.
+MODEL = """
+topics:
+  jobs: {fields: {id: string}, identity: id}
+externals:
+  mail: {idempotency: none}
+services:
+  shop:
+    tables:
+      attempts: {key: id, columns: {count: int}, initial: {count: 0}, bookkeeping: true}
+      orders: {key: id, initial: absent}
+    operations:
+      order:
+        request: {fields: {id: string}, identity: id}
+        steps:
+          - {publish: jobs, values: {id: input.id}}
+          - {insert: orders, key: input.id, on_conflict: ignore}
+      work:
+        subscribe: jobs
+        steps:
+          - {read: orders, key: input.id}
+          - transaction:
+              - {update: attempts, key: input.id, set: {count: row.count + 1}}
+              - {read: attempts, key: input.id, as: current}
+          - {if: current.count >= ATTEMPT_NUMBER, then: {call: mail}}
+runtime:
+  operations:
+    shop.work: {delivery: at_least_once}
+"""
+
+
+def has_violation(attempt_number, bounds, reductions):
+    text = MODEL.replace("ATTEMPT_NUMBER", str(attempt_number))
+    model = load_document(yaml.safe_load(text)).model
+    slice_ = build_requirement_slice(model, "shop.order/idempotency", {"inputs": 1, **bounds})
+    assert slice_.continuations
+    engine = lower_search(ScenarioSearch(slice_, "must", use_reductions=True), reductions)
+    return search_all(engine).find_violation() is not None
+
+
+@pytest.mark.parametrize(
+    ("bounds", "attempt_count"),
+    [
+        ({"concurrency": 2, "retries": 1, "redeliveries": 1}, 5),
+        ({"concurrency": 3, "retries": 0, "redeliveries": 2}, 5),
+        ({"concurrency": 2, "retries": 2, "redeliveries": 0}, 5),
+        ({"concurrency": 3, "retries": 2, "redeliveries": 1}, 7),
+    ],
+)
+@pytest.mark.parametrize("reductions", [(), tuple(Reduction)], ids=["plain", "reduced"])
+def test_last_attempt_is_searched(bounds, attempt_count, reductions):
+    assert has_violation(attempt_count, bounds, reductions)
+    assert not has_violation(attempt_count + 1, bounds, reductions)
