@@ -115,4 +115,7 @@ Both known wrong proofs came from a condition that had been added to spare a mod
 | A late input | its sender has called an external | any input | 0 | 0 |
 | One amount twice | only in callees | also directly, or through topics and jobs | 0 | 311 findings in 121 further operations, where the generator does add one amount twice |
 
+The first version of the second walked the routes of each subscriber, so ten times the forwarding handlers took 86 times the work. It is now one walk of summaries for each
+topic, which keeps up to eight labels at a node. It no longer compares the keys of the two rows, but it follows the literals of messages and the conditions of both subscribers.
+
 A mark on the sender's call no longer answers the first. `bookkeeping` on the timer's write does: it says that the expiry is advisory.

@@ -4,6 +4,7 @@ import copy
 import json
 
 import pytest
+import yaml
 
 from retrycheck.pipeline.run import Pipeline
 from tests.support.models import REPOSITORY_ROOT, load_document
@@ -134,3 +135,45 @@ def test_flow_settles_two_postings_that_it_expects():
     }
     name = "billing.post/idempotency"
     assert check_obligation(edit_document(document, edits), name).verdict == "proven"
+
+
+LATE_TRANSITION = """
+flows:
+  sale: {key: order_id, counters: [charged, paid], CONDITION}
+externals:
+  psp: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      orders: {key: order_id, columns: {status: [new, paid, cancelled]}, initial: {status: new}}
+    operations:
+      pay:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps:
+          - {call: psp, key: input.order_id, counts: {sale.charged: input.order_id}}
+          - update: orders
+            key: input.order_id
+            where: row.status == new
+            set: {status: paid}
+            counts: {sale.paid: input.order_id}
+      cancel:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps:
+          update: orders
+          key: input.order_id
+          where: row.status == new
+          set: {status: cancelled}
+"""
+
+
+@pytest.mark.parametrize(
+    ("condition", "text"),
+    [
+        ("invariant: [row.charged <= 1, row.paid <= row.charged]", "fails if it is missing"),
+        ("final_state: row.paid == row.charged", "sale/invariants settles this once"),
+    ],
+)
+def test_proven_invariant_does_not_settle_a_late_transition(condition, text):
+    document = yaml.safe_load(LATE_TRANSITION.replace("CONDITION", condition))
+    obligation = check_obligation(document, "shop.pay/race_freedom")
+    assert obligation.verdict == "unknown" and text in obligation.reason

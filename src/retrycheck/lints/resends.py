@@ -264,7 +264,7 @@ class _Resends:
 
         So the first step of a saga does not repeat the work that it leads to in the last.
         """
-        end = row[:2] if _is_marked_by(second, row[:2]) else None
+        end = row if _is_marked_by(second, row) else None
         targets = collect_common_targets(first, second, self._failed, is_relayed=False)
         originals = self._map_work(first, targets, end) if targets else {}
         targets = frozenset(get_work_target(group[0]) for group in originals.values())
@@ -294,9 +294,9 @@ class _Resends:
 
 
 def _map_sent_work(
-    send: Site, targets: frozenset[Target] | None = None, end: Target | None = None
+    send: Site, targets: frozenset[Target] | None = None, end: Row | None = None
 ) -> _Works:
-    """Return the work that `send` leads to, but not through a send that the table `end` marks."""
+    """Return the work that `send` leads to, but not through a send that the row `end` marks."""
 
     def is_followed(site: Site) -> bool:
         return end is None or site == send or not _is_marked_by(site, end)
@@ -304,10 +304,11 @@ def _map_sent_work(
     return map_work(iter_all_sites([send], is_followed, targets), targets)
 
 
-def _is_marked_by(site: Site, table: Target) -> bool:
+def _is_marked_by(site: Site, row: Row) -> bool:
     attempt, step = site
-    return attempt.profile.service.name == table[0] and any(
-        mark.table == table[1] and mark is not step for mark in list_marks(attempt.flow, step)
+    return attempt.profile.service.name == row.service and any(
+        mark.table == row.table and mark is not step and Site(attempt, mark).get_row() == row
+        for mark in list_marks(attempt.flow, step)
     )
 
 
