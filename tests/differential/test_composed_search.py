@@ -13,7 +13,7 @@ from retrycheck.checker.engines import create_engine
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
-from retrycheck.planner.intent import data_conditions, searches
+from retrycheck.planner.intent import cuts, data_conditions, searches
 from retrycheck.planner.intent.cuts import Cut, add_counts
 from retrycheck.planner.intent.roots import find_roots
 from retrycheck.relations.index import ModelIndex
@@ -46,11 +46,11 @@ class RecordingExecutor(InlineExecutor):
         return create_unknown("limit", "Not run.")
 
 
-def iter_composed_slices(seeds, has_side_steps=False):
+def iter_composed_slices(seeds, has_side_steps=False, has_stock=False):
     """Yield each slice with at most one fault, so that the plain searches can finish."""
     for seed in seeds:
         executor = RecordingExecutor()
-        loaded = load_document(generate_flow_model(seed, has_side_steps))
+        loaded = load_document(generate_flow_model(seed, has_side_steps, has_stock))
         run_model(loaded, select=SELECT, executor=executor)
         for slice_ in (task.slice for task in executor.tasks if task.slice.composition):
             yield seed, limit_faults(slice_)
@@ -165,11 +165,15 @@ def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
     assert compared_count
 
 
+@pytest.mark.parametrize("has_stock", [False, True], ids=["data", "quantity"])
 @pytest.mark.parametrize("seeds", list_seed_batches(32, 16), ids=str)
-def test_abstraction_has_each_violation_of_its_slice(seeds, monkeypatch):
-    monkeypatch.setattr(data_conditions, "_MIN_OPERAND_COUNT", 1)
+def test_abstraction_has_each_violation_of_its_slice(seeds, has_stock, monkeypatch):
+    if has_stock:
+        monkeypatch.setattr(cuts, "_MIN_SAGA_OPERATION_COUNT", 1)
+    else:
+        monkeypatch.setattr(data_conditions, "_MIN_OPERAND_COUNT", 1)
     compared_count = 0
-    for seed, slice_ in iter_composed_slices(seeds, has_side_steps=True):
+    for seed, slice_ in iter_composed_slices(seeds, not has_stock, has_stock):
         if (abstraction := slice_.composition.abstraction) is not None:
             results = find_violations(limit_faults(abstraction))
             has_violation = any(

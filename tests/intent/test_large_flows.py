@@ -2,6 +2,7 @@
 
 import pytest
 
+from retrycheck.planner.intent import cuts
 from tests.support.models import load_document
 from tests.support.reports import edit_document
 from tests.support.runs import InlineExecutor, run_model
@@ -34,7 +35,14 @@ def test_fault_in_a_wide_handler_has_the_lines_of_the_model():
     assert (obligation.verdict, publish.step.index) == ("disproven", step_count - 1)
 
 
-def test_roots_that_share_a_row_do_not_multiply_by_the_order_of_their_messages():
+def test_roots_that_share_a_quantity_are_searched_alone():
+    obligation, _ = decide_saga(build_saga(7, shares_stock=True, is_wide=True))
+    assert obligation.verdict == "proven"
+    assert obligation.coverage.state_count < 250_000
+
+
+def test_roots_that_share_a_row_do_not_multiply_by_the_order_of_their_messages(monkeypatch):
+    monkeypatch.setattr(cuts, "_MIN_SAGA_OPERATION_COUNT", cuts.MAX_OPERATION_COUNT)
     obligation, _ = decide_saga(build_saga(3, shares_stock=True))
     assert obligation.verdict == "proven"
     assert obligation.coverage.state_count < 400_000

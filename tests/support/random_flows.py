@@ -18,7 +18,8 @@ _SUBSCRIBER_FACTS = {
 class _FlowGenerator:
     """An operation publishes only to topics after its own, so that messages form no cycle."""
 
-    def __init__(self, seed, has_side_steps):
+    def __init__(self, seed, has_side_steps, has_stock):
+        self._has_stock = has_stock
         self._rng, self._has_side_steps = random.Random(seed), has_side_steps
         self._is_flow = self._rng.random() < 0.7
         self._topic_count = self._rng.randint(1, 3)
@@ -112,7 +113,28 @@ class _FlowGenerator:
             return [{"transaction": [*steps, *self._create_plain_steps(level, "guard")]}]
         return self._choose(steps, steps, steps, steps, [lock | {"steps": steps}])
 
+    def _create_stock_steps(self, level):
+        """Return steps that test and change a quantity which several inputs share."""
+        binding, row = self._create_binding(), {"key": self._choose("input.kind", "all")}
+        update = {"update": "stock", "set": {"free": self._choose("row.free - 1", "row.free + 1")}}
+        read = {"read": "stock", "as": binding, "for_update": self._choose(True, False)} | row
+        take = update | row | {"where": "row.free >= 1", "as": binding}
+        branches = {
+            self._choose("then", "else"): self._create_plain_steps(level, "effect"),
+        }
+        other = self._choose([], [update | row], [{"fail": "sold_out"}], [{"return": "ok"}])
+        branches = {"then": other, "else": other} | branches
+        steps = self._choose(
+            [take, {"if": binding} | branches],
+            [self._add_counts(take), {"if": f"not {binding}"} | branches],
+            [read, {"if": f"{binding}.free >= 1 and input.kind == a"} | branches],
+            [read, {"if": f"not {binding}.free - 1 < 0"} | branches, update | row],
+        )
+        return self._choose(steps, [{"transaction": steps}])
+
     def _create_steps(self, level):
+        if self._has_stock and self._rng.random() < 0.5:
+            return self._create_stock_steps(level)
         if self._has_side_steps and self._rng.random() < 0.6:
             parts = [self._create_side_steps(level), self._choose([], self._create_steps(level))]
             return [step for part in self._rng.sample(parts, 2) for step in part]
@@ -184,6 +206,9 @@ class _FlowGenerator:
             "initial": self._choose("absent", "present"),
         }
         tables = {"rows": table} | ({"notes": notes} if self._has_side_steps else {})
+        if self._has_stock:
+            initial = self._choose("present", {"free": 1}, {"free": [0, 1]})
+            tables["stock"] = {"key": "sku", "columns": {"free": "int"}, "initial": initial}
         services = {name: {"tables": tables, "operations": {}} for name in "abc"}
         levels = [*range(self._choose(0, 0, 1), self._topic_count + 1)]
         levels += self._choose([], [], [self._choose(*levels)])
@@ -227,5 +252,5 @@ class _FlowGenerator:
         }
 
 
-def generate_flow_model(seed, has_side_steps=False):
-    return _FlowGenerator(seed, has_side_steps).generate_document()
+def generate_flow_model(seed, has_side_steps=False, has_stock=False):
+    return _FlowGenerator(seed, has_side_steps, has_stock).generate_document()

@@ -60,7 +60,19 @@ def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
         return
     if has_endless_cycle(slice_):
         yield "its messages form a cycle, which might never reach a final state"
+    yield from _iter_endless_waits(slice_)
+
+
+def can_wait_endlessly(slice_: Slice) -> bool:
+    """Tell whether a lock can keep the flow from its `final_state`, unnoticed by a search."""
+    assert slice_.composition is not None
+    has_final_state = bool(slice_.tables[slice_.composition.table].final_state)
+    return has_final_state and any(_iter_endless_waits(slice_))
+
+
+def _iter_endless_waits(slice_: Slice) -> Iterator[str]:
     yield from _iter_waits_for_callers(slice_)
+    operations = list_operations(slice_)
     paths = (("services", get_service_name(item.name), "lock_wait") for item in operations)
     if has_nested_wait(slice_) and not all(Fact(path, "bounded") in slice_.facts for path in paths):
         yield "its locks can wait for each other, unless each service has `lock_wait: bounded`"

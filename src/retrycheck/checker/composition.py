@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
-from retrycheck.checker.composed_guards import find_proof_obstacle
+from retrycheck.checker.composed_guards import can_wait_endlessly, find_proof_obstacle
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.findings import FindingBuilder
 from retrycheck.checker.flow_assumptions import check_flow_assumptions
@@ -24,8 +24,8 @@ _FIRST_FINDING_ONLY = create_unknown(
 )
 _ABSTRACT_VIOLATION = create_unknown(
     "unconfirmed",
-    "It is violated if the conditions of its wide handlers can have any values, and too many "
-    "operations can influence those values for an exact search.",
+    "It is violated if the conditions on data or on a shared quantity can have any values, and "
+    "too many operations can influence those values for an exact search.",
 )
 _NO_FURTHER_FINDING = LocalResult("proven", "search", "It has no other condition.")
 
@@ -34,12 +34,16 @@ def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     """Search on after a finding only while `accept` covers it."""
     assert slice_.composition is not None
     findings, accepted_kinds = list[Finding](), slice_.composition.accepted_kinds
-    abstraction, slice_ = slice_.composition.abstraction, edit_composition(slice_, abstraction=None)
-    try:
-        if slice_.composition and slice_.composition.is_abstract:
-            return _search_abstraction(slice_, search)
-        if abstraction and (result := _search_abstraction(abstraction, search)).verdict == "proven":
+    abstraction, is_abstract = slice_.composition.abstraction, slice_.composition.is_abstract
+    slice_ = edit_composition(slice_, abstraction=None)
+    # An abstraction can lack the locks of such a wait.
+    if abstraction is not None and not can_wait_endlessly(slice_):
+        result = check_composition(abstraction, search)
+        if result.verdict == "proven":
             return result
+    try:
+        if is_abstract:
+            return _search_abstraction(slice_, search)
         result = _search_composition(slice_, search)
         while result.findings and result.findings[0].key.kind in accepted_kinds:
             findings += result.findings

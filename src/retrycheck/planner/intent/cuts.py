@@ -1,7 +1,7 @@
 """Finds the operations and steps that can influence the counts of a goal (docs/flows.md)."""
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -23,6 +23,7 @@ from retrycheck.planner.intent.data_conditions import abstract_conditions
 from retrycheck.planner.intent.demands import PRESENCE, Demands
 from retrycheck.planner.intent.null_values import NullAnalysis, NullLocation
 from retrycheck.planner.intent.roots import find_roots
+from retrycheck.planner.intent.shared_quantities import abstract_quantities
 from retrycheck.planner.intent.step_cuts import StepCut
 from retrycheck.planner.intent.views import RunView
 from retrycheck.schema.facts import KeyFields
@@ -30,10 +31,13 @@ from retrycheck.schema.requirements import get_service_name
 
 # The counts of a goal, by operation.
 Counts = Mapping[str, Sequence[Count]]
+_Abstraction = Callable[[RunView, Operation], Operation]
 
 MAX_OPERATION_COUNT = 48
 # The cut examines no more operations than this.
 _MAX_VISITED_COUNT = 400
+# In a smaller cut, the product of two roots that share a quantity is small.
+_MIN_SAGA_OPERATION_COUNT = 6
 
 
 class Cut(NamedTuple):
@@ -49,17 +53,25 @@ class Cut(NamedTuple):
 
 def cut_model(view: RunView, counts: Counts, open_topics: Container[str]) -> Cut | None:
     """Return `None` if the cut has more than `MAX_OPERATION_COUNT` operations."""
-    return _ModelCutter(view, counts, open_topics, is_abstract=False).compute_cut()
+    return _ModelCutter(view, counts, open_topics, None).compute_cut()
 
 
-def cut_abstract_model(
+def iter_abstract_cuts(
     view: RunView, counts: Counts, open_topics: Container[str], exact_cut: Cut | None
-) -> Cut | None:
-    """Return the cut without the data conditions of wide operations, if `exact_cut` has any."""
-    operations = exact_cut.operations.values() if exact_cut else ()
-    if operations and all(abstract_conditions(view, item) is item for item in operations):
-        return None
-    return _ModelCutter(view, counts, open_topics, is_abstract=True).compute_cut()
+) -> Iterator[Cut]:
+    """Yield cuts that each have all executions of the one before, and differ from it."""
+    abstractions: list[_Abstraction] = [abstract_conditions]
+    if exact_cut is None or len(exact_cut.operations) >= _MIN_SAGA_OPERATION_COUNT:
+        abstractions.append(abstract_quantities)
+    operations = list(exact_cut.operations.values()) if exact_cut else []
+    previous_operations, previous_cut = operations, exact_cut
+    for abstraction in abstractions:
+        abstract_operations = [abstraction(view, item) for item in operations]
+        if exact_cut is None or abstract_operations != previous_operations:
+            cut = _ModelCutter(view, counts, open_topics, abstraction).compute_cut()
+            if cut is not None and cut != previous_cut:
+                yield cut
+            previous_operations, previous_cut = abstract_operations, cut
 
 
 def add_counts(operation: Operation, counts: Iterable[Count]) -> Operation:
@@ -78,10 +90,14 @@ class _ModelCutter:
     """Cuts each visited operation again until no demand grows."""
 
     def __init__(
-        self, view: RunView, counts: Counts, open_topics: Container[str], is_abstract: bool
+        self,
+        view: RunView,
+        counts: Counts,
+        open_topics: Container[str],
+        abstraction: _Abstraction | None,
     ) -> None:
         self._view, self._counts = view, counts
-        self._open_topics, self._is_abstract = open_topics, is_abstract
+        self._open_topics, self._abstraction = open_topics, abstraction
         self._demands = Demands(n for n in counts if any(c.index is None for c in counts[n]))
         self._nulls: set[NullLocation] = set()
         self._visited: dict[str, Operation] = {}
@@ -129,8 +145,8 @@ class _ModelCutter:
         if name not in self._visited:
             operation = self._view.get_profile(name).service.operations[name]
             operation = add_counts(operation, self._counts.get(name, ()))
-            if self._is_abstract:
-                operation = abstract_conditions(self._view, operation)
+            if self._abstraction is not None:
+                operation = self._abstraction(self._view, operation)
             self._visited[name] = operation
             self._queue.append(name)
 

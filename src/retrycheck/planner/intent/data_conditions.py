@@ -1,10 +1,12 @@
-"""Replaces the data conditions of a wide operation by choices (docs/flows.md, "Wide handlers").
+"""Replaces the data conditions of a wide operation by choices (docs/flows.md, "Abstractions").
 
 The cases of a search multiply by each way to meet a condition, and by each root. The answer of
 `ORACLE` is a choice within one case, and observes no column.
 """
 
+from abc import ABC, abstractmethod
 from collections.abc import Iterator
+from typing import ClassVar
 
 from msgspec.structs import replace
 
@@ -49,36 +51,27 @@ def abstract_conditions(view: RunView, operation: Operation) -> Operation:
     """Return an operation with every execution of `operation`. New calls have no index."""
     if not _is_wide(operation):
         return operation
-    abstraction = _Abstraction(view, operation)
+    abstraction = _DataAbstraction(view, operation)
     steps = expand_steps(operation.steps, abstraction.expand_step)
     is_wide = abstraction.operand_count >= _MIN_OPERAND_COUNT
     return replace(operation, steps=steps) if is_wide else operation
 
 
-class _Abstraction:
-    """A value is data unless a sender or a change of state gives it a literal, or computes it."""
+class ConditionAbstraction(ABC):
+    """Rewrites the `if` steps of one operation. `choice_name` tells its bindings from others."""
 
-    def __init__(self, view: RunView, operation: Operation) -> None:
-        self._operation, self._definitions = operation, map_definitions(operation.steps)
+    choice_name: ClassVar[str]
+
+    def __init__(self, operation: Operation) -> None:
+        self._operation = operation
         self._numbers: dict[Expression, int] = {}
         self.operand_count = 0
-        profile, channel = view.get_profile(operation.name), get_input_channel(operation)
-        self._control_fields = {
-            name
-            for sender in view.list_senders(channel)
-            for step in view.get_profile(sender).footprints[sender].sends[channel]
-            for name, value in step.values.items()
-            if _is_computed(value)
-        }
-        self._control_columns = {
-            (step.table, name)
-            for other in profile.footprints
-            for step in _iter_state_changes(profile.service.operations[other])
-            for name, value in get_updates(step).items()
-            if _is_computed(value)
-        }
         transactions = (s for s in iter_steps(operation.steps) if isinstance(s, Transaction))
         self._enclosed = {step.index for item in transactions for step in iter_steps(item.steps)}
+
+    @abstractmethod
+    def is_choice(self, condition: Expression) -> bool:
+        """Tell whether one choice replaces `condition`, rather than parts of it."""
 
     def expand_step(self, step: Step) -> tuple[Step, ...]:
         if not isinstance(step, If) or step.iteration is not None:
@@ -98,7 +91,7 @@ class _Abstraction:
             evaluation = Let(step.index, ((f"{name} value", step.condition),))
             steps[:0] = (
                 Call(NO_INDEX, ORACLE, binding=name),
-                If(NO_INDEX, _is_true(name), (evaluation,)),
+                If(NO_INDEX, create_choice_test(name), (evaluation,)),
             )
         return tuple(steps)
 
@@ -106,15 +99,16 @@ class _Abstraction:
         self, condition: Expression, is_repeated: bool, calls: list[Call]
     ) -> Expression:
         """With `is_repeated`, a condition on fields gets one answer for the same fields."""
-        operands = list(dict.fromkeys(_iter_operands(condition)))
-        if operands and all(map(self._is_data, operands)):
+        if self.is_choice(condition):
+            operands = list(dict.fromkeys(_iter_operands(condition)))
             number = self._numbers.setdefault(condition, len(self._numbers))
-            name, key = f"{ORACLE} {self._operation.name} {number}", tuple[Expression, ...]()
+            name = f"{ORACLE} {self.choice_name} {self._operation.name} {number}"
+            key = tuple[Expression, ...]()
             if is_repeated and all(isinstance(item, InputField) for item in operands):
                 key = (Constant(name), *map(InputField, self._operation.input.identity), *operands)
             calls.append(Call(NO_INDEX, ORACLE, key, binding=name))
             self.operand_count += len(operands)
-            return _is_true(name)
+            return create_choice_test(name)
         match condition:
             case Unary("not", operand):
                 operand = self._convert_condition(operand, is_repeated, calls)
@@ -124,6 +118,35 @@ class _Abstraction:
                 right = self._convert_condition(right, is_repeated, calls)
                 return replace(condition, left=left, right=right)
         return condition
+
+
+class _DataAbstraction(ConditionAbstraction):
+    """A value is data unless a sender or a change of state gives it a literal, or computes it."""
+
+    choice_name = "data"
+
+    def __init__(self, view: RunView, operation: Operation) -> None:
+        super().__init__(operation)
+        self._definitions = map_definitions(operation.steps)
+        profile, channel = view.get_profile(operation.name), get_input_channel(operation)
+        self._control_fields = {
+            name
+            for sender in view.list_senders(channel)
+            for step in view.get_profile(sender).footprints[sender].sends[channel]
+            for name, value in step.values.items()
+            if _is_computed(value)
+        }
+        self._control_columns = {
+            (step.table, name)
+            for other in profile.footprints
+            for step in _iter_state_changes(profile.service.operations[other])
+            for name, value in get_updates(step).items()
+            if _is_computed(value)
+        }
+
+    def is_choice(self, condition: Expression) -> bool:
+        operands = list(_iter_operands(condition))
+        return bool(operands) and all(map(self._is_data, operands))
 
     def _is_data(self, value: Expression) -> bool:
         match value:
@@ -146,7 +169,7 @@ class _Abstraction:
         return False
 
 
-def _is_true(binding: str) -> Expression:
+def create_choice_test(binding: str) -> Expression:
     return Binary("==", BindingMember(binding, OUTCOME_MEMBER), Constant("true"))
 
 

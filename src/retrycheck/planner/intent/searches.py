@@ -12,8 +12,8 @@ from retrycheck.planner.intent.cuts import (
     MAX_OPERATION_COUNT,
     Counts,
     Cut,
-    cut_abstract_model,
     cut_model,
+    iter_abstract_cuts,
 )
 from retrycheck.planner.intent.scopes import describe_scope, find_uncut_operations
 from retrycheck.planner.intent.searched_slices import build_searched_slice
@@ -59,17 +59,12 @@ def try_search(view: RunView, verdict: IntentVerdict, counts: Counts) -> IntentV
 def _add_check(
     view: RunView, verdict: IntentVerdict, counts: Counts, cut: Cut | None
 ) -> IntentVerdict | None:
-    """Return `None` if `cut` is, and its abstraction is too large as well."""
+    """Return `None` if `cut` is, and its abstractions are too large as well."""
     goal, slice_ = verdict.goal, None
-    abstract_cut = cut_abstract_model(view, counts, goal.open_topics, cut)
-    if (
-        abstract_cut is not None
-        and abstract_cut.roots
-        and not find_unsupported_use(view, goal, abstract_cut, counts)
-    ):
-        slice_ = edit_composition(
-            build_searched_slice(view, goal, counts, abstract_cut)[0], is_abstract=True
-        )
+    for abstract_cut in reversed(list(iter_abstract_cuts(view, counts, goal.open_topics, cut))):
+        if abstract_cut.roots and not find_unsupported_use(view, goal, abstract_cut, counts):
+            abstract_slice, _ = build_searched_slice(view, goal, counts, abstract_cut)
+            slice_ = edit_composition(abstract_slice, is_abstract=True, abstraction=slice_)
     if cut is not None:
         exact, cut = build_searched_slice(view, goal, counts, cut)
         slice_ = edit_composition(exact, abstraction=slice_)

@@ -1,0 +1,96 @@
+"""Replaces the tests of a quantity that inputs share by choices (docs/flows.md, "Abstractions").
+
+Two roots that take from one stock row multiply each other's states. Once no step observes that row,
+the cut removes it, and each root is searched alone.
+"""
+
+from msgspec.structs import replace
+
+from retrycheck.model.declarations import Operation
+from retrycheck.model.expressions import Binary, BindingMember, Expression, InputField, iter_nodes
+from retrycheck.model.rewriting import NO_INDEX, expand_steps
+from retrycheck.model.steps import Call, If, Let, Read, Step, Transaction, Update, iter_steps
+from retrycheck.planner.intent.data_conditions import (
+    ConditionAbstraction,
+    abstract_conditions,
+    create_choice_test,
+)
+from retrycheck.planner.intent.null_values import is_arithmetic
+from retrycheck.planner.intent.views import RunView
+from retrycheck.semantics.bounds.counters import get_updates
+from retrycheck.slices.slices import ORACLE
+
+
+def abstract_quantities(view: RunView, operation: Operation) -> Operation:
+    """Return an operation with every execution of `abstract_conditions(view, operation)`."""
+    operation = abstract_conditions(view, operation)
+    abstraction = _QuantityAbstraction(view, operation)
+    if not abstraction.statements:
+        return operation
+    return replace(operation, steps=expand_steps(operation.steps, abstraction.expand_step))
+
+
+class _QuantityAbstraction(ConditionAbstraction):
+    """A quantity is a column that a step computes. It is shared if its key lacks the identity."""
+
+    choice_name = "quantity"
+
+    def __init__(self, view: RunView, operation: Operation) -> None:
+        super().__init__(operation)
+        footprints = view.get_profile(operation.name).footprints.values()
+        columns = {
+            (getattr(step, "table", None), name)
+            for footprint in footprints
+            for step in footprint.steps
+            for name, value in get_updates(step).items()
+            if any(map(is_arithmetic, iter_nodes([value])))
+        }
+        tables, steps = {table for table, _ in columns}, list(iter_steps(operation.steps))
+        isolated = {
+            item.index
+            for step in steps
+            if isinstance(step, Transaction) and step.isolation != "read_committed"
+            for item in iter_steps(step.steps)
+        }
+        identity = set(map(InputField, operation.input.identity))
+        self.statements = {
+            step.index: step
+            for step in steps
+            if isinstance(step, Read | Update)
+            and step.table in tables
+            and step.index not in isolated
+            and step.on_error is None
+            and not identity.issubset(step.key)
+        }
+        self._quantities = {
+            BindingMember(step.binding, name)
+            for step in self.statements.values()
+            if isinstance(step, Read) and step.binding is not None
+            for table, name in columns
+            if table == step.table
+        }
+
+    def expand_step(self, step: Step) -> tuple[Step, ...]:
+        if isinstance(step, Read) and step.index in self.statements:
+            return (replace(step, for_update=False),)
+        if isinstance(step, Update) and step.index in self.statements and not step.counts:
+            return _expand_update(step)
+        return super().expand_step(step)
+
+    def is_choice(self, condition: Expression) -> bool:
+        is_comparison = isinstance(condition, Binary) and condition.operator not in ("and", "or")
+        return is_comparison and not self._quantities.isdisjoint(iter_nodes([condition]))
+
+
+def _expand_update(step: Update) -> tuple[Step, ...]:
+    """The update becomes optional, so that the cut needs no lock of it. Its result is a choice."""
+    if step.binding is not None and step.where is None:
+        return (step,)
+    name = f"{ORACLE} update {step.index}"
+    choice, is_chosen = Call(NO_INDEX, ORACLE, binding=name), create_choice_test(name)
+    steps: tuple[Step, ...] = (choice, If(NO_INDEX, is_chosen, (replace(step, binding=None),)))
+    if step.binding is None:
+        return steps
+    name = f"{name} result"
+    result = Let(NO_INDEX, ((step.binding, create_choice_test(name)),))
+    return *steps, Call(NO_INDEX, ORACLE, binding=name), result
