@@ -75,6 +75,18 @@ meet a condition is a case, and two roots multiply them even if they are indepen
 Of the other four, one has over 48 operations, and three have two roots with several keyed calls on one row.
 `expired()` cannot serve as the choice: it is always true once faults have stopped, which would hide stuck inputs.
 
+## Shared quantities
+
+With fixed positions, two orders that share a stock row still grew threefold with each stage, and 7 stages had no answer after 116 s.
+
+| Option | Result |
+|---|---|
+| Partial-order reduction: expand one root while its moves touch no cell of the conflict | Free retries need a proviso for cycles, and the end of faults depends on each move. Not built. |
+| An abstraction, in which each test of the row is a choice and its update is optional | **Chosen.** The cut then removes the row, and the roots are independent. 7 stages with a wide handler take 2.5 s, with planning. |
+
+It proves nothing if the rule is about the quantity, or if a retry tests the row again without a stored decision. The exact search then runs as before.
+An abstraction can lose a lock, so none is used if the exact slice can wait for locks without end.
+
 ## Verdicts
 
 | Cause | Change |
@@ -84,6 +96,7 @@ Of the other four, one has over 48 operations, and three have two roots with sev
 | Windows did not add up | An expiry ends the inputs of its root whose summed windows are shorter. |
 | The rule's dependency failed | The search decides. |
 | Missing facts were sought only at roots | They are sought at each operation. |
+| A compensated call of a `once_per` was not searched | A proof ignores the compensation, and a finding has none that does work. Subtracting it would hide a double charge behind the refund of a lost call. |
 
 Two wrong proofs appeared on the way, and the pairs caught both. Two roots named two values from the retries of one input, but each input had one
 result; now all share them. And a pending copy of a message had to be settled before an expiry, although its own window had not begun.
@@ -105,7 +118,6 @@ A relaxed search did not fuse a continuation whose message can repeat. It now gr
 
 ## Not built
 
-- **Partial-order reduction between two roots that share one row.** Their product grows threefold with each stage. The design: expand only one root
-  while none of its moves touches a cell of the conflict, and restart if the joint search finds a new such cell.
+- **A reduction for two roots that share a row with a status,** such as a seat. Their product grows threefold with each stage.
 - **Confirming the traces of one service.** Its monitors compare with a baseline, which has no running callees.
 - **A stub for a platform service.** An answer that can change breaks each saga's retry, and one that cannot needs `result_replay` as a dependency.

@@ -10,6 +10,7 @@ from retrycheck.checker.flow_assumptions import check_flow_assumptions
 from retrycheck.checker.layers import LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.missing_facts import MissingFactFinder
 from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
+from retrycheck.model.expressions import Binary, Constant, RowColumn
 from retrycheck.semantics.bounds.initial_rows import create_table_domains
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.slices.assumptions import ASSUMPTIONS
@@ -17,7 +18,7 @@ from retrycheck.slices.closed_kinds import close_kinds, has_open_kind
 from retrycheck.slices.initial_rows import list_inserted_tables, remove_inserted_rows
 from retrycheck.slices.results import Finding, LocalResult, create_unknown
 from retrycheck.slices.searches import SearchResult
-from retrycheck.slices.slices import Slice, edit_composition
+from retrycheck.slices.slices import UNDONE_COUNTER, Slice, edit_composition
 
 _FIRST_FINDING_ONLY = create_unknown(
     "unconfirmed", "The search of several services ends at its first violation."
@@ -26,6 +27,11 @@ _ABSTRACT_VIOLATION = create_unknown(
     "unconfirmed",
     "It is violated if the conditions on data or on a shared quantity can have any values, and "
     "too many operations can influence those values for an exact search.",
+)
+_COMPENSATED_VIOLATION = create_unknown(
+    "unconfirmed",
+    "Two calls can do work, but perhaps only if a compensation undoes one of them. Declare a flow "
+    "that `covers` the external, with a condition such as `row.charged - row.refunded <= 1`.",
 )
 _NO_FURTHER_FINDING = LocalResult("proven", "search", "It has no other condition.")
 
@@ -61,7 +67,8 @@ def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
 
 def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     assert slice_.composition is not None
-    widest, narrowest = _remove_table_invariants(slice_), remove_inserted_rows(slice_)
+    widest = _remove_table_invariants(slice_)
+    narrowest = remove_inserted_rows(_exclude_compensations(slice_))
     may = search.run_search(widest, "may")
     if is_exhaustive(may):
         return _prove_composition(widest, may, search)
@@ -82,7 +89,24 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
             return add_findings(describe_early_end(must), [finding])
         result = add_findings(_FIRST_FINDING_ONLY, [finding])
         return replace(result, cause="absent_facts") if finding.missing_facts else result
-    return _describe_initial_rows(slice_) if is_exhaustive(may) else describe_early_end(may)
+    if not is_exhaustive(may):
+        return describe_early_end(may)
+    return _COMPENSATED_VIOLATION if _has_compensations(slice_) else _describe_initial_rows(slice_)
+
+
+def _has_compensations(slice_: Slice) -> bool:
+    composition = slice_.composition
+    assert composition is not None
+    counters = slice_.tables[composition.table].columns
+    return composition.external is not None and UNDONE_COUNTER in counters
+
+
+def _exclude_compensations(slice_: Slice) -> Slice:
+    """A second call is certainly a violation only in an execution that undoes no call."""
+    if not _has_compensations(slice_):
+        return slice_
+    condition = Binary("==", RowColumn(UNDONE_COUNTER), Constant(0))
+    return edit_composition(slice_, assumed_invariant=(condition,))
 
 
 def _search_abstraction(slice_: Slice, search: LayeredSearch) -> LocalResult:

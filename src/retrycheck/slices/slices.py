@@ -59,6 +59,10 @@ class RootList(Value, frozen=True):
     fault_limit: int
 
 
+# In the counters of a `once_per`, the work of the steps that compensate its calls.
+UNDONE_COUNTER = "undone"
+
+
 class Composition(Value, frozen=True):
     """What a slice of several services adds: see docs/flows.md.
 

@@ -19,6 +19,7 @@ from retrycheck.analysis.footprints import (
 from retrycheck.model.declarations import External, FieldType, Message, Operation, Table
 from retrycheck.model.expressions import (
     Binary,
+    Binding,
     BindingMember,
     Constant,
     Fresh,
@@ -50,7 +51,14 @@ from retrycheck.schema.requirements import Bounds, get_service_name
 from retrycheck.schema.traces import Event, Segment, Violation
 from retrycheck.slices.closed_kinds import COMPOSED_KINDS
 from retrycheck.slices.facts import sort_facts
-from retrycheck.slices.slices import INTERNAL_TARGETS, Callee, Composition, RootList, Slice
+from retrycheck.slices.slices import (
+    INTERNAL_TARGETS,
+    UNDONE_COUNTER,
+    Callee,
+    Composition,
+    RootList,
+    Slice,
+)
 
 _Located = TypeVar("_Located", Event, Violation)
 
@@ -89,16 +97,19 @@ def _iter_unsupported_counts(
     view: RunView, name: str, counts: Sequence[Count], is_effect: bool
 ) -> Iterator[str]:
     steps = view.get_profile(name).footprints[name].steps
-    undone = {index for step in steps for index in getattr(step, "compensates", ())}
     for count in counts:
-        binding = None if count.index is None else getattr(steps[count.index], "binding", None)
+        step = None if count.index is None else steps[count.index]
+        binding = getattr(step, "binding", None)
+        is_compensation = is_effect and count.counter == UNDONE_COUNTER
+        if is_compensation and isinstance(step, Call) and step.calls_operation:
+            yield f"a call of an operation in {name} compensates a counted call"
         for node in iter_nodes(iter_count_expressions((count,))):
+            if is_compensation and isinstance(node, Binding | BindingMember):
+                yield f"a step of {name} compensates a counted call whose values use a binding"
             if isinstance(node, Fresh):
                 yield f"a count in {name} has `fresh()`"
             if isinstance(node, BindingMember) and node.binding == binding:
                 yield f"a count in {name} uses the result of its own call"
-        if is_effect and count.index in undone:
-            yield f"a step of {name} compensates a counted call"
 
 
 def lower_operation(operation: Operation) -> Operation:
@@ -149,7 +160,8 @@ def build_composed_slice(
     flow = goal.flow or Flow(
         goal.key, (EFFECT_COUNTER,), (Binary("<=", RowColumn(EFFECT_COUNTER), Constant(1)),)
     )
-    counters = dict.fromkeys(flow.counters, FieldType("int"))
+    used_counters = sorted({count.counter for item in counts.values() for count in item})
+    counters = dict.fromkeys((*flow.counters, *used_counters), FieldType("int"))
     tables = {
         goal.name: Table(
             flow.key, counters, "absent", invariant=flow.invariant, final_state=flow.final_state

@@ -19,6 +19,7 @@ from retrycheck.planner.intent.static_premises import collect_value_premises
 from retrycheck.planner.intent.steps import ExternalCall, digest_expressions
 from retrycheck.planner.intent.verdicts import IntentGoal, IntentVerdict, OpenQuestion
 from retrycheck.planner.intent.views import RunView
+from retrycheck.slices.slices import UNDONE_COUNTER
 
 
 def ask_for_declaration(view: RunView, goal: IntentGoal) -> IntentVerdict | None:
@@ -67,7 +68,13 @@ def decide_once_per(view: RunView, goal: IntentGoal) -> IntentVerdict:
         return proof
     step_counts = defaultdict[str, list[Count]](list)
     for call, parts, _ in named_calls:
-        step_counts[call.operation].append(Count(call.step.index, goal.name, EFFECT_COUNTER, parts))
+        counts_of_call = [Count(call.step.index, goal.name, EFFECT_COUNTER, parts)]
+        counts_of_call += (
+            Count(step.index, goal.name, UNDONE_COUNTER, parts)
+            for step in view.get_profile(call.operation).footprints[call.operation].steps
+            if call.step.index in getattr(step, "compensates", ())
+        )
+        step_counts[call.operation] += counts_of_call
     if isinstance(proof, str):
         return decide_by_search(view, verdict, step_counts, proof)
     return try_search(view, verdict, step_counts) or proof
