@@ -40,7 +40,8 @@ What looks removable and is not:
 - **A call inside a lease.** Its timeout frees the lease for one fault, and a crash with an expiry needs two.
 
 A platform service that stores its answers observes its own table, which drew in all its callers: 44 operations for a saga of 13. The cut now follows
-the literals that senders give a field. Callers without a distinguishing literal still join the slice.
+the literals that senders give a field. It follows the namespaces of roots' fields in the same way, which keeps 120 users of one purpose out.
+Callers with neither still join the slice, since their identifiers can be equal. A `fresh()` identifier is no reason to stay out: a root can name it later.
 
 ## States
 

@@ -3,6 +3,7 @@
 import pytest
 
 from retrycheck.planner.intent import cuts
+from tests.differential.test_composed_search import RecordingExecutor
 from tests.support.models import load_document
 from tests.support.reports import edit_document
 from tests.support.runs import InlineExecutor, run_model
@@ -60,6 +61,46 @@ def test_user_with_the_same_purpose_joins_the_slice():
     _, task = decide_saga(edit_document(build_saga(2, platform_user_count=2), purpose))
     names = {item.name for item in task.slice.peers}
     assert "user0.run" in names and "user1.run" not in names
+
+
+def build_shared_platform(user_count, user_id, user_namespace):
+    """All send one purpose. Each odd user gets its `order_id` from a request, by a topic."""
+    document = build_saga(2, platform_user_count=user_count)
+    services, request = document["services"], {"identity": "order_id"}
+    start = services["orders"]["operations"]["start"]["request"]
+    start["fields"] = start["fields"] | {"order_id": {"namespace": "orders"}}
+    request["fields"] = {"order_id": {"namespace": user_namespace} if user_namespace else "string"}
+    for index in range(user_count):
+        call = {"call": "screening.check", "values": {"purpose": "'sale'", "id": user_id}}
+        operations = {"run": {"request": request, "steps": [call]}}
+        if index % 2:
+            topic = f"work{index}"
+            document["topics"][topic] = request | {"fields": {"order_id": "string"}}
+            publish = {"publish": topic, "values": {"order_id": "input.order_id"}}
+            operations["start"] = {"request": request, "steps": [publish]}
+            operations["run"] = {"subscribe": topic, "steps": [call]}
+        services[f"user{index}"]["operations"] = operations
+        del document["runtime"]["operations"][f"user{index}.run"]
+    return document
+
+
+def test_users_with_another_namespace_leave_the_task_unchanged():
+    obligation, task = decide_saga(build_shared_platform(0, "input.order_id", "returns"))
+    assert obligation.verdict == "proven"
+    assert "distinct-namespaces" in {item.code for item in obligation.assumptions}
+    assert decide_saga(build_shared_platform(120, "input.order_id", "returns"))[1] == task
+
+
+@pytest.mark.parametrize(
+    ("user_id", "namespace"),
+    [("input.order_id", "orders"), ("input.order_id", None), ("'all'", "returns")],
+)
+def test_users_whose_identifier_can_be_that_of_an_order_join_the_slice(user_id, namespace):
+    executor = RecordingExecutor()
+    loaded = load_document(build_shared_platform(2, user_id, namespace))
+    run_model(loaded, select=("sale/*",), executor=executor)
+    (task,) = executor.tasks
+    assert {"user0.run", "user1.run", "user1.start"} <= {item.name for item in task.slice.peers}
 
 
 @pytest.mark.parametrize(

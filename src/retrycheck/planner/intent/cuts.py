@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from retrycheck.analysis.footprints import RowPattern, get_input_channel
+from retrycheck.analysis.footprints import get_input_channel
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import InputField, RowColumn, iter_nodes
 from retrycheck.model.intent import Count
@@ -113,12 +113,13 @@ class _ModelCutter:
         while size != (size := self._count_items()):
             for name in self._queue:
                 self._cut_operation(name)
-                if len(self._driven) > MAX_OPERATION_COUNT or len(self._queue) > _MAX_VISITED_COUNT:
+                if len(self._queue) > _MAX_VISITED_COUNT:
                     return None
             roots = find_roots(self._view, self._open_topics, self._driven)
-            for operation in map(self._visited.__getitem__, roots.operations):
-                for field in operation.input.fields:
-                    self._demands.literals[get_input_channel(operation), field].add(None)
+            if len(self._driven - roots.idle_operations) > MAX_OPERATION_COUNT:
+                return None
+            for name in roots.operations:
+                self._demands.add_root_origins(self._visited[name])
         driven = (self._driven - roots.idle_operations).union(counted)
         names = sorted(driven)
         for name in names:
@@ -162,9 +163,16 @@ class _ModelCutter:
             demands.callees.add(name)
         self._demand_fields(operation, cut)
         for other in dict.fromkeys(self._iter_candidates(name, cut)):
-            candidate = self._view.get_profile(other).service.operations[other]
-            if other not in self._driven and demands.has_effect(candidate):
+            if other not in self._driven and self._has_effect(other):
                 self._drive_operation(other)
+
+    def _has_effect(self, name: str) -> bool:
+        """The senders of an operation matter only if it would be driven without them."""
+        operation = self._view.get_profile(name).service.operations[name]
+        return self._demands.has_effect(operation, has_only_roots=False) and (
+            self._demands.has_effect(operation, has_only_roots=True)
+            or bool(self._view.list_sending_services(get_input_channel(operation)))
+        )
 
     def _demand_fields(self, operation: Operation, cut: StepCut) -> None:
         """The identity, a route and an order tell inputs apart although no step uses them."""
@@ -180,7 +188,7 @@ class _ModelCutter:
         tested = iter_nodes(filter(None, [poll.where]))
         fields.update(node.name for node in tested if isinstance(node, RowColumn))
         cells = self._demands.cells[get_service_name(operation.name), poll.table]
-        cells.update((RowPattern(poll.table, ()), column) for column in (PRESENCE, *fields))
+        cells.update(((), column) for column in (PRESENCE, *fields))
 
     def _iter_candidates(self, name: str, cut: StepCut) -> Iterator[str]:
         """Yield the operations that may give `name` an input, or change what it observes."""

@@ -24,6 +24,10 @@ from retrycheck.slices.results import create_unknown
 from retrycheck.slices.slices import edit_composition
 
 _OPEN_QUESTIONS = create_unknown("unsupported_feature", "It is searched once each call counts.")
+_TOO_MANY_OPERATIONS = (
+    f"more than {MAX_OPERATION_COUNT} operations can influence its steps. The other users of a "
+    "shared service stay out if their keys have another literal or `namespace`"
+)
 _NO_ROOT = create_unknown(
     "unconfirmed", "No input leads to a step that counts for it. Add `counts` to its steps."
 )
@@ -42,7 +46,7 @@ def decide_by_search(
     use = cut and find_unsupported_use(view, verdict.goal, cut, counts)
     if use is None and (checked := _add_check(view, verdict, counts, cut)):
         return checked
-    use = use or f"more than {MAX_OPERATION_COUNT} operations can influence its steps"
+    use = use or _TOO_MANY_OPERATIONS
     reason = f"It needs a search, as {obstacle}. No search of several services covers it: {use}."
     return dataclasses.replace(verdict, result=create_unknown("unsupported_feature", reason))
 

@@ -183,7 +183,7 @@ class StepCut:
             demands.replies[step.target].update(members)
             is_kept |= bool(members) or step.target in demands.callees or position.keeps_timeouts
         if is_kept:
-            demands.add_sent_literals(self._operation, step)
+            demands.add_sent_origins(self._operation, step)
         values = self._select_values(step, step.values, demands.fields[channel])
         return replace(step, values=dict.fromkeys(step.values, Constant(None)) | values), is_kept
 
