@@ -3,10 +3,12 @@
     PYTHONPATH=. python journal/store-round-trips.py sqlite|postgres|replicated [DELAY_MS] [--trace]
 
 DELAY_MS is added to each round trip to PostgreSQL. `--trace` prints the transactions of one run.
+The variable SOURCE selects the `src` directory of another commit.
 """
 
 import contextlib
 import json
+import os
 import statistics
 import sys
 import tempfile
@@ -20,7 +22,7 @@ from tests.support.nodes import Deployment, create_unique_files
 from tests.support.postgres import PostgresServer
 from tests.support.replicated_store import ReplicatedStore
 
-RUN_COUNT = 40
+RUN_COUNT = 30
 PRELUDE = """
 import json, sys, threading, time
 if "server" in sys.orig_argv:
@@ -69,11 +71,14 @@ def open_store(stack, kind, directory):
 def main(kind, delay_ms="0", *options):
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        deployment = stack.enter_context(Deployment(open_store(stack, kind, directory), directory))
+        url, source = open_store(stack, kind, directory), os.environ.get("SOURCE", "src")
+        os.environ |= {"PYTHONPATH": source, "RETRYCHECK_LOG_DIR": str(directory / "log")}
+        deployment = stack.enter_context(Deployment(url, directory))
+        selection = f"import sys; sys.path.insert(0, {source!r})"
         path = directory / "trace"
         prelude = PRELUDE.format(path=str(path), delay=float(delay_ms) / 1000)
-        server = deployment.start_server(f"--log-dir={directory / 'log'}", prelude=prelude)
-        deployment.start_workers(server)
+        server = deployment.start_server(prelude=selection + prelude)
+        deployment.start_workers(server, prelude=selection, should_discover=True)
         wait_until(lambda: get_metric(server.url, "retrycheck_pool_workers") == 2)
         api = Api(server.url, deployment.create_token("orders", "--scope=publish:*/*"))
         api.call = create_quick_call(server, api)
@@ -93,7 +98,7 @@ def main(kind, delay_ms="0", *options):
                 body = {"base": run["base"]}
                 assert api.call("POST", excerpt, body, query="?wait=60", run_id=run["id"])[0] == 200
                 intervals.append((start, time.time()))
-                time.sleep(0.3)
+                time.sleep(0.2)
             print_intervals(f"{kind} {name}", intervals[5:], path, "--trace" in options)
 
 
@@ -116,7 +121,15 @@ def print_intervals(name, intervals, path, should_trace):
     rows = [json.loads(line) for line in path.read_text().splitlines()]
     intervals.sort(key=lambda interval: interval[1] - interval[0])
     times = [1000 * (end - start) for start, end in intervals]
-    print(f"{name}: p50 {statistics.median(times):.1f} ms, slowest {times[-1]:.1f} ms", flush=True)
+    # The run with the fewest round trips had no background work beside it.
+    groups = [[row for row in rows if start <= row[0] <= end] for start, end in intervals]
+    trip_count = min(sum(row[3] for row in group) for group in groups)
+    store_ms = statistics.median(1000 * sum(row[1] - row[0] for row in group) for group in groups)
+    print(
+        f"RESULT {name}: p50 {statistics.median(times):.0f} ms, slowest {times[-1]:.0f} ms; "
+        f"in transactions {store_ms:.0f} ms; {trip_count} round trips",
+        flush=True,
+    )
     start, end = intervals[len(intervals) // 2]
     for first, last, mode, count, statements in sorted(rows) if should_trace else ():
         if start <= first <= end:

@@ -8,6 +8,7 @@ import pytest
 from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.cluster.partitioned import placement
 from retrycheck.cluster.partitioned.messages import PEER_DECODER, Assignment
+from retrycheck.cluster.partitioned.persistence import PartitionLoader
 from retrycheck.cluster.partitioned.routing import Routes, list_peer_addresses
 from retrycheck.cluster.partitioned.settings import Settings
 from tests.support.partitioned import simulated_faults
@@ -97,6 +98,23 @@ def test_partitions_that_lose_both_copies_are_recomputed():
     assert not simulation.statistics["restart"]
 
 
+def test_the_others_go_on_while_a_lost_partition_is_loaded(monkeypatch):
+    simulation, loaders = create_simulation(0), []
+    simulation.run_until(lambda: simulation.stored_checkpoint.partitions)
+    start_loading = PartitionLoader.start_loading
+    monkeypatch.setattr(PartitionLoader, "start_loading", lambda self: loaders.append(self))
+    simulation.faults.start_churn(0.01, kill_count=1)
+    simulation.run_until(lambda: loaders)
+    get_progress, epoch = simulation.server.coordinator.get_progress, simulation.stored_epoch
+    state_count, end_time = get_progress()[0], simulation.now + 1
+    simulation.run_until(lambda: simulation.now > end_time)
+    assert get_progress()[0] > state_count + 2000 and simulation.stored_epoch == epoch
+    monkeypatch.undo()
+    for loader in loaders:
+        start_loading(loader)
+    finish_search(simulation)
+
+
 def test_a_search_that_loses_everything_reports_its_restart():
     simulation = create_simulation(0)
     simulation.run_until(lambda: simulation.stored_checkpoint.partitions)
@@ -128,7 +146,8 @@ def test_a_slow_machine_is_excluded_and_reported(resource):
     [
         (150_000, 0),
         (80_000, 0),
-        pytest.param(80_000, 2, marks=pytest.mark.xfail(strict=True, reason="excluded too late")),
+        (80_000, 2),
+        (60_000, 5),
     ],
 )
 def test_a_moderately_slow_link_at_most_doubles_the_time(monkeypatch, bytes_per_second, seed):

@@ -289,12 +289,14 @@ FAULTS = {
     ),
     "cut_precedes_the_replay": Fault(
         "cluster.partitioned.assigned",
-        """            partition.add_replay(owned.replay_start)
-        self._resident.add_partition(partition, self._assignment.round_number)""",
-        """            self._resident.add_partition(partition, self._assignment.round_number)
-            partition.add_replay(owned.replay_start)
-        else:
-            self._resident.add_partition(partition, self._assignment.round_number)""",
+        """            if owned.replay_start is not None:
+                partition.add_replay(owned.replay_start)""",
+        """            if owned.replay_start is not None and owned.is_kept:
+                self._add_partition(partition)
+                partition.add_replay(owned.replay_start)
+                continue
+            if owned.replay_start is not None:
+                partition.add_replay(owned.replay_start)""",
         "first_cut",
     ),
     "moved_partition_is_no_replay_target": Fault(

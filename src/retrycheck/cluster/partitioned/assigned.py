@@ -9,7 +9,7 @@ from retrycheck.cluster.partitioned import messages
 from retrycheck.cluster.partitioned.batches import unpack_states
 from retrycheck.cluster.partitioned.checkpoints import merge_leaf_summaries
 from retrycheck.cluster.partitioned.exchange import BatchBody
-from retrycheck.cluster.partitioned.messages import Assignment, OwnedPartition, Status, Totals
+from retrycheck.cluster.partitioned.messages import Assignment, Status, Totals
 from retrycheck.cluster.partitioned.partitions import Partition, Progress
 from retrycheck.cluster.partitioned.persistence import LogWriter, PartitionLoader
 from retrycheck.cluster.partitioned.ports import EpochPort
@@ -29,6 +29,8 @@ _REPORTED_ROUND_COUNT = 16
 # A failure discards the rounds after the last verified cut. Up to this many workers report
 # each full round at once. More would occupy the server, and wait for their next tick.
 _MAX_PROMPT_WORKER_COUNT = 128
+# The rounds that wait for a load may take this part of the free memory.
+_DEFERRED_MEMORY_DIVISOR = 4
 
 
 class AssignedWork:
@@ -52,7 +54,6 @@ class AssignedWork:
         buffer_bytes = resident.settings.buffered_round_count * topology.round_bytes
         self._set_memory_bytes = resident.memory_bytes - buffer_bytes
         self._partitions: list[Partition] = []
-        self._restored_indexes: set[int] = set()
         self._early_messages: list[tuple[str, ExchangeBody]] = []
         self._early_requests: list[WorkRequest] = []
         self._round_totals: dict[int, Totals] = {}
@@ -75,7 +76,7 @@ class AssignedWork:
             self._port.run_in_background(open_space, self._restore_partitions)
 
     def run_step(self) -> bool:
-        has_worked = self._run_step is not None and self._run_step()
+        has_worked = self._catch_up() or (self._run_step is not None and self._run_step())
         self.step_count += has_worked
         self._is_idle = not has_worked
         return has_worked
@@ -100,9 +101,13 @@ class AssignedWork:
             self._search.exchange.handle_batch(self._worker_indexes[sender], body)
 
     def handle_request(self, request: WorkRequest) -> None:
-        if self._search is None:
+        if self._search is None or self._search.is_behind() or self._early_requests:
             self._early_requests.append(request)
-        elif isinstance(request, messages.FindPredecessor):
+        else:
+            self._start_request(request)
+
+    def _start_request(self, request: WorkRequest) -> None:
+        if isinstance(request, messages.FindPredecessor):
             if self._is_searching:  # A log that loses its end now may break the path.
                 self._save_logs()
             self.stop_search()
@@ -121,8 +126,9 @@ class AssignedWork:
         return self._search.exchange.get_awaited_peers()
 
     def has_started(self) -> bool:
-        """Tell whether all workers have restored their partitions."""
-        return self._search is not None and self._search.has_started()
+        """Tell whether all workers take part, and this one has restored its partitions."""
+        search = self._search
+        return search is not None and search.has_started() and not search.is_behind()
 
     def handle_tick(self) -> None:
         resident, tick_count = self._resident, self._resident.settings.save_tick_count
@@ -153,8 +159,18 @@ class AssignedWork:
             awaited_sources=tuple(inbox.list_awaited_senders() if is_stalled else ()),
         )
 
+    def _catch_up(self) -> bool:
+        """Insert a round that has waited for a load, or start a request that has waited."""
+        if any(partition.insert_deferred_round() for partition in self._partitions):
+            return True
+        if not self._early_requests or self._search is None or self._search.is_behind():
+            return False
+        self._start_request(self._early_requests.pop(0))
+        return True
+
     def _save_logs(self) -> None:
-        if self._writer is not None and self._search is not None:
+        """A log that is behind lacks states of completed rounds, and its load needs the disk."""
+        if self._writer is not None and self._search is not None and not self._search.is_behind():
             self._resident.ticks_until_save = self._resident.settings.save_tick_count
             self._writer.save_partitions(self._partitions, self._search.completed_round)
 
@@ -179,26 +195,26 @@ class AssignedWork:
             for owned in assignment.partitions
         ]
         for partition, owned in zip(self._partitions, assignment.partitions, strict=True):
-            add = partial(self._add_partition, partition, owned)
+            if not owned.is_kept:
+                partition.expanded_count = owned.expanded_count
+            if owned.replay_start is not None:
+                partition.add_replay(owned.replay_start)
+            add = partial(self._add_partition, partition)
             if owned.is_kept or owned.source is None:
                 add()
             else:
+                partition.is_loading = True
                 loader = PartitionLoader(
                     self._port, resident.directory, space.word_count, partition, owned.head, add
                 )
                 self._replication.download_chain(owned.head, owned.source, loader.start_loading)
+        self._start_search()
 
-    def _add_partition(self, partition: Partition, owned: OwnedPartition) -> None:
+    def _add_partition(self, partition: Partition) -> None:
         self.step_count += 1
         self.check_memory()
-        if not owned.is_kept:
-            partition.expanded_count = owned.expanded_count
-        if owned.replay_start is not None:
-            partition.add_replay(owned.replay_start)
+        partition.is_loading = False
         self._resident.add_partition(partition, self._assignment.round_number)
-        self._restored_indexes.add(partition.index)
-        if len(self._restored_indexes) == len(self._partitions):
-            self._start_search()
 
     def _start_search(self) -> None:
         resident, assignment = self._resident, self._assignment
@@ -223,15 +239,20 @@ class AssignedWork:
         search.start_search()
         while self._early_messages:
             self.handle_message(*self._early_messages.pop())
-        while self._early_requests:
-            self.handle_request(self._early_requests.pop(0))
+
+    def _count_free_bytes(self) -> int:
+        used_bytes = sum(partition.states.get_memory_bytes() for partition in self._partitions)
+        return self._set_memory_bytes - used_bytes
 
     # The methods of `RoundListener`.
 
     def check_memory(self) -> None:
-        used_bytes = sum(partition.states.get_memory_bytes() for partition in self._partitions)
-        if used_bytes > self._set_memory_bytes:
+        if self._count_free_bytes() < 0:
             raise MemoryError(f"the visited sets exceed {self._set_memory_bytes} bytes")
+
+    def can_defer_round(self) -> bool:
+        byte_count = sum(partition.deferred_byte_count for partition in self._partitions)
+        return _DEFERRED_MEMORY_DIVISOR * byte_count < self._count_free_bytes()
 
     def handle_cut(
         self, round_number: int, totals: Totals, progress: Sequence[Progress], is_full: bool

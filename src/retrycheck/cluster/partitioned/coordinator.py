@@ -296,6 +296,9 @@ class Coordinator:
             self._checkpoint_time = self._now
         lost = plan.find_lost_partitions()
         missing = {index for index in lost if not plan.holders[index].stored}
+        if len(missing) == len(plan.owners):
+            # No log has a predecessor of the known end of a counterexample.
+            self._path = PathSearch(self._send_command)
         restoration = self._ledger.restore_partitions(lost, missing, epoch)
         self._should_balance = self._is_settling = False
         _LOGGER.info(

@@ -123,6 +123,13 @@ class Exchange:
         messages = self._delivered.get(round_number) or self.receiver_inbox.messages[round_number]
         return sum(1 for message in messages.values() if message.flags & FULL_FLAG)
 
+    def has_full_sender(self, round_number: int) -> bool:
+        """Return whether a worker of this row or of another has used its credit for a round."""
+        relayed = self.relay_inbox.messages[round_number].values()
+        return any(m.flags & FULL_FLAG for m in relayed) or bool(
+            self.count_full_sources(round_number)
+        )
+
     def get_awaited_peers(self) -> set[str]:
         """Return the addresses of the workers whose next batch has not arrived."""
         inboxes = (self.relay_inbox, self.receiver_inbox, self._owner_inbox)

@@ -28,7 +28,8 @@ _LINK_STALLED_FRACTION = 0.5
 _LATE_WINDOW_COUNT = 3
 # A window lasts until each machine has sent this many reports, which are samples.
 _MIN_REPORT_COUNT = 12
-# A slow link is late toward half of the machines or this many, and this multiple of the median.
+# A slow link is late toward half of the machines, this many or all of at least two that it reaches,
+# and toward this multiple of the median.
 _MANY_LATE_PEERS = 6
 _LATE_PEER_FACTOR = 3
 
@@ -55,6 +56,8 @@ class OutlierDetector:
         # For each worker, `Status.relayed_round` of its previous report and of its last one.
         self._relayed_rounds = [(0, 0)] * len(workers)
         self._suspects: dict[Resource, set[str]] = {}
+        # The machines whose batches each one has awaited, or that have awaited its batches.
+        self._linked_peers = defaultdict[str, set[str]](set)
         self._late_window_counts: dict[str, int] = {}
         self._start_window(now)
 
@@ -71,9 +74,9 @@ class OutlierDetector:
         for source in status.awaited_sources:
             source_id = self._machine_ids[source]
             is_late = self._relayed_rounds[source][0] > status.received_round
-            if is_late and source_id != machine_id:
-                self._late_peers[machine_id].add(source_id)
-                self._late_peers[source_id].add(machine_id)
+            for peers in (self._linked_peers, self._late_peers)[: 1 + is_late]:
+                peers[machine_id] |= {source_id} - {machine_id}
+                peers[source_id] |= {machine_id} - {source_id}
 
     def find_outliers(self, is_recovering: bool, now: float) -> Outliers | None:
         """While the search `is_recovering`, its load is uneven, so no processor is judged."""
@@ -110,12 +113,16 @@ class OutlierDetector:
         return suspects
 
     def _find_late_links(self) -> set[str]:
-        late_counts = {key: len(self._late_peers[key]) for key in self._worker_counts}
-        threshold = max(
-            min(len(late_counts) / 2, _MANY_LATE_PEERS),
-            _LATE_PEER_FACTOR * median(late_counts.values()),
-        )
-        return {key for key, count in late_counts.items() if count >= threshold}
+        """A suspect's own links do not count toward what is usual for the others."""
+        late_peers = {key: self._late_peers[key] for key in self._worker_counts}
+        return {
+            key
+            for key, peers in late_peers.items()
+            if len(peers)
+            >= min(len(late_peers) / 2, _MANY_LATE_PEERS, max(len(self._linked_peers[key]), 2))
+            and len(peers)
+            >= _LATE_PEER_FACTOR * median(len(other - {key}) for other in late_peers.values())
+        }
 
     def _find_saturated_disks(self) -> set[str]:
         """Return the machines on which most workers' disks were never idle for half a window."""

@@ -1,6 +1,7 @@
 """The partitions that one worker owns: their visited sets and their frontier."""
 
 from bisect import bisect_left, bisect_right
+from collections import deque
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -29,6 +30,8 @@ class Partition:
     The successors of all earlier states were sent, except that the targets of the replay may lack
     those of the states from `replayed_count` to `replay_stop`. The chain of `head`, which is empty
     at first, holds the first `saved_count` states on the local disk.
+
+    While it `is_loading` from that chain, it has no frontier, and the rounds that it receives wait.
     """
 
     def __init__(self, index: int, states: StateSet) -> None:
@@ -37,6 +40,14 @@ class Partition:
         self.expanded_count = self.replayed_count = self.replay_stop = 0
         self.marks: list[RoundMark] = []
         self.head, self.saved_count = b"", 0
+        self.is_loading = False
+        self.deferred_byte_count = 0
+        self._deferred_rounds = deque[tuple[States, int]]()
+
+    @property
+    def is_behind(self) -> bool:
+        """Whether the log lacks saved or received states."""
+        return self.is_loading or bool(self._deferred_rounds)
 
     @property
     def has_replay(self) -> bool:
@@ -61,6 +72,23 @@ class Partition:
         return self.states.insert_states(states, np.empty(len(states), np.bool_))
 
     def insert_round(self, states: States, round_number: int) -> None:
+        if self.is_behind:
+            # A view would keep the states of all partitions of that round.
+            self._deferred_rounds.append((states.copy(), round_number))
+            self.deferred_byte_count += states.nbytes
+        else:
+            self._append_round(states, round_number)
+
+    def insert_deferred_round(self) -> bool:
+        """Return false if there is none, or the log is not ready for it."""
+        if self.is_loading or not self._deferred_rounds:
+            return False
+        states, round_number = self._deferred_rounds.popleft()
+        self.deferred_byte_count -= states.nbytes
+        self._append_round(states, round_number)
+        return True
+
+    def _append_round(self, states: States, round_number: int) -> None:
         if len(states) and self.append_states(states):
             self.marks.append(RoundMark(round_number, len(self.states)))
 
@@ -87,7 +115,8 @@ class Frontier:
         self._next_position = 0
 
     def __len__(self) -> int:
-        return sum(len(item.states) - item.expanded_count for item in self._partitions)
+        loaded = (item for item in self._partitions if not item.is_loading)
+        return sum(len(item.states) - item.expanded_count for item in loaded)
 
     def take_states(self, maximum_count: int) -> States:
         """Remove up to `maximum_count` states, and return a copy of them."""
@@ -97,6 +126,8 @@ class Frontier:
                 break
             partition = self._partitions[self._next_position]
             self._next_position = (self._next_position + 1) % len(self._partitions)
+            if partition.is_loading:
+                continue
             start = partition.expanded_count
             partition.expanded_count = min(len(partition.states), start + maximum_count)
             if partition.expanded_count > start:

@@ -33,11 +33,11 @@ class Replay:
         self._groups[list(targets)] = 0
 
     def __bool__(self) -> bool:
-        return bool(self._pending)
+        return any(not partition.is_loading for partition in self._pending)
 
     def expand_chunk(self, output: SuccessorBuffer) -> tuple[States, Expansion]:
         """Append the targets' successors of some states. Return the chunk and its expansion."""
-        partition = self._pending[-1]
+        partition = next(item for item in reversed(self._pending) if not item.is_loading)
         start = partition.replayed_count
         stop = min(partition.replay_stop, start + self._chunk_state_count)
         states = partition.states.get_states(start, stop).copy()
@@ -46,5 +46,5 @@ class Replay:
         output.append_states(batch.states[: batch.counts[0]])
         partition.replayed_count += expansion.expanded_count
         if not partition.has_replay:
-            self._pending.pop()
+            self._pending.remove(partition)
         return states, expansion

@@ -4,6 +4,9 @@ The end of each round is a consistent cut, so saves and termination need no paus
 of round `r`, the logs hold every successor that any worker sent in a round up to `r`. The states
 that had left the frontier when round `r` was sent were all expanded in such a round, except those
 that were granted to thieves after round `r - round_window`.
+
+A worker takes part while it still loads a partition, so that the others go on. Until that log has
+caught up, the worker reports no cut and counts as active.
 """
 
 from collections.abc import Sequence
@@ -46,6 +49,9 @@ class RoundListener(Protocol):
 
     def check_memory(self) -> None:
         """Raise `MemoryError` if the visited sets exceed the cap."""
+
+    def can_defer_round(self) -> bool:
+        """Return whether there is memory for more states of partitions that are behind."""
 
 
 class _SentRound(NamedTuple):
@@ -99,7 +105,7 @@ class RoundSearch:
         }
 
     def start_search(self) -> None:
-        """Send the first round. All workers have restored when it ends."""
+        """Send the first round. All workers take part when it ends."""
         # The owner of an initial state may have lost it, and otherwise ignores it.
         if self._routes.worker_index == 0:
             self._successors.append_states(self._space.get_initial_states())
@@ -118,8 +124,13 @@ class RoundSearch:
         """Do a bounded amount of work. Returns false if there is none until a message arrives."""
         return self._insert_successors() or self._fill_round()
 
+    def is_behind(self) -> bool:
+        return any(partition.is_behind for partition in self._partitions)
+
     def _insert_successors(self) -> bool:
         if self._inserted_round is None:
+            if self.is_behind() and not self._listener.can_defer_round():
+                return False
             self._inserted_round = self.exchange.pop_next_round()
             if self._inserted_round is None:
                 return False
@@ -150,6 +161,8 @@ class RoundSearch:
             totals = self._count_totals(current, current, current.progress)
             self._listener.handle_termination(round_number, totals)
             return
+        if self.is_behind():
+            return
         # The frontier starts before the oldest grant that no thief has expanded yet.
         unsettled = [self._sent_rounds[round_number - age] for age in range(self._window)]
         granting = [item for item in unsettled if item.granted_count > settled.granted_count]
@@ -171,6 +184,8 @@ class RoundSearch:
 
     def _fill_round(self) -> bool:
         has_credit = self.completed_round >= self._open_round - self._window
+        if self.is_behind() and not len(self._stolen_states) + len(self._chunk):
+            return has_credit and self._keep_up_with_others()
         # The replay needs no credit to begin a round, so it runs while the window is full.
         if self._replay and not self._is_round_full():
             self._flags |= ACTIVE_FLAG
@@ -182,6 +197,16 @@ class RoundSearch:
         elif self._is_round_full() or self.completed_round == self._open_round - 1:
             # Without a full round, waiting for the previous one guarantees that an inactive
             # worker has an empty frontier.
+            self._send_round()
+        else:
+            return False
+        return True
+
+    def _keep_up_with_others(self) -> bool:
+        """Leave the core to the load, and send only the rounds for which others have work."""
+        if (stolen_states := self.stealing.pop_stolen_states(self._open_round)) is not None:
+            self._stolen_states = stolen_states
+        elif self.exchange.has_full_sender(self._open_round):
             self._send_round()
         else:
             return False
@@ -231,7 +256,7 @@ class RoundSearch:
         counters = self._get_counters()
         offer = self.stealing.create_offer(round_number, self._get_round_state_count())
         has_stolen_states = offer.stolen_states or self.stealing.has_stolen_states()
-        if offer.frontier_count or has_stolen_states or self._replay:
+        if offer.frontier_count or has_stolen_states or self._replay or self.is_behind():
             flags |= ACTIVE_FLAG
         self._sent_rounds[round_number] = counters._replace(
             granted_count=self.stealing.granted_count
