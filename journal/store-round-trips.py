@@ -15,7 +15,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from tests.service.test_projects import Project, create_linked_component
+from tests.service.test_projects import Project
 from tests.support.api import Api
 from tests.support.cluster import get_metric, wait_until
 from tests.support.nodes import Deployment, create_unique_files
@@ -82,7 +82,8 @@ def main(kind, delay_ms="0", *options):
         wait_until(lambda: get_metric(server.url, "retrycheck_pool_workers") == 2)
         api = Api(server.url, deployment.create_token("orders", "--scope=publish:*/*"))
         api.call = create_quick_call(server, api)
-        head = Project(api, "shop").publish("orders", create_linked_component("orders"))
+        head = Project(api, "shop").publish("orders", create_unique_files()["model.yaml"].decode())
+        assert "run" in head, head
         api.get_report(base_id := head["run"]["id"])
         time.sleep(12 * (kind == "replicated"))
         for name, members in {

@@ -16,7 +16,7 @@ from retrycheck.service.storage.transactions import Mode
 # A revoked token works for at most this long.
 REVOCATION_DELAY_SECONDS = 1.0
 _MIN_RELOAD_INTERVAL_SECONDS = 0.05
-_EARLY_RELOAD_SECONDS = 0.25
+_EARLY_RELOAD_SECONDS = 0.5
 
 
 class Authenticator:
