@@ -66,5 +66,4 @@ outcome, since no lint follows its flag; one under `on_error` is refused.
 
 ## What is left
 
-A user who writes the indirection by hand, with a table from one identifier to another, gets the 52 wrong proofs.
-[Known issues](../docs/known-issues.md) has that row.
+A user can write the indirection by hand, with a table from one identifier to another: see [looked-up keys](looked-up-keys.md).

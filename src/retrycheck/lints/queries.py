@@ -6,8 +6,15 @@ from typing import NamedTuple
 
 from retrycheck.lints.collection import create_fault_hazard
 from retrycheck.lints.registry import ANALYSES
+from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
-from retrycheck.relations.views import DerivedRelations, Subject, create_view, intern_subjects
+from retrycheck.relations.views import (
+    DerivedRelations,
+    Subject,
+    create_resolved_view,
+    create_view,
+    intern_subjects,
+)
 from retrycheck.relations.work_limit import (
     WorkLimitError,
     create_limit_hazard,
@@ -54,11 +61,17 @@ def run_query(derived: DerivedRelations, name: str, index: int) -> Query:
     start_time, has_fault = time.thread_time(), False
     reads: set[Subject] = {("exists", name)}
     view, hazards = create_view(derived, reads), list[Hazard]()
-    try:
+
+    def run_analysis(view: Relations) -> None:
         with limit_work():
             for hazard in ANALYSES[index](view, view.profiles[get_service_name(name)], name):
                 spend_work()
                 hazards.append(hazard)
+
+    try:
+        run_analysis(view)
+        if (resolved_view := create_resolved_view(view)) is not None:
+            run_analysis(resolved_view)
     except WorkLimitError:
         found: tuple[Hazard, ...] = (create_limit_hazard(name),)
     except Exception as error:  # A defect must cost only the proofs of this operation.

@@ -20,6 +20,7 @@ from retrycheck.analysis.terms import Guard, Term, create_term
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Expression
 from retrycheck.model.linking.indexes import find_replaced_keys
+from retrycheck.relations.looked_up_keys import find_resolution
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.work_limit import limit_work, spend_work
 from retrycheck.schema.values import compute_digest
@@ -196,7 +197,10 @@ class DerivedRelations:
         values: Mapping[Any, Any] | Exception
         try:
             with limit_work():
-                values = _DERIVATIONS[key[0]][1](create_view(self, reads), *key[1:])
+                view, arguments = create_view(self, reads), key[1:]
+                if arguments[:1] == _ResolvedViews.key_prefix:
+                    view, arguments = _resolve_view(view), arguments[1:]
+                values = _DERIVATIONS[key[0]][1](view, *arguments)
         except Exception as error:
             values = error.with_traceback(None)
         return self._add_entry(key, values, reads)
@@ -224,7 +228,7 @@ def derive_relation(level: int = 0) -> Callable[[_Derivation], _Derivation]:
         def get_mapping(relations: Relations, *arguments: Hashable) -> Mapping[Any, Any]:
             if not isinstance(views := relations.profiles, _ProfileViews) or not views.derived:
                 return function(relations, *arguments)
-            views.reads.add(key := (function.__name__, *arguments))
+            views.reads.add(key := (function.__name__, *views.key_prefix, *arguments))
             return _RelationView(key, views.derived.get_values(key), views.reads)
 
         _check_name(function.__name__)
@@ -243,6 +247,22 @@ def create_view(derived: DerivedRelations, reads: set[Subject]) -> Relations:
     }
     members["profiles"] = _ProfileViews(relations.profiles, reads, derived)
     return type(relations)(**members)
+
+
+def create_resolved_view(view: Relations) -> Relations | None:
+    """Return `view` with the services of `looked_up_keys`, if it has read steps that differ."""
+    views = cast(_ProfileViews, view.profiles)
+    for profile in cast(Iterable[_ProfileView], dict.values(views)):
+        resolution, service = find_resolution(profile._profile), profile.service.name
+        for name in resolution.operations if resolution else ():
+            if ("steps", name) in views.reads or ("operation", service, name) in views.reads:
+                return _resolve_view(view)
+    return None
+
+
+def _resolve_view(view: Relations) -> Relations:
+    views = cast(_ProfileViews, view.profiles)
+    return view._replace(profiles=_ResolvedViews(views._profiles, views.reads, views.derived))
 
 
 class _RelationView(Mapping[_K, _V]):
@@ -292,6 +312,9 @@ class _MemberView(_RelationView[_K, _V]):
 class _ProfileViews(dict[str, ServiceProfile]):
     """Each service has one view, as analyses compare profiles by identity."""
 
+    # It precedes the arguments in the key of a derived relation.
+    key_prefix: Subject = ()
+
     def __init__(
         self,
         profiles: Mapping[str, ServiceProfile],
@@ -310,6 +333,24 @@ class _ProfileViews(dict[str, ServiceProfile]):
         raise TypeError("a query can read profiles only by subscript")
 
     get = items = keys = values = __contains__ = __iter__ = __len__ = _reject_access
+
+
+@register_projection
+def _has_resolution(profile: ServiceProfile) -> bool:
+    return find_resolution(profile) is not None
+
+
+class _ResolvedViews(_ProfileViews):
+    """No projection describes a resolved service, so a read of it is one of the whole service."""
+
+    key_prefix = ("<resolved>",)
+
+    def __missing__(self, name: str) -> ServiceProfile:
+        view = super().__missing__(name)
+        if _has_resolution(view) and (resolution := find_resolution(self._profiles[name])):
+            self.reads.add(("profiles", name))
+            view = self[name] = cast(ServiceProfile, _ProfileView(resolution.profile, self.reads))
+        return view
 
 
 class _FootprintView:

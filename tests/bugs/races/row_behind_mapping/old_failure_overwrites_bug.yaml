@@ -1,6 +1,5 @@
 # expect shop.record/race_freedom: not_proven
-# expected failure: the lints do not follow a key that is read from a row
-# An old failure overwrites a success. With the payment's identifier in the message, this is unknown.
+# An old failure overwrites a success.
 topics:
   results: {fields: {event_id: string, reference: string, is_paid: bool}, identity: event_id}
 services:

@@ -1,0 +1,27 @@
+# Keys that are read from a mapping table
+
+All labels are model-labelled.
+
+## The problem
+
+A webhook often carries a provider's reference, and its handler reads the own identifier from a table. Lints relate rows by the
+input fields in their keys, so they saw no relation. Only 20 of 2,665 test models wrote under such a key. A rewrite put a
+mapping before every table of the faulty models: 221 of their 1,125 faulty obligations were then proven, in about 70 families.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Repair each lint | Not tried: too many, and the next lint would have the same gap |
+| Unknown for every write under a looked-up key | It finds all 221, but no declaration could then prove "read the order, update its stock" |
+| Resolve the keys in the normal form | Not tried: it loses the hazards of two references to one row, and that form also feeds proofs |
+| Run each query again on resolved services, and add its hazards | 42 remain, of which a lint had caught 6 |
+
+The last was chosen. A one-to-one mapping is one case of the model, and added hazards cannot give a proof. A query is repeated only if it
+has read the steps of an operation with such a key, in any service, so the trigger needs no further reads.
+
+Derived relations were a wrong guess twice. Computed inside the query, they count against its limit on work, once for each reader.
+Taken from the unresolved model, they left 54. They are now memoized under a key of their own.
+
+In the company of 2,600 operations, 100 have such a key. No failing hazard was added. The cold planner took 11.6 CPU-seconds without
+the second run and 10.7 with it, which is noise; work in forks was not measured.

@@ -1,0 +1,101 @@
+"""Replaces each key that is read from a row by the key of that row.
+
+A lint relates two rows by the input fields in their keys, so it cannot relate keys that come from a
+mapping table. If the mapping is one-to-one, the service behaves as the resolved one does. That is
+only one case, so lints read both forms. Step indexes stay.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
+from weakref import WeakKeyDictionary
+
+from msgspec.structs import replace
+
+from retrycheck.model.declarations import Operation, Service, Table
+from retrycheck.model.expressions import BindingMember, Expression
+from retrycheck.model.steps import PrefixRead, Read, Step, TableStatement, iter_steps, map_steps
+from retrycheck.relations.profiles import ServiceProfile
+
+_Key = tuple[Expression, ...]
+
+
+class Resolution(NamedTuple):
+    """`operations` are those that differ in `profile`."""
+
+    profile: ServiceProfile
+    operations: frozenset[str]
+
+
+_RESOLUTIONS = WeakKeyDictionary[ServiceProfile, Resolution | None]()
+
+
+def find_resolution(profile: ServiceProfile) -> Resolution | None:
+    """Return `None` if no key of the service is read from another table."""
+    if profile not in _RESOLUTIONS:
+        service = profile.service
+        keys = {
+            name: dict(_iter_resolved_keys(operation, service.tables))
+            for name, operation in service.operations.items()
+        }
+        names = frozenset(name for name in keys if keys[name])
+        _RESOLUTIONS[profile] = (
+            Resolution(ServiceProfile(_resolve_service(service, keys)), names) if names else None
+        )
+    return _RESOLUTIONS[profile]
+
+
+def _iter_resolved_keys(
+    operation: Operation, tables: Mapping[str, Table]
+) -> Iterator[tuple[int, _Key]]:
+    """Yield the index and the new key of each statement that has a looked-up part."""
+    reads: dict[str, tuple[str, _Key]] = {}
+
+    def resolve_part(table: str, part: Expression) -> _Key:
+        if not isinstance(part, BindingMember) or part.binding not in reads:
+            return (part,)
+        source, key = reads[part.binding]
+        columns = tables[source].key
+        if part.member in columns and len(key) == len(columns):
+            return (key[columns.index(part.member)],)
+        return (part,) if source == table else key
+
+    for step in iter_steps(operation.steps):
+        if isinstance(step, TableStatement):
+            key = tuple(new for part in step.key for new in resolve_part(step.table, part))
+            if key != step.key:
+                yield step.index, key
+            if isinstance(step, Read) and step.binding:
+                reads[step.binding] = step.table, key
+
+
+def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Key]]) -> Service:
+    """A table gains key columns if all its statements do. Otherwise a longer key is not used."""
+    lengths = defaultdict[str, set[int]](set)
+    for name, operation in service.operations.items():
+        if operation.poll:
+            lengths[operation.poll.table].add(len(service.tables[operation.poll.table].key))
+        for step in iter_steps(operation.steps):
+            if isinstance(step, TableStatement):
+                lengths[step.table].add(len(keys[name].get(step.index, step.key)))
+            elif isinstance(step, PrefixRead):
+                lengths[step.table].add(len(service.tables[step.table].key))
+    tables = dict(service.tables)
+    for name, (length, *others) in lengths.items():
+        if not others and length > len(key := tables[name].key):
+            added = (f"<key {index}>" for index in range(len(key), length))
+            tables[name] = replace(tables[name], key=(*key, *added))
+
+    def resolve_operation(operation: Operation) -> Operation:
+        def resolve_step(step: Step) -> Step:
+            key = keys[operation.name].get(step.index, ())
+            if isinstance(step, TableStatement) and len(key) == len(tables[step.table].key):
+                return replace(step, key=key)
+            return step
+
+        return replace(operation, steps=map_steps(operation.steps, resolve_step))
+
+    operations = {
+        n: resolve_operation(op) if keys[n] else op for n, op in service.operations.items()
+    }
+    return replace(service, tables=tables, operations=operations)
