@@ -1,5 +1,6 @@
 """Tells the issues that only a deployment has from those that one release has alone."""
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
@@ -123,6 +124,9 @@ class Attributor:
         new: KnownIssues,
     ) -> None:
         self._releases, self._lowered, self._old, self._new = releases, lowered, old, new
+        # A tangled model has thousands of issues, and as many known findings.
+        self._list_fixed = functools.cache(self._list_fixed_forms)
+        self._get_scopes = functools.cache(self._collect_scopes)
 
     def is_irrelevant(self, issue: Issue) -> bool:
         """Tell whether the gate judges `issue` without a deployment, or it is no fault."""
@@ -132,22 +136,34 @@ class Attributor:
 
     def find_earlier_form(self, issue: Issue) -> Issue | None:
         """Return the finding of the base of which `issue` is another form."""
-        fixed = (
-            known
-            for fault in _iter_faults(issue)
-            for earlier, items in self._old.findings.items()
-            if earlier not in self._new.findings
-            for known in items
-            if self._is_form_of(fault, earlier, known) and self._old.has_same_step(known, issue)
-        )
+        forms = (known for fault in _iter_faults(issue) for known in self._list_fixed(fault))
+        fixed = (known for known in forms if self._old.has_same_step(known, issue))
         return self._old.find_finding(issue) or next(fixed, None)
+
+    def _list_fixed_forms(self, fault: _Fault) -> list[Issue]:
+        """Return the findings of the base whose fix can cause `fault`."""
+        targets = self._collect_route_targets(fault)
+        return [
+            known
+            for earlier, known in self._fixed_findings
+            if (
+                self._is_on_route(fault, targets, earlier)
+                if known.finding is None and not known.goal.endswith(_REQUIREMENT_SUFFIXES)
+                else earlier.scope == fault.scope and self._is_form_of(fault, earlier, known)
+            )
+        ]
+
+    @functools.cached_property
+    def _fixed_findings(self) -> list[tuple[_Fault, Issue]]:
+        return [
+            (fault, known)
+            for fault, items in self._old.findings.items()
+            if fault not in self._new.findings
+            for known in items
+        ]
 
     def _is_form_of(self, fault: _Fault, earlier: _Fault, known: Issue) -> bool:
         """Tell whether the fix of `earlier`, the fault of `known`, is what causes `fault`."""
-        if known.finding is None and not known.goal.endswith(_REQUIREMENT_SUFFIXES):
-            return self._is_on_route(fault, earlier)
-        if earlier.scope != fault.scope:
-            return False
         if earlier.target == fault.target:
             # Only another key ends a collision.
             return earlier.family == fault.family or (
@@ -157,23 +173,26 @@ class Attributor:
         is_replaced = fault.target not in shared_targets or fault.family == "mixed-values"
         return known.family == fault.family and is_replaced and fault.family != "race"
 
-    def _is_on_route(self, fault: _Fault, hazard: _Fault) -> bool:
+    def _is_on_route(self, fault: _Fault, targets: set[str | None], hazard: _Fault) -> bool:
         """A hazard between operations names its sender, and its channel or the work at its end."""
-        sender = find_operation(self._releases.old, hazard.scope)
-        reached = self._releases.old_routes.collect_downstream(sender) if sender else set()
-        if not any(fault.scope in (n, get_service_name(n)) for n in (hazard.scope, *reached)):
-            return False
         # The target of a hazard on a field is its channel and its name.
-        targets = {hazard.target, hazard.target.rpartition(" ")[0]}
-        if fault.target in targets:
-            return True
+        has_target = hazard.target in targets or hazard.target.rpartition(" ")[0] in targets
+        return has_target and fault.scope in self._get_scopes(hazard.scope)
+
+    def _collect_route_targets(self, fault: _Fault) -> set[str | None]:
         operation = find_operation(self._releases.old, fault.scope)
         if operation is None or fault.family != "duplicate":
-            return False
+            return {fault.target}
         channels = (Channel(fault.target, is_topic) for is_topic in (True, False))
         receivers = (item for c in channels for item in self._releases.old_routes.list_receivers(c))
         work = {key.name for item in receivers for key in map_work(item, self._releases.old)}
-        return not targets.isdisjoint((operation.topic, operation.name, *work))
+        return {fault.target, operation.topic, operation.name, *work}
+
+    def _collect_scopes(self, sender_name: str) -> set[str]:
+        """Return the sender and the operations that it reaches in the base, with their services."""
+        sender = find_operation(self._releases.old, sender_name)
+        reached = self._releases.old_routes.collect_downstream(sender) if sender else set()
+        return {sender_name, *reached, *map(get_service_name, (sender_name, *reached))}
 
     def list_involved(self, issue: Issue) -> list[str]:
         """Return the lowered operations that can have caused `issue`, the most likely first."""
