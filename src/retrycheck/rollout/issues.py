@@ -102,6 +102,7 @@ class _Differences:
         names: Collection[str],
     ) -> None:
         self._report, services = report, set(map(get_service_name, names))
+        self._services = services
         found = report.decode_obligations(
             raw for raw in report.encoded_obligations if bytes(raw) not in shared
         )
@@ -125,11 +126,19 @@ class _Differences:
         )
 
     def iter_new_issues(self, known: set[BlockerReport]) -> Iterator[Issue]:
-        lists = {id(item.blockers): item.blockers for item in self.obligations}
-        new = {key: [b for b in blockers if b not in known] for key, blockers in lists.items()}
+        """List a blocker only once for all obligations that cannot affect its attribution."""
+        excluded, visited_ids = set(known), set[int]()
         for item in self.obligations:
             yield from _iter_own_issues(item)
-            yield from (i for b in new[id(item.blockers)] for i in _iter_blocker_issues(b, item))
+            if item.findings or get_service_name(get_operation_name(item.id)) in self._services:
+                blockers = [blocker for blocker in item.blockers if blocker not in known]
+            elif id(item.blockers) in visited_ids:
+                continue
+            else:
+                visited_ids.add(id(item.blockers))
+                blockers = [blocker for blocker in item.blockers if blocker not in excluded]
+                excluded.update(blockers)
+            yield from (i for blocker in blockers for i in _iter_blocker_issues(blocker, item))
         for name, further in self._iter_other_blockers():
             for blocker in (blocker for blocker in further if blocker not in known):
                 yield from _iter_blocker_issues(blocker, self._find_obligation(name))
