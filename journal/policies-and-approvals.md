@@ -29,7 +29,7 @@ hold that merge for it. So a publication enters only with those that it needs, a
 
 ## What an approval covers
 
-The files alone were the first idea. They would let an approved weakening be published again after its repair, and cover regressions that appear only against a later head. An
+The files alone were the first idea. They would let an approved weakening replace any later content, and cover regressions that appear only against a later head. An
 approval therefore names the files, the files that they replace, and a digest of each change. The causes of a worse verdict are not in that digest, as they list
 other teams' edits, and would void an approval with every merge.
 
@@ -50,7 +50,20 @@ with no new code. A table of its own could be hidden by a stale page, and a proj
 
 A base is checked on the day of its edit, so an expiry appears in both and fails no pull request. It shows in `status`, and in `check` without a base.
 
+## Cost
+
+The flows company (420 services, no wide handler), one planner and three workers, on a machine with a load of 50. Each edit adds a comment line, which moves a service. The two
+settings alternate three times. Seconds are those of the whole command.
+
+| Command | Without a policy: median, worst | With one |
+|---|---|---|
+| `submit`, 30 times | 0.26, 0.52 | 0.24, 0.34 |
+| `publish`, 9 times | 0.32, 0.47 | 0.42, 0.70 |
+
+A held publication took 0.8 s. A review found that a publisher could compute the key of the check, and submit a run without the policy under it first. The check now has a request digest that no submission has.
+
 ## The view of a project
 
 Counts and gate outcomes are derived from stored reports on request and kept in memory. Storing them would add a write to each run. Two further renderer processes do that work, and start
-on first use. The trend samples ten heads at fixed multiples of its interval, so that later requests find them cached.
+on first use. The trend samples ten heads at fixed multiples of its interval, so that later requests find them cached. On that company `status` takes 3.3 s at first, 1.2 s after a
+publication and 0.1 s otherwise. It decodes the whole report; counts by chunk would follow the edit, and were left out as no pull request waits for them.

@@ -117,6 +117,10 @@ def test_each_blocker_has_a_link(open_page):
     lines = page.locator("section", has_text="All checks that block it").locator("li")
     expect(lines.first).to_contain_text("(a.yaml:")
     expect(lines.locator("a")).to_have_count(lines.count())
+    goal = lines.locator("a").first.text_content()
+    lines.locator("a").first.click()
+    expect(page.locator("h2")).to_have_text(f"unknown {goal}")
+    expect(page.locator("section", has_text="What it blocks").locator("a").first).to_be_visible()
 
 
 def test_each_finding_of_a_dependency_has_its_own_address(open_page):

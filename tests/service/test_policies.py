@@ -1,5 +1,6 @@
 """Three repositories, each with its own token, under the policy of their project."""
 
+import concurrent.futures
 import time
 import uuid
 
@@ -7,7 +8,7 @@ import psycopg
 import pytest
 
 from retrycheck.schema.dates import format_date
-from tests.service.test_projects import Project
+from tests.service.test_projects import HOLD_SLOW_CHECKS, Project
 from tests.support.api import Api
 from tests.support.cluster import kill_process_tree, run_command
 from tests.support.nodes import Deployment
@@ -74,11 +75,11 @@ def add_acceptance(text, day_count):
 class Service:
     """A server, with a token for each component of any project, and for each approver."""
 
-    def __init__(self, deployment, directory):
+    def __init__(self, deployment, directory, prelude=""):
         self.deployment, self.directory = deployment, directory
         self.tokens = {n: deployment.create_token(n, f"--scope=publish:*/{n}") for n in MODELS}
         self.tokens |= {n: deployment.create_token(n) for n in ("payments-review", "team-lead")}
-        self.server = deployment.start_server()
+        self.server = deployment.start_server(prelude=prelude)
         deployment.start_workers(self.server)
 
 
@@ -260,6 +261,31 @@ def test_invalid_publication_is_judged_when_another_makes_it_valid(company):
     assert company.get_head() == MODELS | {"orders": ORDERS + topic, "mail": mail}
     (held,) = (c for c in company.connect().get_status()["components"] if "error" in c)
     assert (held["name"], held["publisher"], "review_run" in held) == ("billing", "billing", True)
+
+
+def test_concurrent_publications_are_each_judged_against_the_head_that_they_enter(company):
+    texts = {"orders": ORDERS + "#", "mail": MODELS["mail"] + "#", "billing": LOWER_BOUND}
+    with concurrent.futures.ThreadPoolExecutor(len(texts)) as pool:
+        replies = list(pool.map(company.publish, texts, texts.values()))
+    assert ["review_run" in reply for reply in replies] == [False, False, True]
+    assert company.get_head() == texts | {"billing": MODELS["billing"]}
+
+
+def test_slow_check_holds_only_its_own_publication(sqlite_deployment, tmp_path):
+    (gate_path := tmp_path / "gate").touch()
+    prelude = HOLD_SLOW_CHECKS.format(gate_path=str(gate_path))
+    company = Company(Service(sqlite_deployment, tmp_path, prelude))
+    text = MODELS["mail"] + "  slow:\n" + MAIL.partition("  mail:\n")[2].replace("mailer", "sms")
+    text += "---\nexternals: {sms: {idempotency: by_key, once_per: step}}\n---\n"
+    text += RUNTIME.format("slow.send")
+    project, headers = company.connect("mail"), {"Idempotency-Key": "slow"}
+    reply = project.publish("mail", text, headers, deadline_seconds=3600)
+    assert (reply["code"], reply["retry_after_seconds"] > 0) == ("unavailable", True)
+    assert "error" not in company.publish("orders", ORDERS + "#")
+    assert company.get_head() == MODELS | {"orders": ORDERS + "#"}
+    gate_path.unlink()
+    repeat_while_unavailable(lambda: project.publish("mail", text, headers, deadline_seconds=3600))
+    assert company.get_head()["mail"] == text
 
 
 def test_higher_tier_needs_no_approval(company):

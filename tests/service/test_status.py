@@ -114,7 +114,7 @@ def test_page_has_the_counts_of_the_json_and_leads_to_the_map(company, summary, 
         }
         expect(page.get_by_text("<b>Harmless</b>")).to_be_visible()
         assert page.evaluate("document.documentElement.scrollWidth") <= width
-        for _ in range(2):
+        for _ in range(3):
             page.keyboard.press("Tab")
         page.keyboard.press("Enter")
         expect(page.locator("h2")).to_have_text("disproven service billing", timeout=60_000)

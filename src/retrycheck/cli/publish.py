@@ -63,12 +63,14 @@ def run_command(arguments: argparse.Namespace) -> int:
         )
         if status.review_run is not None:
             exit_code = ExitCode.UNKNOWN
+            if arguments.no_wait or arguments.output:
+                print(status.error, file=sys.stderr)
             if not arguments.no_wait:
                 review = get_run(transport, status.review_run)
                 writer.note_project(transport, review)
                 exit_code = writer.write_run_report(transport, review.id, review.base) or exit_code
             raise CommandError(
-                f"{status.error}\nThe policy of {project} holds this change of {component}, so its "
+                f"The policy of {project} holds this change of {component}, so its "
                 f"head stays as it is. The change is saved, and its run is {status.review_run}.",
                 exit_code,
             )

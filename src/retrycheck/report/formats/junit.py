@@ -37,6 +37,9 @@ def render_report(view: ReportView) -> bytes:
         f"{note.label}: {note.text}" for note in (*list_fact_notes(view), *list_rollout_notes(view))
     ]
     lines = [*view.settings.notices, *filter(None, [view.settings.page_url]), *notes]
+    if view.settings.notices and suites:
+        # GitLab ignores the output of a suite.
+        _add_output(next(iter(suites.values()))[0], list(view.settings.notices))
     causes = (f"root cause: {line}" for line in list_root_cause_lines(view))
     return _encode_suites(suites, [*causes, *lines])
 
@@ -70,7 +73,8 @@ def _create_case(view: ReportView, name: str, suite_name: str, items: list[Item]
     elif first.label != "proven":
         state = first.label if view.comparison is None else f"{first.label}, but no regression"
         message = escape_controls(" ".join(item.message for item in items))
-        SubElement(case, "skipped", message=f"{state}: {message}")
+        # GitLab reads the content, and other systems the attribute.
+        SubElement(case, "skipped", message=f"{state}: {message}").text = f"{state}: {message}"
     elif first.obligation is not None and (notes := list(iter_assumption_notes(first.obligation))):
         _add_output(case, [f"{note.label}: {note.text}" for note in notes])
     if lines := list_acceptance_lines(items):

@@ -72,6 +72,15 @@ class _Table:
         self._available_width = terminal.width - len(_INDENT) - position_width
         share = self._available_width // max(len(self._attempts), 1) - len(_SEPARATOR)
         self._column_width = min(max(share, _MIN_COLUMN_WIDTH), _MAX_COLUMN_WIDTH)
+        # A name is never split, so a long one widens its column.
+        self._widths = [
+            max(self._column_width, *self._iter_line_widths(segment, attempt))
+            for attempt in self._attempts
+        ]
+
+    def _iter_line_widths(self, segment: Segment, attempt: int) -> Iterator[int]:
+        for event in (event for event in segment.events if event.attempt == attempt):
+            yield from (measure_text(t) for t, _ in _iter_cell_lines(event, self._column_width))
 
     def iter_heading_lines(self) -> Iterator[str]:
         titles: list[tuple[str, str | None]] = [
@@ -79,7 +88,7 @@ class _Table:
             for attempt in self._attempts
         ]
         yield self._format_row("line", titles)
-        rule = "-+-".join(["-" * self._position_width, *["-" * self._column_width] * len(titles)])
+        rule = "-+-".join("-" * width for width in (self._position_width, *self._widths))
         yield _INDENT + self._terminal.apply_style("frame", rule)
 
     def iter_event_lines(self, event: Event, position: str) -> Iterator[str]:
@@ -92,8 +101,8 @@ class _Table:
     def _format_row(self, position: str, cells: list[tuple[str, str | None]]) -> str:
         apply_style = self._terminal.apply_style
         columns = [
-            apply_style(style, text) + " " * (self._column_width - measure_text(text))
-            for text, style in cells
+            apply_style(style, text) + " " * (width - measure_text(text))
+            for (text, style), width in zip(cells, self._widths or [0], strict=False)
         ]
         gutter = apply_style("frame", position.rjust(self._position_width))
         separator = f" {apply_style('frame', _SEPARATOR.strip())} "

@@ -39,6 +39,10 @@ _WEAKENING_ADVICE = (
     "Restore it. If the change is intended, a reviewer has to approve it, with --allow-weakened: "
     "it is part of the base once it is merged."
 )
+_POLICY_ADVICE = (
+    "Restore it, or get the approval that it names and run this again. The project has a policy, "
+    "so --allow-weakened does not pass it."
+)
 _READ_ONLY_CALLEE_ADVICE = (
     "Make the callee store and replay its result. If it only reads, add `bookkeeping: true` to "
     "the call instead. If the call has that, and the caller stores the first answer, model the "
@@ -69,7 +73,7 @@ def iter_notes(view: ReportView, item: Item) -> Iterator[Note]:
     obligation = item.obligation
     if obligation is None:
         if item.change is not None and item.change.is_regression:
-            yield Note("help", _WEAKENING_ADVICE)
+            yield Note("help", _POLICY_ADVICE if view.settings.policy else _WEAKENING_ADVICE)
         elif item.label in _LABEL_ADVICE:
             yield Note("help", _LABEL_ADVICE[item.label])
         return

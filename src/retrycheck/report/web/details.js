@@ -102,15 +102,19 @@ function listProofSections(obligation) {
   ];
 }
 
+function findRootCause(goal) {
+  return report.root_causes?.find((cause) => cause.goal === goal);
+}
+
+function locateGoal(goal) {
+  return findRootCause(goal)?.location ?? operations.get(getOperationName(goal))?.location;
+}
+
 function createGoalLink(goal, key = null) {
   const item = findBlockingItem(goal, key);
   if (item) return createLink("id", item.key, goal);
-  // A check without an execution has no row, so the link leads to its operation, or else its service.
-  const name = getOperationName(goal);
-  const [[other] = [], location] = [itemsByOperation.get(name), operations.get(name)?.location];
-  if (!location) return goal;
-  const link = other ? createLink("id", other.key, goal) : createLink("node", `service ${name.split(".")[0]}`, goal);
-  return [link, ` (${formatLocation(location)})`];
+  const location = locateGoal(goal);
+  return location ? [createLink("id", goal, goal), ` (${formatLocation(location)})`] : goal;
 }
 
 function describeDependency({ description, is_assumed: isAssumed, blocking_goal: goal }, blockers) {
@@ -206,8 +210,25 @@ function listGroupDetails(group, showItems) {
   ];
 }
 
+// A check without an execution has no row.
+function listBlockerDetails(goal, blocked) {
+  const [name, location, { reason } = {}] = [getOperationName(goal), locateGoal(goal), findRootCause(goal)];
+  const subtitle = [location && formatLocation(location), "Other operations depend on this check"];
+  return [
+    createElement("h2", createBadge("unknown"), " ", goal),
+    createElement("p.muted", subtitle.filter(Boolean).join(" · ")),
+    createElement("p.reason", formatProse(reason || "It is not proven, and has no execution.")),
+    createListSection("What it blocks", listItemLinks(blocked)),
+    createListSection(`Required of ${name}`, listItemLinks(itemsByOperation.get(name) ?? [])),
+  ];
+}
+
 function listAbsenceDetails(key) {
   const name = getOperationName(key);
+  const isBlocked = ({ obligation: { blockers = [], dependencies = [] } }) =>
+    blockers.some(({ goal }) => goal === key) || dependencies.some((x) => x.blocking_goal === key);
+  const blocked = (itemsByBlockingOperation.get(name) ?? []).filter(isBlocked);
+  if (blocked.length) return listBlockerDetails(key, blocked);
   return [
     createElement("h2", `${key} is not in this report`),
     createElement("p.reason", "It may have been fixed, renamed or removed, or not be selected."),

@@ -31,18 +31,24 @@ def render_project_page(
     head = project.run and f"The head is checked by {_format_run_link(project.run)}."
     parts = [f"<p>Version {project.version:,}, with {count}. {head or 'The head has no file.'}"]
     parts.append(f" It has {'a' if project.policy else 'no'} policy.</p>")
+    headings = ("Component", "State", "Published by", "Published")
+    if pending := [component for component in project.components if component.error]:
+        parts.append(_format_table("Pending components", headings, map(_format_component, pending)))
     if isinstance(summary, RequestError):
         parts.append(f'<p class="notice">No verdicts yet: {escape(summary.reply.message)}.</p>')
         parts += [f"<script>{RELOAD_SCRIPT}</script>"] if summary.reply.retry_after_seconds else []
     elif summary.run is not None:
         parts += _iter_summary_sections(summary, summary.run)
-    headings = ("Component", "State", "Published by", "Published")
-    if pending := [component for component in project.components if component.error]:
-        parts.append(_format_table("Pending components", headings, map(_format_component, pending)))
     headings_of_runs = ("Run", "State", "Gate", "Change", "Submitter", "Submitted", "Labels")
     parts.append(_format_table("Recent runs", headings_of_runs, map(_format_run, runs)))
     entered = (component for component in project.components if not component.error)
-    parts.append(_format_table("Components", headings, map(_format_component, entered)))
+    parts.append(
+        _format_table(
+            "Other components" if pending else "Components",
+            headings,
+            map(_format_component, entered),
+        )
+    )
     return render_document(f"Project {project.name}", "".join(parts))
 
 
@@ -177,7 +183,9 @@ def _format_table(
         for row in rows
     )
     head = "".join(f"<th>{heading}</th>" for heading in headings)
-    table = f"<table><thead><tr>{head}</tr></thead><tbody>{body}</tbody></table>"
+    has_counts = tuple(headings[1:]) == tuple(COUNT_HEADINGS.values())
+    opening = "<table class=counts>" if has_counts else "<table>"
+    table = f"{opening}<thead><tr>{head}</tr></thead><tbody>{body}</tbody></table>"
     if len(rows) > _UNFOLDED_ROW_COUNT:
         table = f"<details><summary>{format_count(len(rows), 'row')}</summary>{table}</details>"
     return (
