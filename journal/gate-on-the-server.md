@@ -13,6 +13,11 @@ One run at a time, on seed 811 and a busy machine, showed two causes.
 
 The first guess was the planners' queue, since overdue runs still plan for a second. The queue drained as designed.
 
+With both fixed, the benchmark still had not ended after 240 s, with only three cores busy. The third cause was the decisive one, and only 2 of 112 edits of seed 7412 showed it: a removed forward, whose
+model of both releases gives 4,200 obligations new blockers. For each of those issues and each hazard of the base, `rollout/attribution.py` walked all routes from the hazard's sender. Neither edit had ended
+after 50 s, and each held a planner with all its runs. Now the targets are tested before the route, each sender is walked once, and a new blocker is one issue. Two wrong guesses cost a run of the
+benchmark each: the static analyses of the rollout, and crashing planners. Running every edit through one planner with stub proofs and an alarm found it in two minutes.
+
 ## Options
 
 [An earlier entry](client-latency.md) rejected rendering on the server, because of its event loop and because the output would depend on the server's release. The first is solved by
@@ -37,6 +42,14 @@ CPU time, on a busy machine. The outputs were byte-identical.
 | Before: the whole client | 0.19 to 2.0 s | 0.6 to 12 s |
 | The client after it, with `report` | 0.07 s | 0.08 s |
 | The renderer, with outlines | 0.004 to 0.41 s | 0.4 to 3 s |
+| Edges kept between runs, and only the difference of two path counts summed | 0.005 to 0.23 s | 0.5 to 1.9 s |
+| Sets of blockers compared as sets of indexes, and unchanged services read from their chunks | not measured | 0.2 to 0.8 s |
+
+Up to nine tenths of a report are digests of steps that only a comparison reads. The other formats now drop them before decoding (`report/abridging.py`). The web report of the tangled company had been
+323 MB, and had taken 13 s on a thread of the server.
+
+The client's imports take 47 ms, none more than 3. Opening files without file objects gained at most 3 ms of 15. An interrupt during the import of msgspec's extension ended the client with a segmentation fault, so
+even a progress line does without it.
 
 ## The deadline
 
