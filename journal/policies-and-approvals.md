@@ -34,6 +34,7 @@ approval therefore names the files, the files that they replace, and a digest of
 other teams' edits, and would void an approval with every merge.
 
 Tiers have no order in the file. Comparing their rules gives one. Comparing only a service's old and new `tier` missed a renamed service, which the gate accepts as a rename.
+Looking only at services whose summaries differ missed a deleted entry of `requires`, which changes the obligations alone.
 
 ## Storage
 

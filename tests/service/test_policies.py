@@ -288,6 +288,41 @@ def test_slow_check_holds_only_its_own_publication(sqlite_deployment, tmp_path):
     assert company.get_head()["mail"] == text
 
 
+def test_weakening_of_a_shared_external_needs_the_approver_of_its_users(company):
+    billing = MODELS["billing"] + "      notify:\n" + MAIL.partition("      send:\n")[2]
+    mail = MODELS["mail"].replace("by_key, once_per: step", "by_key, once_per: order_id")
+    company.service.deployment.run_admin("remove-policy", company.name)
+    for component, text in (("mail", mail), ("billing", billing)):
+        assert "error" not in company.publish(component, text)
+    company.set_policy(POLICY)
+    run_id = company.publish("mail", MODELS["mail"])["review_run"]
+    assert "by payments-review" in company.approve("team-lead", run_id)["open_changes"][0]
+    assert company.get_head()["mail"] == mail
+
+
+def test_declared_requirement_of_a_tier_cannot_be_deleted(company):
+    company.service.deployment.run_admin("remove-policy", company.name)
+    text = MODELS["billing"] + MEMBER.format("requires: {ordering: {key: order_id}}")
+    assert "error" not in company.publish("billing", text)
+    company.set_policy(POLICY.replace("recoverability", "ordering"))
+    assert "money requires ordering" in company.publish("billing", MODELS["billing"])["error"]
+
+
+def test_components_that_need_each_other_enter_together_once_approved(company):
+    operation = "      more: {subscribe: %s, steps: [{return: ok}]}\n"
+    topic = "---\ntopics: {%s: {fields: {id: string}, identity: id}}"
+    texts = {
+        "billing": LOWER_BOUND + operation % "letters" + topic % "bills",
+        "mail": MODELS["mail"] + operation % "bills" + topic % "letters",
+    }
+    assert "review_run" not in company.publish("billing", texts["billing"])
+    run_id = company.publish("mail", texts["mail"])["review_run"]
+    assert company.get_head() == MODELS
+    assert "by team-lead" in company.approve("payments-review", run_id)["open_changes"][0]
+    assert company.approve("team-lead", run_id)["publication"]["released"] == ["billing"]
+    assert company.get_head() == MODELS | texts
+
+
 def test_higher_tier_needs_no_approval(company):
     assert "error" not in company.publish("mail", MODELS["mail"].replace("standard", "money"))
 

@@ -179,7 +179,7 @@ class PolicyRules:
     def _iter_dropped_requirement(self, obligation_id: str) -> Iterator[PolicyFinding]:
         """A default requirement ends with its work, so only a declared one counts."""
         name, _, requirement = obligation_id.rpartition("/")
-        if get_service_name(name) not in self._old:
+        if is_intent_id(obligation_id):
             return
         old = self._base.find_obligations(name).get(obligation_id)
         if old is None or old.requirement.is_default:
