@@ -85,7 +85,10 @@ With fixed positions, two orders that share a stock row still grew threefold wit
 | Partial-order reduction: expand one root while its moves touch no cell of the conflict | Free retries need a proviso for cycles, and the end of faults depends on each move. Not built. |
 | An abstraction, in which each test of the row is a choice and its update is optional | **Chosen.** The cut then removes the row, and the roots are independent. 7 stages with a wide handler take 2.5 s, with planning. |
 
-It proves nothing if the rule is about the quantity, or if a retry tests the row again without a stored decision. The exact search then runs as before.
+A counted update of the row becomes an update of an added column, so that it still counts at its commit. Counting at a call instead would count again after a rollback.
+Without the wide handler, the same saga takes 678,000 states and 5.3 s, since the cases of its one exact rule each repeat the search.
+
+The abstraction proves nothing if the rule is about the quantity, or if a retry tests the row again without a stored decision. The exact search then runs as before.
 An abstraction can lose a lock, so none is used if the exact slice can wait for locks without end.
 
 ## Verdicts

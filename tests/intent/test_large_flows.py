@@ -10,9 +10,9 @@ from tests.support.runs import InlineExecutor, run_model
 from tests.support.sagas import build_saga
 
 
-def decide_saga(document):
+def decide_saga(document, flow="sale"):
     executor = InlineExecutor()
-    report = run_model(load_document(document), select=("sale/*",), executor=executor)
+    report = run_model(load_document(document), select=(f"{flow}/*",), executor=executor)
     (task,) = executor.tasks
     return report.obligations[0], task
 
@@ -36,10 +36,33 @@ def test_fault_in_a_wide_handler_has_the_lines_of_the_model():
     assert (obligation.verdict, publish.step.index) == ("disproven", step_count - 1)
 
 
-def test_roots_that_share_a_quantity_are_searched_alone():
-    obligation, _ = decide_saga(build_saga(7, shares_stock=True, is_wide=True))
+def move_counts_to_stock(document):
+    operations = document["services"]["stage1"]["operations"]
+    *_, take, _, hold, _ = operations["run"]["steps"][0]["transaction"]
+    release, branch = operations["undo"]["steps"][0]["transaction"]
+    take["counts"], branch["then"][0]["counts"] = hold.pop("counts"), release.pop("counts")
+
+
+@pytest.mark.parametrize("counts_stock", [False, True])
+def test_roots_that_share_a_quantity_are_searched_alone(counts_stock):
+    document = build_saga(7, shares_stock=True, is_wide=True)
+    if counts_stock:
+        move_counts_to_stock(document)
+    obligation, _ = decide_saga(document)
     assert obligation.verdict == "proven"
     assert obligation.coverage.state_count < 250_000
+
+
+def test_flow_about_a_shared_quantity_is_decided_by_the_exact_search():
+    document = build_saga(2, shares_stock=True)
+    stage = document["services"]["stage1"]
+    stage["tables"]["stock"]["initial"] = {"free": 1}
+    take = stage["operations"]["run"]["steps"][0]["transaction"][-4]
+    take["counts"] = {"supply.taken": "input.sku"}
+    document["flows"]["supply"] = {"key": "sku", "counters": "taken", "invariant": "row.taken <= 1"}
+    assert decide_saga(document, "supply")[0].verdict == "proven"
+    take["where"] = "row.free >= 0"
+    assert decide_saga(document, "supply")[0].verdict == "disproven"
 
 
 def test_roots_that_share_a_row_do_not_multiply_by_the_order_of_their_messages(monkeypatch):

@@ -126,6 +126,7 @@ class _FlowGenerator:
         branches = {"then": other, "else": other} | branches
         steps = self._choose(
             [take, {"if": binding} | branches],
+            [self._add_counts(update | row | {"as": binding}), {"if": binding} | branches],
             [self._add_counts(take), {"if": f"not {binding}"} | branches],
             [read, {"if": f"{binding}.free >= 1 and input.kind == a"} | branches],
             [read, {"if": f"not {binding}.free - 1 < 0"} | branches, update | row],

@@ -36,12 +36,14 @@ from retrycheck.model.steps import (
     Return,
     Step,
     TableStatement,
+    Update,
     Write,
     iter_count_expressions,
     iter_steps,
     map_steps,
 )
 from retrycheck.planner.intent.cuts import Counts, Cut
+from retrycheck.planner.intent.shared_quantities import COUNT_COLUMN, add_count_column
 from retrycheck.planner.intent.verdicts import IntentGoal
 from retrycheck.planner.intent.views import RunView
 from retrycheck.premises.slicing import admit_tested_nulls
@@ -198,6 +200,9 @@ def build_composed_slice(
             for fact in context.operation_facts[name]
             if fact.path[0] != "externals" or fact.path[1] in footprint.externals
         )
+    steps = (step for operation in operations.values() for step in iter_steps(operation.steps))
+    for name in {s.table for s in steps if isinstance(s, Update) and COUNT_COLUMN in s.assignments}:
+        tables[name] = add_count_column(tables[name])
     first, *peers = operations.values()
     start_counts = {
         name: own

@@ -6,10 +6,28 @@ the cut removes it, and each root is searched alone.
 
 from msgspec.structs import replace
 
-from retrycheck.model.declarations import Operation
-from retrycheck.model.expressions import Binary, BindingMember, Expression, InputField, iter_nodes
+from retrycheck.model.declarations import FieldType, Operation, Table
+from retrycheck.model.expressions import (
+    Binary,
+    BindingMember,
+    Constant,
+    Expression,
+    InputField,
+    iter_nodes,
+)
 from retrycheck.model.rewriting import NO_INDEX, expand_steps
-from retrycheck.model.steps import Call, If, Let, Read, Step, Transaction, Update, iter_steps
+from retrycheck.model.steps import (
+    Call,
+    If,
+    Let,
+    Read,
+    Step,
+    Transaction,
+    Update,
+    Write,
+    counts_each_match,
+    iter_steps,
+)
 from retrycheck.planner.intent.data_conditions import (
     ConditionAbstraction,
     abstract_conditions,
@@ -19,6 +37,11 @@ from retrycheck.planner.intent.null_values import is_arithmetic
 from retrycheck.planner.intent.views import RunView
 from retrycheck.semantics.bounds.counters import get_updates
 from retrycheck.slices.slices import ORACLE
+
+# No model can name a column so. A counted update sets it to 0, by arithmetic, so that it counts
+# at its commit like the real one, and changes nothing.
+COUNT_COLUMN = "count()"
+_COUNT_ASSIGNMENTS: dict[str, Expression] = {COUNT_COLUMN: Binary("+", Constant(0), Constant(0))}
 
 
 def abstract_quantities(view: RunView, operation: Operation) -> Operation:
@@ -30,22 +53,37 @@ def abstract_quantities(view: RunView, operation: Operation) -> Operation:
     return replace(operation, steps=expand_steps(operation.steps, abstraction.expand_step))
 
 
+def add_count_column(table: Table) -> Table:
+    values = table.initial_values | ({COUNT_COLUMN: (0,)} if table.initial == "present" else {})
+    return replace(
+        table, columns=table.columns | {COUNT_COLUMN: FieldType("int")}, initial_values=values
+    )
+
+
 class _QuantityAbstraction(ConditionAbstraction):
-    """A quantity is a column that a step computes. It is shared if its key lacks the identity."""
+    """A quantity is a computed column of a table in which no update sets a literal, as of a status.
+
+    It is shared if its key lacks the identity of the input.
+    """
 
     choice_name = "quantity"
 
     def __init__(self, view: RunView, operation: Operation) -> None:
         super().__init__(operation)
         footprints = view.get_profile(operation.name).footprints.values()
-        columns = {
-            (getattr(step, "table", None), name)
+        updates = [
+            (step.table, name, value)
             for footprint in footprints
             for step in footprint.steps
+            if isinstance(step, Write)
             for name, value in get_updates(step).items()
-            if any(map(is_arithmetic, iter_nodes([value])))
+        ]
+        columns = {
+            (t, n) for t, n, value in updates if any(map(is_arithmetic, iter_nodes([value])))
         }
-        tables, steps = {table for table, _ in columns}, list(iter_steps(operation.steps))
+        tables = {table for table, _ in columns}
+        tables -= {table for table, _, value in updates if isinstance(value, Constant)}
+        steps = list(iter_steps(operation.steps))
         isolated = {
             item.index
             for step in steps
@@ -73,7 +111,7 @@ class _QuantityAbstraction(ConditionAbstraction):
     def expand_step(self, step: Step) -> tuple[Step, ...]:
         if isinstance(step, Read) and step.index in self.statements:
             return (replace(step, for_update=False),)
-        if isinstance(step, Update) and step.index in self.statements and not step.counts:
+        if isinstance(step, Update) and step.index in self.statements:
             return _expand_update(step)
         return super().expand_step(step)
 
@@ -84,13 +122,18 @@ class _QuantityAbstraction(ConditionAbstraction):
 
 def _expand_update(step: Update) -> tuple[Step, ...]:
     """The update becomes optional, so that the cut needs no lock of it. Its result is a choice."""
-    if step.binding is not None and step.where is None:
+    tests_only_presence = step.binding is not None and step.where is None
+    is_exact = not counts_each_match(step) if step.counts else tests_only_presence
+    if is_exact:
         return (step,)
     name = f"{ORACLE} update {step.index}"
     choice, is_chosen = Call(NO_INDEX, ORACLE, binding=name), create_choice_test(name)
-    steps: tuple[Step, ...] = (choice, If(NO_INDEX, is_chosen, (replace(step, binding=None),)))
-    if step.binding is None:
-        return steps
+    steps: list[Step] = [choice, If(NO_INDEX, is_chosen, (replace(step, binding=None, counts=()),))]
     name = f"{name} result"
-    result = Let(NO_INDEX, ((step.binding, create_choice_test(name)),))
-    return *steps, Call(NO_INDEX, ORACLE, binding=name), result
+    is_match = create_choice_test(name)
+    steps.append(Call(NO_INDEX, ORACLE, binding=name))
+    if step.counts:
+        steps.append(replace(step, assignments=_COUNT_ASSIGNMENTS, where=step.where and is_match))
+    elif step.binding is not None:
+        steps.append(Let(NO_INDEX, ((step.binding, is_match),)))
+    return tuple(steps)
