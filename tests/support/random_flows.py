@@ -208,7 +208,7 @@ class _FlowGenerator:
         }
         tables = {"rows": table} | ({"notes": notes} if self._has_side_steps else {})
         if self._has_stock:
-            initial = self._choose("present", {"free": 1}, {"free": [0, 1]})
+            initial = {"free": self._choose(1, [0, 1])}
             tables["stock"] = {"key": "sku", "columns": {"free": "int"}, "initial": initial}
         services = {name: {"tables": tables, "operations": {}} for name in "abc"}
         levels = [*range(self._choose(0, 0, 1), self._topic_count + 1)]
