@@ -37,6 +37,7 @@ class Run(msgspec.Struct):
     seconds: float = 0
     service_seconds: float = 0
     output_bytes: int = 0
+    compressed_bytes: int = 0
     misses: list[str] = []
     compared_count: int = 0
     errors: list[str] = []
@@ -113,6 +114,7 @@ def format_shares(phase: Phase) -> str:
         "s in the service": [run.service_seconds for run in phase.runs],
         "s outside": [run.seconds - run.service_seconds for run in phase.runs],
         "kB of output": [run.output_bytes / 1000 for run in phase.runs],
+        "kB compressed": [run.compressed_bytes / 1000 for run in phase.runs],
     }
     texts = (
         f"{get_percentile(values, 50):.2f}, {get_percentile(values, 99):.2f} {name}"

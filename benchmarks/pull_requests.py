@@ -25,6 +25,7 @@ from multiprocessing import get_context
 from pathlib import Path
 
 import msgspec
+import zstandard
 
 from benchmarks.checkouts import CheckoutPool
 from benchmarks.company import EDIT_KINDS, Edit
@@ -63,7 +64,7 @@ def parse_arguments(options: Sequence[str] | None) -> argparse.Namespace:
         formatter_class=argparse.ArgumentDefaultsHelpFormatter,
     )
     add, roles = parser.add_argument, ("server", "worker", "store")
-    add("--phases", nargs="+", choices=PHASES, default=["load"], help="in order, with repeats")
+    add("--phases", nargs="+", choices=PHASES, default=["load:text"], help="in order, with repeats")
     add("--seed", type=int, default=1, help="of the company, the edits and the schedule")
     add_company_arguments(parser)
     add("--duration", type=float, default=60, help="seconds of a phase during which runs start")
@@ -235,7 +236,6 @@ class Benchmark:
             run.errors.append(f"submit exited with {process.returncode}: {stderr.decode()[-500:]}")
         else:
             run.run_id = re.findall(r"submitted (run-\w+)", stderr.decode())[0]
-            run.output_bytes = report_path.stat().st_size
         return run
 
     def _check_reports(self, planned_phase: PlannedPhase, phase: Phase) -> None:
@@ -253,6 +253,9 @@ class Benchmark:
             )
             for (_, run), result in zip(finished, checked_runs, strict=True):
                 run.service_seconds, run.misses, run.errors = result
+        for _, run in finished if planned_phase.format_name == "text" else ():
+            output = self._get_report_path(run).with_suffix(".text").read_bytes()
+            run.output_bytes, run.compressed_bytes = len(output), len(zstandard.compress(output))
         self._sample += [pair for pair in finished[:sample_size] if not pair[1].errors]
 
 
