@@ -25,3 +25,17 @@ Taken from the unresolved model, they left 54. They are now memoized under a key
 
 In the company of 2,600 operations, 100 have such a key. No failing hazard was added. The cold planner took 11.6 CPU-seconds without
 the second run and 10.7 with it, which is noise; work in forks was not measured.
+
+## Checks behind a mapping table
+
+With the lints reading a resolved form, 40 faulty models were still proven behind a mapping table, most by a search or a rule. Scenarios and monitors also relate statements by their key expressions:
+a reset guard, a number that is read back, a shared inbox.
+
+| Option | Result |
+|---|---|
+| Teach each of them that a looked-up key is a function of its row's key | not built: a dozen analyses in three engines, and the next one would miss it again |
+| Answer unknown for any looked-up key | not built: a third of the wide handlers of the generated company have one |
+| **A premise that the same goal holds for the resolved service** | closes 33 of the 40, and changes no labelled verdict of the tests. Two more needed the resolved receivers of a shared message |
+
+The premise only adds a check, so it cannot give a proof. Its counterexample is of other steps than the model's, so the obligation is unknown. It doubles the checks of such an operation:
+for 35 wide handlers of four small companies, 127 CPU-seconds became 248, and no verdict changed. It is also checked if the goal itself is not proven, which could be spared.

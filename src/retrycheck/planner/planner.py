@@ -40,6 +40,11 @@ from retrycheck.premises.premises import (
     create_premise_goal,
     iter_lock_premises,
 )
+from retrycheck.premises.resolved_keys import (
+    collect_resolution_premises,
+    create_resolved_goal,
+    get_resolved_profile,
+)
 from retrycheck.premises.slicing import (
     adapt_slice,
     build_slice,
@@ -112,6 +117,9 @@ class ServicePlan:
             )
             goals = filter(None, (create_premise_goal(premise, each) for each in checked))
             adaptation = premise if is_slice_adapted(premise) else None
+            if premise.kind == "resolves_keys":
+                goal = create_resolved_goal(self.profile, self.context, premise)
+                goals, adaptation = filter(None, [goal]), premise
             self._groups[premise] = group = Group(
                 (self.get_member(goal, adaptation) for goal in goals),
                 filter(None, (self._static.find_blocker(premise, name) for name in names)),
@@ -146,14 +154,19 @@ class ServicePlan:
         if name not in self._members:
             slice_key = (goal.operation, goal.joined, adaptation)
             if slice_key not in self._slices:
-                slice_ = build_slice(self.profile, self.context, goal)
-                footprints = self.profile.footprints
-                if adaptation is not None:
+                is_resolved = adaptation is not None and adaptation.kind == "resolves_keys"
+                profile = get_resolved_profile(self.profile) if is_resolved else self.profile
+                slice_, footprints = build_slice(profile, self.context, goal), profile.footprints
+                if adaptation is not None and not is_resolved:
                     slice_ = adapt_slice(slice_, adaptation)
                     members = (slice_.operation, *slice_.peers)
                     footprints = footprints | {o.name: compute_footprint(o) for o in members}
                 self._slices[slice_key] = SharedSlice(slice_, footprints, self._key_salt)
             shared, premises = self._slices[slice_key], self._static.collect_goal_premises(goal)
+            if adaptation is None:
+                premises |= collect_resolution_premises(
+                    self.profile, self.context, shared.slice, goal
+                )
             doubts = tuple(each for each in self.context.doubts if each.operation == goal.operation)
             has_acceptances = goal.operation in self.profile.service.acceptances
             # The last two are all that a check reads of the service's other operations.

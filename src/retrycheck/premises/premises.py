@@ -53,7 +53,7 @@ ReceiverKind = Literal[
     "avoids_late_work",
 ]
 # The only member of such a premise is its `subject`.
-SubjectKind = Literal["invariants", "separates_inputs", "meets_intent", HazardKind]
+SubjectKind = Literal["invariants", "separates_inputs", "meets_intent", "resolves_keys", HazardKind]
 PremiseKind = SenderKind | ReceiverKind | SubjectKind
 
 _SENDER_KINDS = frozenset(get_args(SenderKind))
@@ -98,6 +98,7 @@ class Premise(Value, frozen=True, order=True, cache_hash=True):
     | `has_one_effect`, `keys_effects`, `handles_expiry` | an operation | a step's target |
     | `orders_writes`, `finds_row`, `orders_job` | an operation | a step's target |
     | `meets_intent` | an operation | a proven obligation that settles one of its hazards |
+    | `resolves_keys` | an operation | a property, which also holds with looked-up keys resolved |
     | `invariants` | a writer of a table with an `invariant` | |
     """
 
@@ -157,7 +158,7 @@ def create_premise_goal(premise: Premise, operation: Operation) -> Goal | None:
             return None
         case "counts_by" | "owns_keys" | "commits_first" | "shares_job_key" | "scopes_sequence":
             return None
-        case "reads_writes" | "is_analyzed" | "asks_in_order" | "meets_intent":
+        case "reads_writes" | "is_analyzed" | "asks_in_order" | "meets_intent" | "resolves_keys":
             return None
         case _:
             assert_never(premise.kind)
@@ -197,6 +198,8 @@ def describe_premise(premise: Premise, fields: Iterable[str] = ()) -> str:
         case "counts_by":
             scope = premise.subject.replace(" ", ", ")
             return f"{senders} counts {names} " + (f"per {scope}" if scope else "in one row")
+        case "resolves_keys":
+            return f"its {names} also holds with the key of a row in place of each key read from it"
         case "meets_intent":
             return f"the declared intent holds: {names}"
         case "has_one_effect":
