@@ -1,7 +1,12 @@
 """The size of the search of a saga, and what it does not depend on."""
 
+import json
+
 import pytest
 
+from retrycheck.model.loader import ModelLoader
+from retrycheck.pipeline.memory_cache import MemoryCache
+from retrycheck.pipeline.run import Pipeline
 from retrycheck.planner.intent import cuts
 from tests.differential.test_composed_search import RecordingExecutor
 from tests.support.models import load_document
@@ -124,6 +129,34 @@ def test_users_whose_identifier_can_be_that_of_an_order_join_the_slice(user_id, 
     run_model(loaded, select=("sale/*",), executor=executor)
     (task,) = executor.tasks
     assert {"user0.run", "user1.run", "user1.start"} <= {item.name for item in task.slice.peers}
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        {"services/user1/operations/start/request/fields/order_id": "string"},
+        {
+            "services/caller": {
+                "operations": {
+                    "run": {
+                        "request": {"fields": {"id": "string"}, "identity": "id"},
+                        "steps": [{"call": "user0.run", "values": {"order_id": "input.id"}}],
+                    }
+                }
+            }
+        },
+    ],
+    ids=["removed namespace", "new caller"],
+)
+def test_edit_that_brings_a_user_into_the_slice_changes_the_task_of_a_warm_pipeline(edit):
+    loader, pipeline, cache = ModelLoader(), Pipeline(), MemoryCache()
+    executor = RecordingExecutor()
+    base = json.loads(json.dumps(build_shared_platform(2, "input.order_id", "returns")))
+    for document in (base, edit_document(base, edit)):
+        loaded = load_document(document, loader)
+        run_model(loaded, select=("sale/*",), pipeline=pipeline, cache=cache, executor=executor)
+    names = [{item.name for item in task.slice.peers} for task in executor.tasks]
+    assert [bool(item & {"user0.run", "user1.run"}) for item in names] == [False, True]
 
 
 @pytest.mark.parametrize(
