@@ -4,6 +4,7 @@ It follows the fields of channels, on summaries of their senders that all querie
 `chains.py` visits few operations of a large model, and an edit seldom changes what it has read.
 """
 
+import functools
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
 
@@ -116,10 +117,9 @@ def map_field_sources(
 ) -> Mapping[Channel, _Fields]:
     """Map each channel to its fields that can decide `field` of `channel`, by one send or more."""
     pending, visited = [(channel, field)], set[tuple[Channel, str]]()
+    get_summary = functools.cache(functools.partial(_summarize_senders, relations))
     for current, name in pending:
-        pending += (
-            added := _summarize_senders(relations, current).get(name, frozenset()) - visited
-        )
+        pending += (added := get_summary(current).get(name, frozenset()) - visited)
         visited |= added
     sources = defaultdict[Channel, set[str]](set)
     for current, name in visited:

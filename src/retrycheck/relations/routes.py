@@ -106,14 +106,27 @@ def _group_senders(
 
 
 @derive_relation(level=1)
-def _find_upstream_flows(senders: Senders, flow: Flow) -> Mapping[None, frozenset[Flow]]:
-    """Return the flows that lead to `flow` by one send, and that have a sender in turn."""
+def _summarize_sends(
+    senders: Senders, channel: Channel, names: tuple[str, ...]
+) -> Mapping[None, list[tuple[str, dict[str, Term], frozenset[Guard]]]]:
+    """Return the operation, fields and guards of each send. Most edits of a sender keep these."""
     finder = RouteFinder(senders.profiles, senders.sending_services)
-    routes = (route for route in finder.list_sources(flow) if finder.has_sender(route.operation))
-    return {None: frozenset(filter(None, (create_flow(finder, route) for route in routes)))}
+    sends = finder._list_sends(channel, names)
+    return {None: [(send.operation, send.fields, finder._get_guards(send)) for send in sends]}
 
 
 @derive_relation(level=2)
+def _find_upstream_flows(senders: Senders, flow: Flow) -> Mapping[None, frozenset[Flow]]:
+    """Return the flows that lead to `flow` by one send, and that have a sender in turn."""
+    finder = RouteFinder(senders.profiles, senders.sending_services)
+    sends = _summarize_sends(senders, flow.channel, _list_key_fields(flow))[None]
+    sent = (_create_route(flow, name, 0, fields, guards, 1) for name, fields, guards in sends)
+    routes = (each for route in sent if route for each in finder._follow_rows(route))
+    fed = (r for r in routes if InputField in map(type, r.key) and finder.has_sender(r.operation))
+    return {None: frozenset(filter(None, (create_flow(finder, route) for route in fed)))}
+
+
+@derive_relation(level=3)
 def _map_upstream_flows(senders: Senders, first: Flow) -> Mapping[Channel, set[Flow]]:
     """Return those flows for any number of sends, by channel."""
     pending, flows = [first], dict[Channel, set[Flow]]()
@@ -240,10 +253,9 @@ class RouteFinder:
 
         `service` selects the senders of one service.
         """
-        names = tuple(part.name for part in flow.key if isinstance(part, InputField))
         sent = (
             self._extend_flow(flow, each, length)
-            for each in self._list_sends(flow.channel, names, service)
+            for each in self._list_sends(flow.channel, _list_key_fields(flow), service)
         )
         return [each for route in sent if route for each in self._follow_rows(route)]
 
@@ -319,16 +331,11 @@ class RouteFinder:
         return self._extend_flow(route, send, route.length + 1)
 
     def _extend_flow(self, flow: Flow | Route, send: Send, length: int) -> Route | None:
-        spend_work()
-        guards = self.get_profile(send.operation).get_guards(send.operation, send.step.index)
-        guards |= {g._replace(term=substitute_term(g.term, send.fields)) for g in flow.guards}
-        if guards:
-            if not can_all_hold(guards):
-                return None
-            guards = frozenset(guard for guard in guards if not isinstance(guard.term, Constant))
-        key = tuple(substitute_term(term, send.fields) for term in flow.key)
-        values = tuple(substitute_term(term, send.fields) for term in flow.values)
-        return Route(send.operation, send.step.index, key, values, guards, length)
+        guards = self._get_guards(send)
+        return _create_route(flow, send.operation, send.step.index, send.fields, guards, length)
+
+    def _get_guards(self, send: Send) -> frozenset[Guard]:
+        return self.get_profile(send.operation).get_guards(send.operation, send.step.index)
 
     def iter_called_steps(
         self,
@@ -373,6 +380,30 @@ class RouteFinder:
         """Return `expressions` of `called` in terms of the caller's input."""
         terms = self.create_terms(called.operation, expressions)
         return tuple(substitute_term(term, called.fields) for term in terms)
+
+
+def _list_key_fields(flow: Flow) -> tuple[str, ...]:
+    return tuple(part.name for part in flow.key if isinstance(part, InputField))
+
+
+def _create_route(
+    flow: Flow | Route,
+    operation: str,
+    step_index: int,
+    fields: dict[str, Term],
+    guards: frozenset[Guard],
+    length: int,
+) -> Route | None:
+    """Return the route into `flow` from a send of `fields`, unless the guards exclude it."""
+    spend_work()
+    guards |= {g._replace(term=substitute_term(g.term, fields)) for g in flow.guards}
+    if guards:
+        if not can_all_hold(guards):
+            return None
+        guards = frozenset(guard for guard in guards if not isinstance(guard.term, Constant))
+    key = tuple(substitute_term(term, fields) for term in flow.key)
+    values = tuple(substitute_term(term, fields) for term in flow.values)
+    return Route(operation, step_index, key, values, guards, length)
 
 
 def create_flow(finder: RouteFinder, route: Route) -> Flow | None:
