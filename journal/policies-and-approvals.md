@@ -68,3 +68,9 @@ A held publication took 0.8 s. A review found that a publisher could compute the
 Counts and gate outcomes are derived from stored reports on request and kept in memory. Storing them would add a write to each run. Two further renderer processes do that work, and start
 on first use. The trend samples ten heads at fixed multiples of its interval, so that later requests find them cached. On that company `status` takes 3.3 s at first, 1.2 s after a
 publication and 0.1 s otherwise. It decodes the whole report; counts by chunk would follow the edit, and were left out as no pull request waits for them.
+
+## `check --project`
+
+It compares with the head, as `submit` does: a company always has findings, and without a base every local check would exit 1. It checks the whole model, since an edit can cost
+another component its proofs. On that company the first run takes 289 s on three busy cores, and each of three later ones, after a comment, 0.36 to 0.41 s. Results of the
+service's cache would shorten the first run, but the API has no route for them.

@@ -323,6 +323,24 @@ def test_components_that_need_each_other_enter_together_once_approved(company):
     assert company.get_head() == MODELS | texts
 
 
+def test_flow_of_another_component_has_the_tier_of_the_services_that_count_for_it(company):
+    flow = MODELS["mail"] + "flows: {sale: {key: id, counters: paid, invariant: row.paid <= 1%s}}"
+    billing = MODELS["billing"].replace(
+        "order_id}]", "order_id, counts: {sale.paid: input.order_id}}]"
+    )
+    company.service.deployment.run_admin("remove-policy", company.name)
+    company.publish("mail", flow % "")
+    assert "error" not in company.publish("billing", billing)
+    assert company.connect().list_pending_components() == []
+    company.set_policy(POLICY)
+    # The tier standard would allow 365 days.
+    entry = f", accept: {{reason: Known, expires: {format_date(time.time() + 200 * 86_400)}}}"
+    assert "needs an `expires`" in company.publish("mail", flow % entry)["error"]
+    assert (
+        "by payments-review" in company.publish("mail", flow.replace("<= 1", "<= 2") % "")["error"]
+    )
+
+
 def test_higher_tier_needs_no_approval(company):
     assert "error" not in company.publish("mail", MODELS["mail"].replace("standard", "money"))
 
