@@ -19,6 +19,9 @@ The lowest identifiers are active, so that a server which resumes a search meets
 On 3 cores of a busy machine, with equal states and digests: 3 workers took 8, 7, 8 and 8 s, and alternately 96 took 11, 7 and 7 s, and 198 took 7 s.
 In the run of 11 s a leaf was partitioned, since the fourth active worker counted as a free slot.
 
+With 16 workers of 120 MiB on one core, leaves outgrew the active ones. At first each then started again on the same three workers, for a slightly more even share, and the run was unknown at its deadline of 100 s.
+The coordinator now asks for standby workers before such a new start, and the run took 90 s, with the same digest. Each is a single run.
+
 ## The others go on during a load
 
 Each round needs a batch of every worker, and an owner sent none before it had loaded all its partitions. Replacing the rounds would lose the cuts, on which saves and termination rest.

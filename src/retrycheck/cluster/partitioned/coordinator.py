@@ -98,6 +98,7 @@ class Coordinator:
         # The time of the last loss of a worker, and of the last one before the previous epoch.
         self._loss_time = self._previous_loss_time = -math.inf
         self._error_count = 0
+        self._has_standby_workers = False
         self._timeout_factor = 1
         self._ledger = Ledger(checkpoint)
         # The last verified cut, or `None` if all partitions must go back to their saved logs.
@@ -268,13 +269,19 @@ class Coordinator:
             self._exhausted_capacity,
             self._should_balance,
         )
-        if (plan := planning.plan_epoch(request, settings)) is not None:
-            self._run_plan(plan)
-            return
+        plan = planning.plan_epoch(request, settings)
         has_all_workers = len(workers) >= self._port.get_worker_limit()
         is_overdue = wait_seconds >= settings.memory_timeout_seconds
-        if (has_all_workers or is_overdue) and self._port.raise_worker_limit():
+        # A new start on the same workers would soon exhaust their memory again.
+        needs_memory = plan is None or (plan.is_new_start and self._exhausted_capacity > 0)
+        is_waiting = not (has_all_workers or is_overdue)
+        if needs_memory and not is_waiting and self._port.raise_worker_limit():
+            self._has_standby_workers = True
             self._begin_epoch("its states need the memory of standby workers")
+        elif needs_memory and is_waiting and self._has_standby_workers:
+            return
+        elif plan is not None:
+            self._run_plan(plan)
         elif is_overdue or (
             has_all_workers and self._now - self._loss_time >= settings.recovery_timeout_seconds
         ):
