@@ -11,6 +11,7 @@ from retrycheck.model.linking.indexes import update_entries
 from retrycheck.model.steps import Call, Publish
 from retrycheck.relations.collisions import ProviderKey, SentMessage
 from retrycheck.relations.feeders import Feeder, iter_feeders
+from retrycheck.relations.looked_up_keys import find_resolution
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.send_summaries import SendSummary, summarize_send
 
@@ -83,6 +84,8 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
             values["subscribers", topic] = True
             values["provider_keys", topic] += profile.provider_keys[name]
             values["forwards", topic] += profile.forwarded_topics.get(name, ())
+            if resolution := find_resolution(profile):
+                values["forwards", topic] += resolution.profile.forwarded_topics.get(name, ())
             is_publisher = name in profile.forwarded_topics
             for target in list_relay_targets(profile.get_data_flow(name)) if is_publisher else ():
                 values["relays", (topic, True)].append(target)

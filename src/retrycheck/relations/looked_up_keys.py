@@ -6,7 +6,7 @@ only one case, so lints read both forms. Step indexes stay.
 """
 
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Container, Iterator, Mapping
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -14,7 +14,15 @@ from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation, Service, Table
 from retrycheck.model.expressions import BindingMember, Expression
-from retrycheck.model.steps import PrefixRead, Read, Step, TableStatement, iter_steps, map_steps
+from retrycheck.model.steps import (
+    PrefixRead,
+    Read,
+    Step,
+    TableStatement,
+    Update,
+    iter_steps,
+    map_steps,
+)
 from retrycheck.relations.profiles import ServiceProfile
 
 _Key = tuple[Expression, ...]
@@ -34,8 +42,10 @@ def find_resolution(profile: ServiceProfile) -> Resolution | None:
     """Return `None` if no key of the service is read from another table."""
     if profile not in _RESOLUTIONS:
         service = profile.service
+        steps = (step for footprint in profile.footprints.values() for step in footprint.steps)
+        updated = {step.table for step in steps if isinstance(step, Update)}
         keys = {
-            name: dict(_iter_resolved_keys(operation, service.tables))
+            name: dict(_iter_resolved_keys(operation, service.tables, updated))
             for name, operation in service.operations.items()
         }
         names = frozenset(name for name in keys if keys[name])
@@ -46,27 +56,36 @@ def find_resolution(profile: ServiceProfile) -> Resolution | None:
 
 
 def _iter_resolved_keys(
-    operation: Operation, tables: Mapping[str, Table]
+    operation: Operation, tables: Mapping[str, Table], updated: Container[str]
 ) -> Iterator[tuple[int, _Key]]:
-    """Yield the index and the new key of each statement that has a looked-up part."""
+    """Yield the index and the new key or prefix of each step that has a looked-up part.
+
+    A chain of look-ups ends at a row of `updated` tables, as lints follow the values in those.
+    """
     reads: dict[str, tuple[str, _Key]] = {}
 
-    def resolve_part(table: str, part: Expression) -> _Key:
+    def resolve_key(table: str, key: _Key, kept_tables: Container[str] = ()) -> _Key:
+        return tuple(new for old in key for new in resolve_part(table, old, kept_tables))
+
+    def resolve_part(table: str, part: Expression, kept_tables: Container[str]) -> _Key:
         if not isinstance(part, BindingMember) or part.binding not in reads:
             return (part,)
         source, key = reads[part.binding]
         columns = tables[source].key
         if part.member in columns and len(key) == len(columns):
             return (key[columns.index(part.member)],)
-        return (part,) if source == table else key
+        return (part,) if source == table or source in kept_tables else key
 
     for step in iter_steps(operation.steps):
         if isinstance(step, TableStatement):
-            key = tuple(new for part in step.key for new in resolve_part(step.table, part))
-            if key != step.key:
+            if (key := resolve_key(step.table, step.key)) != step.key:
                 yield step.index, key
             if isinstance(step, Read) and step.binding:
-                reads[step.binding] = step.table, key
+                reads[step.binding] = step.table, resolve_key(step.table, step.key, updated)
+        elif isinstance(step, PrefixRead):
+            prefix = resolve_key(step.table, step.prefix)
+            if prefix != step.prefix:
+                yield step.index, prefix
 
 
 def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Key]]) -> Service:
@@ -91,6 +110,8 @@ def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Key]]) -
             key = keys[operation.name].get(step.index, ())
             if isinstance(step, TableStatement) and len(key) == len(tables[step.table].key):
                 return replace(step, key=key)
+            if isinstance(step, PrefixRead) and len(key) == len(step.prefix):
+                return replace(step, prefix=key)
             return step
 
         return replace(operation, steps=map_steps(operation.steps, resolve_step))
