@@ -29,6 +29,10 @@ PINNED_NAMES = {
     "add_updates_by_key": (
         "race_skipped_join_bug test_in_where_bug charge_then_ignored_insert_bug"
     ),
+    "add_mapping_tables": (
+        "status_twin echo_loop_bug key_read_from_row_bug capture_by_later_request_bug "
+        "copy_in_callee_bug operator_resend_bug dirty_flag_bug early_unassign_bug"
+    ),
     "derive_provider_keys": "",
     "derive_row_keys": "copy_twin key_read_from_row_bug",
     "add_dead_letters": "retry_topic_same_inbox_bug",

@@ -133,16 +133,40 @@ def derive_provider_keys(case):
     return bool(steps)
 
 
-def derive_row_keys(case):
-    """Replace the key of each table by its hash, if no expression reads a key column."""
-    is_changed = False
+def _iter_tables_with_unread_keys(case):
+    """Yield those of `_iter_tables` of which no expression reads a key column."""
     for table, service, steps in _iter_tables(case):
         key, text = convert_to_list(table["key"]), json.dumps(service)
         owners = "|".join(["row", *(step["as"] for step in steps if "as" in step)])
-        if re.search(rf"\b({owners})\.({'|'.join(key)})\b", text) or set(key) & set(
-            table.get("columns") or ()
-        ):
-            continue
+        is_read = re.search(rf"\b({owners})\.({'|'.join(key)})\b", text)
+        if not is_read and set(key).isdisjoint(table.get("columns") or ()):
+            yield table, service, steps
+
+
+def add_mapping_tables(case):
+    """Write an index by hand: each statement first reads its key from a table of identifiers."""
+    tables = list(_iter_tables_with_unread_keys(case))
+    for table, service, steps in tables:
+        mapping = case.create_name()
+        service["tables"][mapping] = {
+            "key": table["key"],
+            "columns": {"row_id": "string"},
+            "initial": "present",
+        }
+        table["key"] = "surrogate_x"
+        for block in case.list_blocks():
+            for index, step in reversed(list(enumerate(block))):
+                if any(step is own for own in steps):
+                    entry = case.create_name()
+                    block.insert(index, {"read": mapping, "key": step["key"], "as": entry})
+                    step["key"] = f"{entry}.row_id"
+    return bool(tables)
+
+
+def derive_row_keys(case):
+    """Replace the key of each table by its hash."""
+    is_changed = False
+    for table, _, steps in _iter_tables_with_unread_keys(case):
         is_changed, table["key"] = True, "hash_x"
         for step in steps:
             parts = map(_format_operand, convert_to_list(step["key"]))
