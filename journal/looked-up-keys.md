@@ -39,3 +39,10 @@ a reset guard, a number that is read back, a shared inbox.
 
 The premise only adds a check, so it cannot give a proof. Its counterexample is of other steps than the model's, so the obligation is unknown. It doubles the checks of such an operation:
 for 35 wide handlers of four small companies, 127 CPU-seconds became 248, and no verdict changed. It is also checked if the goal itself is not proven, which could be spared.
+
+## The last lints
+
+Cycles of messages needed the resolved publishes in the index, and a sum needed a resolved prefix. A chain of look-ups ends at a row of a table that
+the service updates: resolving through it erased the value that a hold carries to its capture.
+
+With both parts, none of 1,130 faulty obligations is proven after `add_mapping_tables`. On half of the correct models, the second run of the lints cost none of 405 proofs.
