@@ -46,6 +46,8 @@ def design_sagas(service_names: list[str], topics: list[Topic], rng: random.Rand
     indexes = range(len(service_names))
     if len(indexes) < MAX_SERVICE_COUNT:
         raise ValueError(f"has_flows needs {MAX_SERVICE_COUNT} services, not {len(indexes)}")
+    # A saga has no counter from which it could fill a `sequence` field.
+    topics = [topic for topic in topics if "sequence" not in topic.fields.values()]
     notifier = PlatformRole("send_notice", None, is_subscriber=True)
     plan, callees = SagaPlan([], [(rng.choice(indexes), notifier)]), []
     for chain in PLATFORM_CHAINS:
@@ -83,7 +85,7 @@ def _design_stages(
 
 
 def _build_announcement(topic: Topic) -> dict[str, object]:
-    literals = {"string": "confirmed", "int": 1, "sequence": 1}
+    literals = {"string": "confirmed", "int": 1}
     values = {
         name: kind[0] if isinstance(kind, list) else literals[kind]
         for name, kind in topic.fields.items()
