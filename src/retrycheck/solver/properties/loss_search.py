@@ -50,6 +50,7 @@ class LossSearch:
     def __init__(self, known: KnownStrategies) -> None:
         self._known, self._queries = known, known.queries
         self._premise = is_total_judged(known.queries.executions)
+        self._is_projection_violated = False
         # By the condition on drops under which their lemmas hold.
         self._single_projections: dict[Term, _SmallFormula | None] = {}
         self._writer_projections: dict[Term, _SmallFormula | None] = {}
@@ -97,11 +98,14 @@ class LossSearch:
                 or (is_loss and single.find_trace(budget))
                 or False
             )
-        has_rivals = is_loss and len(self._queries.problem.monitored) > 1
-        if has_rivals and (trace := self._first_attempts.find_trace(budget)):
+        is_suspect = self._is_projection_violated or len(self._queries.problem.monitored) > 1
+        if is_loss and is_suspect and (trace := self._first_attempts.find_trace(budget)):
             return trace
         writers = self._project_writers(condition, has_drops=not is_loss)
-        return writers is not None and writers.prove_totals(kind, budget)
+        if writers is None or writers.prove_totals(kind, budget):
+            return writers is not None
+        self._is_projection_violated = True
+        return (is_loss and self._first_attempts.find_trace(budget)) or False
 
     def _project_single_attempts(self, condition: Term, has_drops: bool) -> _SmallFormula | None:
         projections, queries = self._single_projections, self._queries
