@@ -32,8 +32,10 @@ The unwinding is complete for each input, so the formula has each renamed execut
 ## Limits cost findings
 
 Four searches ended at a limit of the solver. With 100 million units after a counterexample in place of 30, and 150 for a longer list in place of 60, none does, and two checks report a finding that the limit had hidden.
-The price is 63 s, and two paths of 33 and 40 s in place of 10 and 25. A check that reaches the limit anyway waits longer: with 75 million units for each further finding too, `transaction_event_report_bug` took 146 s.
-So that budget stays at 25 million. An incomplete check blocks each edit of its handler, which is worse than the wait.
+The price is 63 s, and two paths of 33 and 40 s in place of 10 and 25. An incomplete check blocks each edit of its handler, which is worse than that wait.
+
+The wrong guess was that a check which reaches the limit anyway waits only for one longer search. The idempotency of `transaction_event_report_bug`, a real handler, found one more violation in each search
+of 20 s, and had not ended after 105 s, where the whole model had taken 33. So after two tasks that find a violation and then reach their limit, the old one applies. That check now takes 22 s, and the three of the company stay free of limits.
 
 ## What failed, or was left
 
@@ -48,3 +50,14 @@ So that budget stays at 25 million. An incomplete check blocks each edit of its 
 The profile of the proofs by rule is flat: early inputs 31%, serial runs 31%, and the rules 28%. The median check takes 9 ms.
 
 What remains is the handler in which each attempt writes. No projection applies to it, and the proof that it loses no further work takes 5 to 25 s in one task.
+
+## Result
+
+The same company takes 846 s in place of 1,001, in one run each, with 25 checks over 5 s in place of 28. The proofs by rule fell from 306 to 241 s although only 6% of that is a change, so much of the difference can be noise.
+All verdicts are equal. Seven checks name other targets of a dropped input, since those are now [selected](targets-of-lost-work.md), which can also repeat the last search.
+
+The target of 5 s is missed. On two new seeds, at a tenth of the scale, the slowest check of an edited wide handler mostly took under 3 s, but the worst took 11 to 32 s. Two such edits ended at a limit, one of them as unknown:
+four inputs of a handler with a `sequence` have 24 orders and no symmetry.
+
+The slowest check of an ordinary edit takes about 0.05 s at the median, and at most 1.3 s, in the ordinary ones of 82 edits of the whole company. Its worst wait was no check: the rollout evaluated each value of each tested field
+for all publishers of an edited topic, in 16.6 s under a profiler. It now does so only for operations whose conditions differ, and the slowest of 130 edits takes 0.24 s.
