@@ -2,7 +2,7 @@
 
 import dataclasses
 import itertools
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -13,7 +13,7 @@ from retrycheck.planner.intent.steps import ExternalCall
 from retrycheck.planner.intent.verdicts import IntentVerdict
 from retrycheck.planner.intent.views import RunView
 from retrycheck.premises.premises import Premise, get_premise
-from retrycheck.schema.facts import Fact
+from retrycheck.schema.facts import Fact, FactValue
 from retrycheck.slices.assumptions import ASSUMPTIONS, AssumptionCode
 from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.results import LocalResult, create_unknown
@@ -76,10 +76,12 @@ def prove_by_one_key(
         if _locate_identity(view, named) is None:
             return f"the key can expire between two inputs of {name} with one {names}"
         path = ("operations", name, "retry_window")
-        if (window := plan.context.facts.get(path)) is None:
+        if (window := _get_window(view, name)) is None:
             missing_paths.add(path)
         elif not isinstance(window, int) or window >= (external.retention or 0):
             return f"the key can expire within the `retry_window` of {name}"
+        elif window + sum(_iter_sender_windows(view, name)) >= (external.retention or 0):
+            return f"the key can expire within the `retry_window` of {name} and of its senders"
         else:
             facts.add(Fact(path, window))
             channel = plan.profile.footprints[name].input_channel
@@ -104,6 +106,29 @@ def prove_by_one_key(
     if (statuses := decide_static_premises(view, premises)) is None:
         return f"only a search of the senders can show that one {names} determines the key"
     return dataclasses.replace(verdict, result=result, premises=statuses)
+
+
+def _iter_sender_windows(view: RunView, name: str) -> Iterator[int]:
+    """Yield the longest finite `retry_window` at each distance upstream of the operation `name`.
+
+    A sender without one ends its chain: `retries_within` holds only if it cannot repeat the send.
+    """
+    receivers, visited = [name], {name}
+    while receivers:
+        channels = {view.get_profile(each).footprints[each].input_channel for each in receivers}
+        windows = {
+            sender: window
+            for channel in channels
+            for sender in view.list_senders(channel)
+            if isinstance(window := _get_window(view, sender), int)
+        }
+        yield max(windows.values(), default=0)
+        receivers = sorted(windows.keys() - visited)
+        visited.update(receivers)
+
+
+def _get_window(view: RunView, name: str) -> FactValue | None:
+    return view.get_plan(name).context.facts.get(("operations", name, "retry_window"))
 
 
 def _describe_key(view: RunView, named: NamedCall, premises: set[Premise]) -> _KeyForm:
