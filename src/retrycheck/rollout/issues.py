@@ -3,6 +3,7 @@
 from collections.abc import Collection, Container, Iterator, Sequence
 from typing import NamedTuple
 
+from retrycheck.report.abridging import drop_assuming_steps
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.findings import BlockerReport, FindingReport
 from retrycheck.schema.goals import FindingKey
@@ -104,7 +105,9 @@ class _Differences:
         self._report, services = report, set(map(get_service_name, names))
         self._services = services
         found = report.decode_obligations(
-            raw for raw in report.encoded_obligations if bytes(raw) not in shared
+            drop_assuming_steps(raw)
+            for raw in report.encoded_obligations
+            if bytes(raw) not in shared
         )
         ids = [name for name in reblocked_ids if name in report.blocker_set_ids]
         found |= {n: self._find_obligation(n) for n in ids if get_service_name(n) in services}
