@@ -5,7 +5,7 @@
 An ordinary edit of the generated company cost the planner 0.48 CPU-seconds at the median and 1.23 on average, against a budget of 0.04. Part of that grew with the company: each run copied or scanned tables with an entry
 for each service, channel or derived relation, and the garbage collector walked the whole heap.
 
-All figures are from one process on a busy machine, in single runs with seed 1. [The manual](../docs/performance.md) has those of an idle one.
+All figures are from one process on a busy machine, in single runs with seed 1.
 
 ## Roofline
 
@@ -25,7 +25,7 @@ left, so 40 ms needs fewer or cheaper queries, and no further change of the plan
 | The checks of an edited service start before its lints, since no check depends on a hazard | the two overlap; not measured alone |
 | The services with the longest operations are planned first | the longest checks of a cold run start first; not measured alone |
 | The descriptions of 64 or more new services are computed in forks | cold report: 29 to 3.7 s in the planner's process |
-| Plans that no kept run uses are dropped once they are 300 | before, up to five versions of each service stayed |
+| Plans that no kept run uses are dropped once they are 300 | before, up to five versions of each service stayed. Over 3,200 edits at scale 0.14, the MiB after each quarter are now 169, 509, 766, 902 and 903 |
 
 Together, with faster lints from the same period: p50 0.48 to 0.155 s, mean 1.23 to 0.31 s, slowest 13.9 to 3.1 s. A comment costs 0.01 s.
 
@@ -39,4 +39,5 @@ Together, with faster lints from the same period: p50 0.48 to 0.155 s, mean 1.23
 
 - Plans are keyed by service. An operation's checks, lints and descriptions are reused, but its service's context and groups are built again.
 - The lints of a topic's publishers read all its subscribers. A new subscriber therefore runs more queries in a larger company: 22 and 72 at the two sizes of `tests/pipeline/test_edit_cost.py`, which does not count them for that edit.
+- 40 edits at scale 3 cost 0.18 s at the median and 0.37 on average, against 0.155 and 0.31 for another sample at scale 1.
 - Only one base is pinned. Four more recent runs are kept.

@@ -63,3 +63,8 @@ Reports equalled those of the earlier code, with sets expanded, on the base and 
 - A run's list of pages grows with the model, by 32 bytes a page.
 - An obligation holds positions, so a line above a faulty wide handler stores its findings again: up to 8.5 MB before compression.
 - If one of the rollout's runs ends in a fault, its report is decoded whole.
+
+## An edit that blocks thousands of obligations
+
+Removing a forward from the tangled company of seed 7412 makes the rollout's mixed model block 4,200 obligations, each of which then gets `assuming_steps`. The run took 27.6 CPU-seconds in the planner's process, in single runs on a busy machine.
+Computing those steps in forks took it to 19.1, and not decoding them for the rollout, which never reads them, to 15.4. Not computing them for a mixed model would be better, and needs sections that are kept apart for such runs.

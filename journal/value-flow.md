@@ -58,3 +58,5 @@ The cold index rose from 11.8 to 15 s, in single runs under different loads.
 ## Left
 
 The work still follows the size of the component, and not that of the edit.
+
+The lints' upstream flows were derived again for any edit of a sender, 0.16 s of a mean tangled edit. They now read a summary of the channel's sends, which most edits keep. At scale 0.25 that made no measurable difference, and scale 1 was not measured alone.
