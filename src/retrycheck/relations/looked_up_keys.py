@@ -80,7 +80,8 @@ def _iter_resolved_keys(
         if isinstance(step, TableStatement):
             if (key := resolve_key(step.table, step.key)) != step.key:
                 yield step.index, key
-            if isinstance(step, Read) and step.binding:
+            is_chain_end = key != step.key and step.table in updated
+            if isinstance(step, Read) and step.binding and not is_chain_end:
                 reads[step.binding] = step.table, resolve_key(step.table, step.key, updated)
         elif isinstance(step, PrefixRead):
             prefix = resolve_key(step.table, step.prefix)
