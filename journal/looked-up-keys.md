@@ -45,4 +45,9 @@ for 35 wide handlers of four small companies, 127 CPU-seconds became 248, and no
 Cycles of messages needed the resolved publishes in the index, and a sum needed a resolved prefix. A chain of look-ups ends at a row of a table that
 the service updates: resolving through it erased the value that a hold carries to its capture.
 
-With both parts, none of 1,130 faulty obligations is proven after `add_mapping_tables`. On half of the correct models, the second run of the lints cost none of 405 proofs.
+A second rewrite inserted each entry before its read, for tables that start empty: 11 of 713 faulty obligations were proven. Three were read and found wrong. In two, the
+insert looked like an inbox or a claim, so the resolved form now omits the statements on a mapping whose reads have no other use. In the other eight, the lock
+of that insert probably prevents the race; only two were read. They are now unknown too.
+
+With all parts, none of 1,132 faulty obligations is proven after `add_mapping_tables`, and on half of the correct models none of 405 proofs was lost.
+Not resolved, and not measured: a key that a callee or an external returns, and a key of several parts if another statement of the table has a direct key.

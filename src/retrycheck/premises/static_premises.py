@@ -18,6 +18,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.premises.contexts import ServiceContext
 from retrycheck.premises.premises import Premise, get_premise
+from retrycheck.premises.resolved_keys import get_resolved_profile
 from retrycheck.premises.sent_values import (
     SentField,
     ServiceValues,
@@ -316,8 +317,10 @@ class StaticPremises:
         elif premise.kind == "counts_by":
             return self._explain_narrow_counter(premise, operation)
         elif premise.kind == "answers_finally":
-            skipped = SkippedWork(self._profile, operation, self._context.externals)
-            if skipped.find_deferrable_step():
+            if any(
+                SkippedWork(profile, operation, self._context.externals).find_deferrable_step()
+                for profile in {self._profile, get_resolved_profile(self._profile)}
+            ):
                 return (
                     "It can return without its work, and do that work for a repeat of the request, "
                     "after later requests. Commit an inbox row with every answer, and work only if "

@@ -6,20 +6,23 @@ only one case, so lints read both forms. Step indexes stay.
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation, Service, Table
-from retrycheck.model.expressions import BindingMember, Expression
+from retrycheck.model.expressions import BindingMember, Expression, iter_nodes
 from retrycheck.model.steps import (
+    Insert,
+    Let,
     PrefixRead,
     Read,
     Step,
     TableStatement,
     Update,
+    get_expressions,
     iter_steps,
     map_steps,
 )
@@ -120,4 +123,35 @@ def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Key]]) -
     operations = {
         n: resolve_operation(op) if keys[n] else op for n, op in service.operations.items()
     }
+    mappings = tables.keys() - _collect_needed_tables(operations.values())
+
+    def remove_entry(step: Step) -> Step:
+        is_entry = isinstance(step, TableStatement) and step.table in mappings
+        return Let(step.index, ()) if is_entry else step
+
+    for name, operation in operations.items():
+        if keys[name]:
+            operations[name] = replace(operation, steps=map_steps(operation.steps, remove_entry))
     return replace(service, tables=tables, operations=operations)
+
+
+def _collect_needed_tables(operations: Iterable[Operation]) -> set[str]:
+    """Return all tables but those whose rows are only created and read, without a use of a result.
+
+    Creating an entry of such a mapping would look like a claim or an inbox to a lint.
+    """
+    needed, read, written = set[str](), set[str](), set[str]()
+    for operation in operations:
+        steps = list(iter_steps(operation.steps))
+        nodes = iter_nodes(value for step in steps for value in get_expressions(step))
+        used = {getattr(node, "binding", None) for node in nodes}
+        needed.update([operation.poll.table] if operation.poll else ())
+        for step in (s for s in steps if isinstance(s, TableStatement | PrefixRead)):
+            if isinstance(step, Read) and not (step.binding in used or step.for_update):
+                read.add(step.table)
+            elif isinstance(step, Insert) and step.on_conflict == "ignore" and not step.binding:
+                written.add(step.table)
+            else:
+                needed.add(step.table)
+            needed.update([step.table] if step.on_error is not None else ())
+    return needed | (written - read)
