@@ -7,13 +7,15 @@ os.environ["RETRYCHECK_RESIDENT_SECONDS"] = "0"
 
 import pytest
 
-from tests.tiers import get_tier
+from tests.tiers import get_tier, spread_long_tests
 
 
 @pytest.hookimpl(tryfirst=True)
 def pytest_collection_modifyitems(items):
     for item in items:
         item.add_marker(get_tier(item.nodeid, item.fixturenames))
+    if process_count := int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 0)):
+        items[:] = spread_long_tests(items, process_count)
 
 
 @pytest.fixture(autouse=True)

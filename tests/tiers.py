@@ -4,6 +4,7 @@
 compare layers and engines. `integration` tests start servers, databases, browsers or commands.
 """
 
+import itertools
 from fnmatch import fnmatchcase
 
 _TIERS_BY_GLOB = {
@@ -47,6 +48,17 @@ _TIERS_BY_GLOB = {
     "service/*": "integration",
     "store/*": "integration",
 }
+# Each of these takes minutes, so a process that met several at its end would run on alone.
+_LONG_TEST_GLOBS = (
+    "bugs/*job_table_with_counter/payout_bug]",
+    "bugs/test_bug_cases.py::*counter_in_long_sum_bug]",
+    "bugs/test_bug_cases.py::*submit_credit]",
+    "checker/test_cases.py::*transaction_event_report_bug]",
+    "generators/test_company.py::test_busiest_topic_edit*",
+    "promises/test_seeded_bugs.py*",
+    "promises/test_solver_faults.py*",
+    "promises/test_under_faults.py*",
+)
 _PROCESS_FIXTURES = {"cluster", "browser"}
 
 
@@ -54,3 +66,18 @@ def get_tier(test_id, fixture_names):
     name = test_id.removeprefix("tests/")
     default = "fast" if _PROCESS_FIXTURES.isdisjoint(fixture_names) else "integration"
     return next((tier for glob, tier in _TIERS_BY_GLOB.items() if fnmatchcase(name, glob)), default)
+
+
+def spread_long_tests(items, process_count):
+    """Return `items` with the long tests first in the share with which each process starts."""
+    long_items, other_items = [], []
+    for item in items:
+        name = item.nodeid.removeprefix("tests/")
+        is_long = any(fnmatchcase(name, glob) for glob in _LONG_TEST_GLOBS)
+        (long_items if is_long else other_items).append(item)
+    ordered, others = [], iter(other_items)
+    for index in range(process_count):
+        share = long_items[index::process_count]
+        share_length = (len(items) - len(ordered)) // (process_count - index)
+        ordered += [*share, *itertools.islice(others, max(share_length - len(share), 0))]
+    return [*ordered, *others]
