@@ -154,6 +154,8 @@ class Load:
 
     async def _change_project(self):
         """Start publications and submissions that race, sometimes for the same component."""
+        if not self._has_project:  # Otherwise a short load on a slow service has no submission.
+            await self._change_component(self._random.choice(COMPONENTS), is_publication=True)
         for component in self._random.choices(COMPONENTS, k=4):
             is_publication = not self._has_project or self._random.random() < 0.6
             self._tasks.create_task(self._change_component(component, is_publication))

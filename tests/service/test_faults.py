@@ -36,8 +36,8 @@ load, run = ModelLoader.load, Pipeline.run
 ModelLoader.load = lambda self, files, *rest: (
     os._exit(1) if "poison.yaml" in files else load(self, files, *rest)
 )
-Pipeline.run = lambda self, loaded, *rest: (
-    os._exit(1) if "poison" in loaded.model.services else run(self, loaded, *rest)
+Pipeline.run = lambda self, loaded, *rest, **options: (
+    os._exit(1) if "poison" in loaded.model.services else run(self, loaded, *rest, **options)
 )
 """
 
