@@ -50,4 +50,5 @@ insert looked like an inbox or a claim, so the resolved form now omits the state
 of that insert probably prevents the race; only two were read. They are now unknown too.
 
 With all parts, none of 1,132 faulty obligations is proven after `add_mapping_tables`, and on half of the correct models none of 405 proofs was lost.
-Not resolved, and not measured: a key that a callee or an external returns, and a key of several parts if another statement of the table has a direct key.
+Two models that were then written on purpose were still proven, which no rewrite had shown. One gets its key from a `bookkeeping` call, whose sent fields now stand for it.
+The other has a mapping key of two parts beside a direct key, and its last part now stands for both. Not resolved, and not measured: the result of any other call, and a key that arithmetic computes.

@@ -13,8 +13,9 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation, Service, Table
-from retrycheck.model.expressions import BindingMember, Expression, iter_nodes
+from retrycheck.model.expressions import BindingMember, Constant, Expression, InputField, iter_nodes
 from retrycheck.model.steps import (
+    Call,
     Insert,
     Let,
     PrefixRead,
@@ -29,6 +30,8 @@ from retrycheck.model.steps import (
 from retrycheck.relations.profiles import ServiceProfile
 
 _Key = tuple[Expression, ...]
+# For each part of a step's key, the parts that replace it.
+_Replacements = tuple[_Key, ...]
 
 
 class Resolution(NamedTuple):
@@ -60,8 +63,10 @@ def find_resolution(profile: ServiceProfile) -> Resolution | None:
 
 def _iter_resolved_keys(
     operation: Operation, tables: Mapping[str, Table], updated: Container[str]
-) -> Iterator[tuple[int, _Key]]:
+) -> Iterator[tuple[int, _Replacements]]:
     """Yield the index and the new key or prefix of each step that has a looked-up part.
+
+    The fields that a `bookkeeping` call sends count as the key of its result.
 
     A chain of look-ups ends at a row of `updated` tables, as lints follow the values in those.
     """
@@ -73,34 +78,38 @@ def _iter_resolved_keys(
     def resolve_part(table: str, part: Expression, kept_tables: Container[str]) -> _Key:
         if not isinstance(part, BindingMember) or part.binding not in reads:
             return (part,)
+        if part.member == "outcome":
+            return (part,)
         source, key = reads[part.binding]
-        columns = tables[source].key
+        columns = tables[source].key if source in tables else ()
         if part.member in columns and len(key) == len(columns):
             return (key[columns.index(part.member)],)
         return (part,) if source == table or source in kept_tables else key
 
     for step in iter_steps(operation.steps):
-        if isinstance(step, TableStatement):
-            if (key := resolve_key(step.table, step.key)) != step.key:
-                yield step.index, key
-            is_chain_end = key != step.key and step.table in updated
+        if isinstance(step, TableStatement | PrefixRead):
+            key = step.prefix if isinstance(step, PrefixRead) else step.key
+            if is_looked_up := resolve_key(step.table, key) != key:
+                yield step.index, tuple(resolve_part(step.table, part, ()) for part in key)
+            is_chain_end = is_looked_up and step.table in updated
             if isinstance(step, Read) and step.binding and not is_chain_end:
-                reads[step.binding] = step.table, resolve_key(step.table, step.key, updated)
-        elif isinstance(step, PrefixRead):
-            prefix = resolve_key(step.table, step.prefix)
-            if prefix != step.prefix:
-                yield step.index, prefix
+                reads[step.binding] = step.table, resolve_key(step.table, key, updated)
+        elif isinstance(step, Call) and step.binding and step.bookkeeping:
+            sent = (*step.key, *step.values.values())
+            if fields := tuple(dict.fromkeys(v for v in sent if isinstance(v, InputField))):
+                reads[step.binding] = "", fields
 
 
-def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Key]]) -> Service:
-    """A table gains key columns if all its statements do. Otherwise a longer key is not used."""
+def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Replacements]]) -> Service:
+    """A table gains key columns if all its statements do. Otherwise one part stands for several."""
     lengths = defaultdict[str, set[int]](set)
     for name, operation in service.operations.items():
         if operation.poll:
             lengths[operation.poll.table].add(len(service.tables[operation.poll.table].key))
         for step in iter_steps(operation.steps):
             if isinstance(step, TableStatement):
-                lengths[step.table].add(len(keys[name].get(step.index, step.key)))
+                length = sum(map(len, keys[name].get(step.index, ())))
+                lengths[step.table].add(length or len(step.key))
             elif isinstance(step, PrefixRead):
                 lengths[step.table].add(len(service.tables[step.table].key))
     tables = dict(service.tables)
@@ -111,12 +120,14 @@ def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Key]]) -
 
     def resolve_operation(operation: Operation) -> Operation:
         def resolve_step(step: Step) -> Step:
-            key = keys[operation.name].get(step.index, ())
-            if isinstance(step, TableStatement) and len(key) == len(tables[step.table].key):
-                return replace(step, key=key)
-            if isinstance(step, PrefixRead) and len(key) == len(step.prefix):
-                return replace(step, prefix=key)
-            return step
+            if not (parts := keys[operation.name].get(step.index)):
+                return step
+            key = tuple(part for group in parts for part in group)
+            # The last part that is no literal is usually the most specific one.
+            short = tuple(min(reversed(g), key=lambda p: isinstance(p, Constant)) for g in parts)
+            if not isinstance(step, TableStatement):
+                return replace(step, prefix=short)
+            return replace(step, key=key if len(key) == len(tables[step.table].key) else short)
 
         return replace(operation, steps=map_steps(operation.steps, resolve_step))
 
