@@ -19,6 +19,7 @@ services:
     tables:
       orders: {key: id, columns: {stage: [new, sent], total: int}, initial: {stage: new}}
       inbox: {key: id, initial: absent}
+      log: {key: id, initial: absent, unique: false}
     operations:
       start:
         request: {fields: {id: string}, identity: id}
@@ -50,6 +51,8 @@ GUARDED = f"{{if: is_new, then: {SHIP}}}"
         (f"[{INSERT}, {{if: not is_new, then: {{return: ok}}}}, {SHIP}]", False),
         (f"[{INSERT}, {{if: not is_new, then: {SHIP}}}]", True),
         (f"[{INSERT}, {{delete: inbox, key: input.id}}, {GUARDED}]", True),
+        (f"[{{insert: log, key: input.id, as: is_new}}, {GUARDED}]", True),
+        (f"[{{transaction: [{INSERT}, {GUARDED}, {{fail: limit, abandoned: true}}]}}]", True),
         (f"[{MOVE}, {GUARDED}]", False),
         (f"[{MOVE}, {RESET}, {GUARDED}]", True),
     ],

@@ -2,26 +2,19 @@
 
 from collections.abc import Iterator
 
-from retrycheck.analysis.call_graphs import map_callers
 from retrycheck.analysis.footprints import get_input_channel, get_output_channel, is_send
 from retrycheck.checker.guards import check_unsearched_behaviors
 from retrycheck.checker.message_cycles import has_endless_cycle
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.steps import (
-    Call,
     If,
-    Lock,
     PrefixRead,
     Step,
-    Transaction,
     get_step_target,
     iter_steps,
 )
-from retrycheck.schema.facts import Fact
-from retrycheck.schema.requirements import get_service_name
 from retrycheck.semantics.bounds.counter_starts import collect_column_uses
 from retrycheck.semantics.bounds.outside_results import admit_outside_results
-from retrycheck.semantics.execution.environment import has_nested_wait
 from retrycheck.semantics.execution.runtime import resolve_facts
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.semantics.traces.phrases import format_expression
@@ -60,37 +53,6 @@ def _iter_uncovered_executions(slice_: Slice) -> Iterator[str]:
         return
     if has_endless_cycle(slice_):
         yield "its messages form a cycle, which might never reach a final state"
-    yield from _iter_endless_waits(slice_)
-
-
-def can_wait_endlessly(slice_: Slice) -> bool:
-    """Tell whether a lock can keep the flow from its `final_state`, unnoticed by a search."""
-    assert slice_.composition is not None
-    has_final_state = bool(slice_.tables[slice_.composition.table].final_state)
-    return has_final_state and any(_iter_endless_waits(slice_))
-
-
-def _iter_endless_waits(slice_: Slice) -> Iterator[str]:
-    yield from _iter_waits_for_callers(slice_)
-    operations = list_operations(slice_)
-    paths = (("services", get_service_name(item.name), "lock_wait") for item in operations)
-    if has_nested_wait(slice_) and not all(Fact(path, "bounded") in slice_.facts for path in paths):
-        yield "its locks can wait for each other, unless each service has `lock_wait: bounded`"
-
-
-def _iter_waits_for_callers(slice_: Slice) -> Iterator[str]:
-    """Such a wait ends only by a timeout, so a search has no final state for it."""
-    operations = list_operations(slice_)
-    callers = map_callers(operations)
-    for operation in operations:
-        service, steps = get_service_name(operation.name), iter_steps(operation.steps)
-        enclosed = (
-            s for t in steps if isinstance(t, Transaction | Lock) for s in iter_steps(t.steps)
-        )
-        targets = {step.target for step in enclosed if isinstance(step, Call)}
-        for name, names in callers.items():
-            if get_service_name(name) == service and not targets.isdisjoint({name, *names}):
-                yield f"{name} can wait for a lock of {operation.name}, which waits for it"
 
 
 def _iter_unreached_steps(slice_: Slice, may: SearchResult) -> Iterator[str]:

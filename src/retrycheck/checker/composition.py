@@ -3,7 +3,7 @@
 from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
-from retrycheck.checker.composed_guards import can_wait_endlessly, find_proof_obstacle
+from retrycheck.checker.composed_guards import find_proof_obstacle
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.findings import FindingBuilder
 from retrycheck.checker.flow_assumptions import check_flow_assumptions
@@ -42,8 +42,7 @@ def check_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     findings, accepted_kinds = list[Finding](), slice_.composition.accepted_kinds
     abstraction, is_abstract = slice_.composition.abstraction, slice_.composition.is_abstract
     slice_ = edit_composition(slice_, abstraction=None)
-    # An abstraction can lack the locks of such a wait.
-    if abstraction is not None and not can_wait_endlessly(slice_):
+    if abstraction is not None:
         result = check_composition(abstraction, search)
         if result.verdict == "proven":
             return result

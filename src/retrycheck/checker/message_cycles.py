@@ -19,6 +19,7 @@ from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Binary, Binding, Constant, Expression, RowColumn, Unary
 from retrycheck.model.steps import (
     Delete,
+    Fail,
     If,
     Insert,
     Return,
@@ -37,7 +38,8 @@ from retrycheck.slices.slices import Slice
 def has_endless_cycle(slice_: Slice) -> bool:
     operations = list_operations(slice_)
     steps = [step for operation in operations for step in iter_steps(operation.steps)]
-    writes = [step for step in steps if isinstance(step, Write)]
+    # A write to a table without a unique key can match again, in another row.
+    writes = [s for s in steps if isinstance(s, Write) and slice_.tables[s.table].unique]
     guarded = {item.name: set(_iter_guarded_steps(item, writes)) for item in operations}
     inputs: list[tuple[Operation, Literals]] = [(operation, {}) for operation in operations]
     successors: dict[Hashable, list[Hashable]] = {}
@@ -68,7 +70,9 @@ def _iter_guarded_steps(operation: Operation, writes: list[Write]) -> Iterator[i
     """Yield the steps that run only after a write which nothing undoes has matched."""
     steps = list(iter_steps(operation.steps))
     if any(
-        (isinstance(step, Return) and step.rollback) or getattr(step, "on_error", None) is not None
+        (isinstance(step, Return) and step.rollback)
+        or getattr(step, "on_error", None) is not None
+        or _can_fail_after_send(step)
         for step in steps
     ):
         return
@@ -83,6 +87,13 @@ def _iter_guarded_steps(operation: Operation, writes: list[Write]) -> Iterator[i
     guarded: list[int] = []
     _visit_block(operation.steps, bindings, False, guarded)
     yield from guarded
+
+
+def _can_fail_after_send(step: Step) -> bool:
+    """A `fail` rolls back the writes of its transaction, but only the sends through an outbox."""
+    steps = list(iter_steps(step.steps)) if isinstance(step, Transaction) else []
+    has_send = any(is_send(item) and getattr(item, "outbox", None) is None for item in steps)
+    return has_send and any(isinstance(item, Fail) for item in steps)
 
 
 def _visit_block(
@@ -122,7 +133,7 @@ def _has_matched(condition: Expression, is_true: bool, bindings: set[Binding]) -
 def _is_lasting(write: Write, writes: list[Write]) -> bool:
     """A row stays, a column only grows, or its values have an order that each write follows."""
     others = [other for other in writes if other.table == write.table]
-    if any(isinstance(other, Delete) for other in others):
+    if write not in others or any(isinstance(other, Delete) for other in others):
         return False
     if not isinstance(write, Update):
         return isinstance(write, Insert) and write.on_conflict != "update"

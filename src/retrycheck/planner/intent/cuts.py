@@ -26,7 +26,7 @@ from retrycheck.planner.intent.roots import find_roots
 from retrycheck.planner.intent.shared_quantities import abstract_quantities
 from retrycheck.planner.intent.step_cuts import StepCut
 from retrycheck.planner.intent.views import RunView
-from retrycheck.schema.facts import KeyFields
+from retrycheck.schema.facts import Fact, KeyFields
 from retrycheck.schema.requirements import get_service_name
 
 # The counts of a goal, by operation.
@@ -84,6 +84,11 @@ def add_counts(operation: Operation, counts: Iterable[Count]) -> Operation:
         return replace(step, counts=by_index[step.index]) if is_counted else step
 
     return replace(operation, steps=map_steps(operation.steps, add_own_counts))
+
+
+def _is_ordered(operation: Operation, facts: Iterable[Fact]) -> bool:
+    path = ("topics", operation.topic, "ordering")
+    return any(fact.path == path and fact.value != "none" for fact in facts)
 
 
 class _ModelCutter:
@@ -161,6 +166,10 @@ class _ModelCutter:
             self._visit_operation(callee)
         if cut.steps and operation.kind == "request":
             demands.callees.add(name)
+        if cut.fallible_steps and operation.kind == "request":
+            demands.failing_callees.add(name)
+        if _is_ordered(operation, plan.context.operation_facts[name]):
+            demands.blocking_steps.update((name, index) for index in cut.fallible_steps)
         self._demand_fields(operation, cut)
         for other in dict.fromkeys(self._iter_candidates(name, cut)):
             if other not in self._driven and self._has_effect(other):

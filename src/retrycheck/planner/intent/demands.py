@@ -63,6 +63,8 @@ class Demands:
     | `replies` | by callee, the members of its result that a caller uses |
     | `counted_topics`, `callees` | those to which a publish counts; those with a kept step |
     | `counted_operations` | those that count their inputs |
+    | `failing_callees` | those that can fail on each retry |
+    | `blocking_steps` | pairs of an ordered subscriber and the index of a step that can fail so |
     | `locks`, `tested_locks` | pairs of a service and a kept lock; those with `on_busy` |
     """
 
@@ -75,11 +77,14 @@ class Demands:
         self.counted_topics: set[Channel] = set()
         self.callees: set[str] = set()
         self.counted_operations = frozenset(counted_operations)
+        self.failing_callees: set[str] = set()
+        self.blocking_steps: set[tuple[str, int]] = set()
         self.locks: set[tuple[str, str]] = set()
         self.tested_locks: set[tuple[str, str]] = set()
 
     def count_items(self) -> int:
         sizes: list[Sized] = [self.counted_topics, self.callees, self.locks, self.tested_locks]
+        sizes += self.failing_callees, self.blocking_steps
         for groups in (self.cells, self.fields, self.origins, self.receivers, self.replies):
             sizes += groups.values()
         return sum(map(len, sizes))
@@ -152,6 +157,7 @@ class Demands:
             if operation.name in self.counted_operations or any(
                 self.is_changed_by(service, step, origins)
                 or (is_subscriber and isinstance(step, Fail))
+                or (operation.name, step.index) in self.blocking_steps
                 for step in steps
             ):
                 return True

@@ -3,6 +3,7 @@
 from retrycheck.model.intent import DEFAULT_FAULT_BOUND
 from retrycheck.planner.intent.composition import build_composed_slice, lower_operation
 from retrycheck.planner.intent.cuts import Counts, Cut
+from retrycheck.planner.intent.endless_waits import iter_endless_waits
 from retrycheck.planner.intent.needed_bounds import (
     MAX_RAISED_INPUT_BOUND,
     count_needed_roots,
@@ -65,6 +66,8 @@ def build_searched_slice(
         obstacle = _TOO_MANY_ROOTS
     elif needed_count > bounds.input_count:
         obstacle = _describe_needed_roots(needed_count)
+    elif goal.flow and goal.flow.final_state and (wait := next(iter_endless_waits(view, cut), "")):
+        obstacle = "unsupported_feature", f"cannot prove it: {wait}."
     has_later_rows = (
         limits.is_too_far
         or limits.input_count > bounds.input_count

@@ -1,6 +1,6 @@
 """Removes the steps of one operation that cannot influence a count (docs/flows.md, "The cut")."""
 
-from collections.abc import Container, Iterable, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from typing import NamedTuple, TypeGuard
 
 from msgspec.structs import replace
@@ -10,6 +10,7 @@ from retrycheck.analysis.footprints import (
     get_output_channel,
     is_send,
 )
+from retrycheck.analysis.lock_waits import iter_relocked_names
 from retrycheck.model.declarations import External, Operation
 from retrycheck.model.expressions import (
     Binding,
@@ -72,7 +73,7 @@ class StepCut:
     """Cuts `operation`, whose steps have their counts, and adds what it observes to `demands`.
 
     `steps` keep their indexes. `fields` are those that they use. They observe the keys that any
-    service stores at `shared_targets`.
+    service stores at `shared_targets`. `fallible_steps` can fail on each retry.
     """
 
     def __init__(
@@ -81,7 +82,7 @@ class StepCut:
         operation: Operation,
         externals: dict[str, External],
         demands: Demands,
-        failing_steps: Container[int],
+        failing_steps: Collection[int],
     ) -> None:
         self._service, self._operation = profile.service, operation
         self._externals, self._demands, self._failing_steps = externals, demands, failing_steps
@@ -93,6 +94,8 @@ class StepCut:
         self._lockless_steps.update(
             _iter_optional_steps(operation.steps) if self._is_abstract else ()
         )
+        self._relocked_names = set(iter_relocked_names(operation))
+        self.fallible_steps = set(failing_steps)
         self.fields: set[str] = set()
         self.shared_targets: set[str] = set()
         self.steps = self._cut_block(operation.steps, _Position())
@@ -121,9 +124,10 @@ class StepCut:
             case Transaction():
                 is_kept = bool(step.steps) or _has_handler(step)
             case Lock():
-                is_kept = self._keeps_lock(step)
+                is_kept = self._keeps_lock(step) or _can_fix_snapshot(position)
             case Fail():
                 is_kept = True
+                self.fallible_steps.add(step.index)
             case Return():
                 names = self._demands.replies[self._operation.name]
                 step = replace(step, values=self._select_values(step, step.values, names))
@@ -162,9 +166,16 @@ class StepCut:
         return replace(step, bindings=tuple(reversed(bindings))) if bindings else None
 
     def _keeps_lock(self, step: Lock) -> bool:
-        """A lock that a crash leaves held can block its own operation for good."""
+        """A lock that a crash leaves held, or that is taken twice, can block for good."""
         name = self._service.name, step.name
-        if step.steps or step.on_busy or step.lifetime == "unlimited":
+        can_block = step.name in self._relocked_names or any(
+            isinstance(other, Lock) and (other.name, other.lifetime) == (step.name, "unlimited")
+            for operation in self._service.operations.values()
+            for other in iter_steps(operation.steps)
+        )
+        if can_block:
+            self.fallible_steps.add(step.index)
+        if step.steps or step.on_busy or can_block:
             self._demands.locks.add(name)
             self._demands.tested_locks.update([name] * (step.on_busy is not None))
         return name in self._demands.locks
@@ -181,6 +192,8 @@ class StepCut:
         else:
             members = self._list_used_members(step.binding)
             demands.replies[step.target].update(members)
+            if step.target in demands.failing_callees:
+                self.fallible_steps.add(step.index)
             is_kept |= bool(members) or step.target in demands.callees or position.keeps_timeouts
         if is_kept:
             demands.add_sent_origins(self._operation, step)
@@ -200,7 +213,9 @@ class StepCut:
             return replace(
                 step, values=self._select_values(step, step.values, ())
             ), is_kept or is_used
-        is_used = is_used or self._can_be_refused(step, external)
+        if self._can_be_refused(step, external):
+            is_used = True
+            self.fallible_steps.add(step.index)
         self._observe_key(step, ALL_SERVICES if step.counts else service if is_used else None)
         return step, is_kept or is_used
 
@@ -230,7 +245,7 @@ class StepCut:
         is_isolated = transaction is not None and _uses_snapshot(transaction)
         is_new_row = any(isinstance(part, Fresh) for part in get_key(step))
         observed = set[str]()
-        is_kept = position.keeps_faults or _has_handler(step)
+        is_kept = position.keeps_faults or _has_handler(step) or _can_fix_snapshot(position)
         if members or step.index in self._failing_steps or (is_isolated and not is_new_row):
             observed = {PRESENCE, *members, *(table.columns if is_isolated else ())}
         is_append = isinstance(step, Insert) and not table.unique
@@ -242,6 +257,8 @@ class StepCut:
         if isinstance(step, Write):
             has_effect = self._demands.is_changed_by(service, step)
             can_conflict = isinstance(step, Insert) and step.on_conflict == "fail" and table.unique
+            if can_conflict and not is_new_row:
+                self.fallible_steps.add(step.index)
             if has_effect or (can_conflict and not is_new_row):
                 observed.add(PRESENCE)
             if step.counts and not isinstance(step, Delete):  # It counts only if it changes one.
@@ -339,6 +356,15 @@ def _uses_snapshot(transaction: Transaction) -> bool:
         return transaction.isolation != "read_committed"
     reads = (s for s in iter_steps(transaction.steps) if isinstance(s, Read | PrefixRead))
     return not all(isinstance(read, Read) and read.for_update for read in reads)
+
+
+def _can_fix_snapshot(position: _Position) -> bool:
+    """A statement or a lock can take the snapshot before a step that others observe at once."""
+    transaction = position.transaction
+    if transaction is None or not position.holds_locks or not _uses_snapshot(transaction):
+        return False
+    steps = (s for s in iter_steps(transaction.steps) if _acts_before_commit(s))
+    return not all(isinstance(step, TableStatement | PrefixRead) for step in steps)
 
 
 def _acts_before_commit(step: Step) -> bool:

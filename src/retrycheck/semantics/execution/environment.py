@@ -1,9 +1,8 @@
 """What databases, lock servers and providers can do, under the may and the must semantics."""
 
-from collections.abc import Iterator
-
 from retrycheck.analysis.call_graphs import can_give_input
 from retrycheck.analysis.footprints import compute_footprint
+from retrycheck.analysis.lock_waits import waits_under_lock
 from retrycheck.model.declarations import Operation
 from retrycheck.model.facts import resolve_fact
 from retrycheck.model.steps import (
@@ -11,9 +10,7 @@ from retrycheck.model.steps import (
     Lock,
     Lookup,
     Publish,
-    Step,
     Transaction,
-    get_blocks,
     iter_steps,
 )
 from retrycheck.schema.requirements import get_service_name
@@ -87,7 +84,7 @@ def resolve_environment(slice_: Slice, semantics: Semantics) -> Environment:
         copy_counters=find_copy_counters(slice_, semantics),
         can_deadlock=is_recoverability
         and is_possible("services", service, "lock_wait", "unbounded")
-        and has_nested_wait(slice_),
+        and any(map(waits_under_lock, list_operations(slice_))),
         has_early_inputs=is_recoverability
         and (slice_.operation.kind == "subscriber" or slice_.is_compensation)
         and is_possible(*early_path),
@@ -181,21 +178,6 @@ def observes_connection_loss(slice_: Slice) -> bool:
         or (isinstance(outer, Lock) and outer.lifetime == "session")
         for step in iter_steps(outer.steps)
     )
-
-
-def has_nested_wait(slice_: Slice) -> bool:
-    """Return whether a `lock` step can wait while its attempt holds a lock that does not expire."""
-    return any(
-        isinstance(step, Lock) and step.on_busy is None
-        for operation in list_operations(slice_)
-        for step in _iter_steps_under_lasting_locks(operation)
-    )
-
-
-def _iter_steps_under_lasting_locks(operation: Operation) -> Iterator[Step]:
-    for outer in iter_steps(operation.steps):
-        if isinstance(outer, Transaction) or (isinstance(outer, Lock) and outer.lifetime != "ttl"):
-            yield from iter_steps(get_blocks(outer)[0])
 
 
 def find_late_targets(slice_: Slice) -> frozenset[str]:
