@@ -137,6 +137,63 @@ def test_flow_settles_two_postings_that_it_expects():
     assert check_obligation(edit_document(document, edits), name).verdict == "proven"
 
 
+def check_counted_step(document, step_path, key, name):
+    """Check the obligation `name` beside a proven flow that allows one count for each `key`."""
+    edits = {
+        "flows": {"once": {"key": key, "counters": "done", "invariant": "row.done <= 1"}},
+        f"services/{step_path}/counts": {"once.done": [f"input.{field}" for field in key]},
+    }
+    document = edit_document(document, edits)
+    assert check_obligation(document, "once/invariants").verdict == "proven"
+    return check_obligation(document, name)
+
+
+@pytest.mark.parametrize(
+    ("model_name", "step_path", "key", "name"),
+    [
+        (
+            "dependencies/resend_variants/timer_message_resend_bug",
+            "gateway/operations/send/steps/0",
+            ["command_id"],
+            RESEND,
+        ),
+        (
+            "dependencies/second_poster/commands_on_topic_bug",
+            "ledger/operations/post/steps/0/transaction/1/then",
+            ["source", "reference"],
+            "billing.post/idempotency",
+        ),
+    ],
+    ids=["resend", "shared-amount"],
+)
+def test_flow_with_a_row_for_each_repeat_settles_nothing(model_name, step_path, key, name):
+    obligation = check_counted_step(read_document(model_name), step_path, key, name)
+    assert obligation.verdict == "unknown" and "count that work in a flow" in obligation.reason
+
+
+SECOND_WINNER = """
+externals:
+  carrier: {idempotency: by_key}
+services:
+  shop:
+    tables:
+      loads: {key: load_id, columns: {status: [open, taken]}, initial: {status: open}}
+    operations:
+      accept:
+        request: {fields: {load_id: string, bid_id: string}, identity: [load_id, bid_id]}
+        steps:
+          - {update: loads, key: input.load_id, set: {status: taken}}
+          - {call: carrier, key: [input.load_id, input.bid_id]}
+"""
+
+
+def test_flow_with_a_row_for_each_winner_settles_nothing():
+    step_path, name = "shop/operations/accept/steps/1", "shop.accept/idempotency"
+    document = yaml.safe_load(SECOND_WINNER)
+    obligation = check_counted_step(document, step_path, ["load_id", "bid_id"], name)
+    assert obligation.verdict == "unknown" and "[ignored-row]" in obligation.reason
+
+
 LATE_TRANSITION = """
 flows:
   sale: {key: order_id, counters: [charged, paid], CONDITION}

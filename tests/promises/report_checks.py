@@ -197,8 +197,12 @@ class _ReportChecker:
             if declaration != self._reference.obligations[obligation.id].declaration:
                 yield Promise.REPORT_MATCHES_ITS_MODEL, f"{obligation.id} has {declaration}"
         # A run that kept failing, or that ended before it was planned, has no summaries or proofs.
-        is_unplanned = not report.services and all(
-            o.verdict == "disproven" or o.cause in TRANSIENT_CAUSES for o in report.obligations
+        is_unplanned = (
+            not report.services
+            and _is_interrupted(report)
+            and all(
+                o.verdict == "disproven" or o.cause in TRANSIENT_CAUSES for o in report.obligations
+            )
         )
         if not is_unplanned and _digest_summaries(report) != self._reference.summaries_digest:
             message = f"its `digests` or its {len(report.services)} `services` differ"

@@ -6,7 +6,7 @@ The obligation of that declaration then takes the place of the hazard.
 import functools
 import operator
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from itertools import takewhile
+from itertools import product, takewhile
 from typing import Any
 
 from msgspec.structs import replace
@@ -47,12 +47,17 @@ def settle_by_effect(relations: Relations, hazard: Hazard, external: str) -> Haz
 
 
 def settle_by_flow(
-    relations: Relations, hazard: Hazard, steps: Sequence[StepId], is_owed: bool = False
+    relations: Relations,
+    hazard: Hazard,
+    steps: Sequence[StepId],
+    is_owed: bool = False,
+    shares_row: Callable[[Sequence[Count]], bool] = lambda _: True,
 ) -> Hazard:
     """Return `hazard` as settled if the conditions of one flow relate and cover all of `steps`.
 
     A condition must fail if a step counts once more, or with `is_owed` a `final_state` if it counts
-    once less.
+    once less. `shares_row` gets one count of each step, and tells whether the repeated work counts
+    in one row of the flow.
     """
     if not hazard.reason:
         return hazard
@@ -65,15 +70,17 @@ def settle_by_flow(
         conditions = (*flow.invariant, *flow.final_state)
         tested, change = (flow.final_state, -1) if is_owed else (conditions, 1)
         covered = [
-            {
-                count.counter
+            [
+                count
                 for count in items
                 if count.flow == name and _is_covered(conditions, tested, count.counter, change)
-            }
+            ]
             for items in counts
         ]
         if any(
-            all(group & counters for counters in covered) for group in _group_counters(conditions)
+            shares_row(chosen)
+            for group in _group_counters(conditions)
+            for chosen in product(*([c for c in items if c.counter in group] for items in covered))
         ):
             return _replace_by_obligation(relations, hazard, f"{name}/{FLOW_REQUIREMENT}")
     verb = (

@@ -1,7 +1,7 @@
 """Whether two traced steps do the same work, and which keys make the second a duplicate."""
 
 from collections import defaultdict
-from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -33,7 +33,7 @@ from retrycheck.model.expressions import (
     InputField,
     RowColumn,
 )
-from retrycheck.model.intent import NO_EFFECT
+from retrycheck.model.intent import NO_EFFECT, Count
 from retrycheck.model.steps import Call, Insert, Lookup, Read, Step, Write, get_step_target
 from retrycheck.relations.collisions import is_key_stored
 from retrycheck.schema.values import Scalar
@@ -374,7 +374,12 @@ def settle_repeat(hazard: Hazard, repeat: Repeat, is_ambiguous: bool = False) ->
         advice = f"Or give {target} a `once_per` with the names of what is one effect."
         hazard = replace(hazard, reason=f"{hazard.reason} {advice}")
     sites = (repeat.first.site, repeat.second.site)
-    return settle_by_flow(relations, hazard, [(s.attempt.name, s.step.index) for s in sites])
+
+    def shares_row(counts: Sequence[Count]) -> bool:
+        return sites[0].resolve_values(counts[0].key) == sites[1].resolve_values(counts[1].key)
+
+    steps = [(site.attempt.name, site.step.index) for site in sites]
+    return settle_by_flow(relations, hazard, steps, shares_row=shares_row)
 
 
 def record_failures(hazards: Iterable[Hazard], failed: set[str]) -> Iterator[Hazard]:

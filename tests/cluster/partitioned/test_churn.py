@@ -147,6 +147,7 @@ def test_a_slow_machine_is_excluded_and_reported(resource):
         (150_000, 0),
         (80_000, 0),
         (80_000, 2),
+        pytest.param(80_000, 4, marks=pytest.mark.xfail(strict=True, reason="excluded too late")),
         (60_000, 5),
     ],
 )

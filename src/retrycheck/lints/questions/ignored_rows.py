@@ -1,12 +1,14 @@
 """Asks about a send beside an update, if the send happens whatever the row holds or lacks."""
 
-from collections.abc import Iterator
+import functools
+from collections.abc import Iterator, Sequence
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import is_send
 from retrycheck.lints.declarations import settle_by_flow
 from retrycheck.lints.questions.sites import is_applied_call, is_blind_write
 from retrycheck.model.expressions import Constant
+from retrycheck.model.intent import Count
 from retrycheck.model.steps import Call, Publish, Update, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -26,7 +28,8 @@ def iter_ignored_rows(relations: Relations, profile: ServiceProfile, name: str) 
                     "`required`."
                 )
                 hazard = Hazard(name, "has_one_effect", target, reason)
-                yield settle_by_flow(relations, hazard, [(name, step.index)])
+                shares_row = functools.partial(_counts_by_row, update)
+                yield settle_by_flow(relations, hazard, [(name, step.index)], shares_row=shares_row)
             is_announcement = isinstance(step, Publish) or (
                 step.index > update.index and (is_send(step) or profile.footprints[name].is_request)
             )
@@ -37,6 +40,11 @@ def iter_ignored_rows(relations: Relations, profile: ServiceProfile, name: str) 
                     "`initial: present`."
                 )
                 yield Hazard(name, "finds_row", target, reason)
+
+
+def _counts_by_row(update: Update, counts: Sequence[Count]) -> bool:
+    """Tell whether all inputs that name one row of `update` count in one row of the flow."""
+    return all(isinstance(part, Constant) or part in update.key for part in counts[0].key)
 
 
 def _iter_sends_beside(

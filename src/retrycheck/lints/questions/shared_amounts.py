@@ -3,8 +3,9 @@
 One walk of summaries serves all subscribers of a topic.
 """
 
+import functools
 from collections import defaultdict
-from collections.abc import Hashable, Iterable, Iterator, Mapping
+from collections.abc import Hashable, Iterable, Iterator, Mapping, Sequence
 from typing import NamedTuple, TypeVar
 
 from retrycheck.analysis.footprints import Channel, get_output_channel, is_send
@@ -15,6 +16,7 @@ from retrycheck.lints.questions.sites import get_assignments, get_profile, iter_
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.lints.sibling_payments import can_both_run
 from retrycheck.model.expressions import Constant, Expression, InputField
+from retrycheck.model.intent import Count
 from retrycheck.model.steps import Call, Insert, Publish, Update, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
@@ -81,7 +83,16 @@ def iter_shared_amounts(
                     f"{target} `required`."
                 )
                 hazard = Hazard(name, "has_one_effect", target, reason)
-                yield hazard if is_partial else settle_by_flow(relations, hazard, steps)
+                if not is_partial:
+                    shares_row = functools.partial(_can_share_row, relations, steps)
+                    hazard = settle_by_flow(relations, hazard, steps, shares_row=shares_row)
+                yield hazard
+
+
+def _can_share_row(relations: Relations, steps: Sequence[StepId], counts: Sequence[Count]) -> bool:
+    """Two inputs of one step count in different rows if the key of its count has their identity."""
+    identity = Attempt(relations, steps[0][0]).operation.input.identity
+    return len(set(steps)) > 1 or not set(map(InputField, identity)).issubset(counts[0].key)
 
 
 @derive_relation(level=2)
