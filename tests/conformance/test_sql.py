@@ -14,6 +14,9 @@ KEYED = f"CREATE TABLE payments ({COLUMNS}, PRIMARY KEY (order_id));\n"
 MYSQL = f"CREATE TABLE `payments` ({COLUMNS}, UNIQUE KEY (order_id)) ENGINE=InnoDB;\n"
 MISSING = "missing-unique-index: table shop.payments: (order_id)"
 ALTER = "ALTER TABLE payments"
+RENAMED = f"{TABLE}CREATE UNIQUE INDEX i ON payments (order_id); {ALTER} RENAME TO old;"
+OPTIONAL_INDEX = "CREATE UNIQUE INDEX IF NOT EXISTS i ON payments (order_id);"
+COPY = "CREATE TABLE payments (LIKE old"
 
 
 @pytest.mark.parametrize(
@@ -22,6 +25,12 @@ ALTER = "ALTER TABLE payments"
         KEYED,
         MYSQL,
         KEYED.upper(),
+        RENAMED + "DROP INDEX i;" + TABLE + OPTIONAL_INDEX,
+        RENAMED + f"{COPY} EXCLUDING ALL INCLUDING INDEXES)",
+        RENAMED + f"{COPY} INCLUDING ALL EXCLUDING DEFAULTS)",
+        RENAMED
+        + "ALTER TABLE old SET SCHEMA archive;"
+        + (TABLE + OPTIONAL_INDEX).replace("payments", "public.payments"),
         f"CREATE TABLE payments (PRIMARY KEY (order_id), {COLUMNS})",
         TABLE + "CREATE UNIQUE INDEX CONCURRENTLY ON public.payments USING btree (order_id DESC)",
         TABLE + f"CREATE UNIQUE INDEX i ON payments (order_id); {ALTER} ADD UNIQUE USING INDEX i",
@@ -56,6 +65,10 @@ def test_schema_conforms(conform, sql):
     ("sql", "expected"),
     [
         (TABLE, MISSING),
+        (RENAMED + TABLE + OPTIONAL_INDEX, MISSING),
+        (TABLE + "CREATE TABLE i (id int);" + OPTIONAL_INDEX, MISSING),
+        (RENAMED + f"{COPY} INCLUDING ALL EXCLUDING INDEXES)", MISSING),
+        (RENAMED + f"{COPY} INCLUDING INDEXES EXCLUDING ALL)", MISSING),
         (KEYED + f"{ALTER} DROP CONSTRAINT payments_pkey", MISSING),
         (TABLE + "CREATE INDEX ON payments (order_id)", MISSING),
         (TABLE + "CREATE UNIQUE INDEX ON payments (order_id, amount)", MISSING),

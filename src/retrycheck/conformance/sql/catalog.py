@@ -130,6 +130,29 @@ class Catalog:
             table for table in tables if not table.schema
         ]
 
+    def has_index_name(self, table: SqlTable, name: str) -> bool:
+        """Return whether `name` is unavailable for a new index of `table`.
+
+        In PostgreSQL, the tables, views and indexes of a schema share one namespace.
+        """
+        if self.is_mysql:
+            return table.find_constraint(name) is not None
+        name = name[:_MAX_NAME_LENGTH]
+        schemas = {
+            other.schema
+            for other in self.tables.values()
+            if other.name == name
+            or any(
+                item.name[:_MAX_NAME_LENGTH] == name and item.kind != "trigger"
+                for item in other.constraints
+            )
+        }
+        if (table.schema or "public") in {schema or "public" for schema in schemas}:
+            return True
+        if name in self.view_names or "" in schemas or (schemas and not table.schema):
+            raise StatementError(f"the schema of {table.name} may have a relation named {name}")
+        return False
+
     def get_type(self, column: Column) -> FieldType:
         literals = column.literals or self.enumerations.get(column.type_name, ())
         if column.type_name in ("bool", "boolean"):

@@ -42,6 +42,7 @@ _SCHEMA_CHANGE = re.compile(
     r"|EXECUTE|PERFORM|CALL)\b",
     re.IGNORECASE,
 )
+_INDEX_COPY_OPTIONS = ("INCLUDING ALL", "INCLUDING INDEXES", "EXCLUDING ALL", "EXCLUDING INDEXES")
 _MAX_SUBJECT_TOKENS = 8
 
 
@@ -198,8 +199,11 @@ class _Replay:
             for element in sorted(elements, key=lambda e: bool(e.find_phrase(*constraint_starts))):
                 if element.take_phrase("LIKE"):
                     source = self._take_table(element)
-                    phrase = element.seek_phrase("INCLUDING ALL", "INCLUDING INDEXES")
-                    self._copy_table(source, table, self._catalog.is_mysql or bool(phrase))
+                    has_indexes = self._catalog.is_mysql
+                    # The last option that concerns indexes takes precedence.
+                    while phrase := element.seek_phrase(*_INDEX_COPY_OPTIONS):
+                        has_indexes = phrase.startswith("INCLUDING")
+                    self._copy_table(source, table, has_indexes)
                 else:
                     editor.add_element(element)
         self._catalog.tables[schema, name] = table
@@ -243,7 +247,7 @@ class _Replay:
         table = self._take_table(cursor)
         if cursor.take_phrase("USING"):
             cursor.skip_item()
-        if not (is_optional and table.find_constraint(name)):
+        if not (is_optional and self._catalog.has_index_name(table, name)):
             index = Constraint("unique" if is_unique else "other", name, [], location)
             TableEditor(self._catalog, table).add_index(index, cursor, "idx")
 
