@@ -70,6 +70,9 @@ def iter_marks(
         location = loaded.table_locations[f"{service.name}.{name}"]
         is_inbox = _is_inbox(profile, name)
         yield Mark("bookkeeping", f"table {name}", location, name, is_inbox=is_inbox)
+    for name in (name for name in marked_tables if service.tables[name].role == "offsets"):
+        location = loaded.table_locations[f"{service.name}.{name}"]
+        yield Mark("duplicate_records: excluded", "the subscribed topic", location)
     yield from _iter_step_marks(footprint.steps, marked_steps, marked_tables, locations)
     if operation.poll is not None and operation.poll.abandoned is not None:
         condition, table = operation.poll.abandoned, operation.poll.table

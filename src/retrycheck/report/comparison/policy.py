@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from retrycheck.report.comparison.compare import MODEL_ID, compare_reports, sort_changes
+from retrycheck.report.comparison.declared_renames import is_declared_rename
 from retrycheck.report.comparison.policy_rules import NO_LOCATION, PolicyFinding, PolicyRules
 from retrycheck.report.reading import LazyReport
 from retrycheck.report.settings import ViewSettings
@@ -41,6 +42,7 @@ def compare_under_policy(
     Those need no approval, since a pending component is judged when it enters the head.
     """
     comparison = compare_reports(base, report, lacks_base_model=settings.lacks_base_model)
+    comparison = replace(comparison, changes=tuple(map(_escalate_rename, comparison.changes)))
     regressions = list(_iter_regressions(base, report, comparison, run, settings))
     changes = [change for change in comparison.changes if not change.is_regression]
     changes += (regression.change for regression in regressions)
@@ -57,6 +59,13 @@ def compare_under_policy(
             causes = tuple(cause for cause in change.causes if (change.id, cause) not in known)
             changes += [replace(change, causes=causes)] if causes else []
     return replace(comparison, changes=sort_changes(_merge_changes(changes))), regressions
+
+
+def _escalate_rename(change: Change) -> Change:
+    """Under a policy, a new `renamed_from` is a weakening, since it can hide a switch."""
+    if is_declared_rename(change):
+        return replace(change, kind="weakened", is_regression=True)
+    return change
 
 
 def _iter_regressions(

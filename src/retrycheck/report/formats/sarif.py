@@ -30,7 +30,7 @@ _LABEL_RULES = {
     "weakened": "The model demands less, or trusts more, than the base",
     "incomplete": "A fault or a deadline left the comparison with the base incomplete",
     "accepted": "Only accepted findings of other operations block a requirement",
-    "declared": "An external has a first `once_per: step`, which proofs trust",
+    "declared": "A first `once_per: step` or a new `renamed_from`, which proofs trust",
     "unmatched": "An entry of `accept` matches no finding",
     "unreachable": "No execution performs a step",
 }

@@ -1,0 +1,96 @@
+"""The gate lists a new `renamed_from`, and a new `duplicate_records: excluded` is a weakening."""
+
+import pytest
+from msgspec.structs import replace
+
+from retrycheck.model.loader import ModelLoader
+from retrycheck.pipeline.run import Pipeline
+from retrycheck.report.comparison.compare import compare_reports
+from retrycheck.report.comparison.policy import compare_under_policy
+from retrycheck.report.excerpts import open_excerpts
+from retrycheck.report.settings import ViewSettings
+from retrycheck.schema.policy import Approval, Policy, RunPolicy
+from tests.differential.test_company_reports import render_files
+
+BILLING = """
+externals:
+  psp: {idempotency: by_key, once_per: step}
+services:
+  billing:
+    tables:
+      payments: {key: order_id}
+    operations:
+      charge:
+        request: {fields: {order_id: string}, identity: order_id}
+        steps:
+          - {call: psp, key: input.order_id}
+          - {insert: payments, key: input.order_id, on_conflict: ignore}
+"""
+NEW_EXTERNAL = BILLING.replace("psp", "stripe").replace("step}", "step, renamed_from: psp}")
+NEW_TABLE = BILLING.replace("payments", "charges").replace(
+    "{key: order_id}", "{key: order_id, renamed_from: payments}"
+)
+MOVED_TABLE = NEW_TABLE.replace("billing", "ledger").replace("payments", "billing.payments")
+RATING = """
+topics:
+  scans: {fields: {scan_id: string}, identity: scan_id}
+  fees: {fields: {fee_id: string}, identity: fee_id}
+services:
+  rating:
+    operations:
+      rate:
+        subscribe: {topic: scans, transactional: true}
+        steps: {publish: fees, values: {fee_id: fresh()}}
+runtime: {operations: {rating.rate: {delivery: at_least_once}}}
+"""
+EXCLUDED = RATING.replace("identity: scan_id", "identity: scan_id, duplicate_records: excluded")
+
+
+def open_reports(base_text, text):
+    loader, pipeline = ModelLoader(), Pipeline()
+    base = render_files({"model.yaml": base_text.encode()}, loader, pipeline, is_base=True)
+    return open_excerpts([base, render_files({"model.yaml": text.encode()}, loader, pipeline)])
+
+
+def list_changes(comparison):
+    changes = (change for change in comparison.changes if change.kind in ("declared", "weakened"))
+    return [(change.id, change.kind, change.is_regression) for change in changes]
+
+
+@pytest.mark.parametrize(
+    ("text", "key"),
+    [
+        (NEW_EXTERNAL, "external stripe"),
+        (NEW_TABLE, "table billing.charges"),
+        (NEW_TABLE.replace("billing", "ledger"), "table ledger.charges"),
+        (MOVED_TABLE, "table ledger.charges"),
+    ],
+    ids=["external", "table", "renamed_service", "moved_table"],
+)
+def test_new_renamed_from_is_listed_and_needs_an_approval_under_a_policy(text, key):
+    reports = open_reports(BILLING, text)
+    assert list_changes(compare_reports(*reports)) == [(key, "declared", False)]
+    run = RunPolicy("run", Policy(weakening_approvers=("review",)), "2030-01-01")
+    settings = ViewSettings(allow_weakened=True)
+    comparison, regressions = compare_under_policy(*reports, run, settings)
+    assert list_changes(comparison) == [(key, "weakened", True)]
+    approval = Approval("review", "run", 0, tuple(item.id for item in regressions))
+    comparison, _ = compare_under_policy(*reports, replace(run, approvals=(approval,)), settings)
+    assert list_changes(comparison) == [(key, "weakened", False)]
+
+
+@pytest.mark.parametrize("text", [NEW_EXTERNAL, NEW_TABLE, MOVED_TABLE])
+@pytest.mark.parametrize(("old_name", "name"), [("charge:", "pay:"), ("billing:", "accounts:")])
+def test_renamed_from_of_the_base_is_not_listed_again(text, old_name, name):
+    assert list_changes(compare_reports(*open_reports(text, text.replace(old_name, name)))) == []
+
+
+def test_new_exclusion_of_duplicate_records_is_a_weakening():
+    (change,) = compare_reports(*open_reports(RATING, EXCLUDED)).regressions
+    assert (change.id, change.kind) == ("rating.rate", "weakened")
+    assert "`duplicate_records: excluded`" in change.causes[0]
+
+
+def test_exclusion_of_the_base_is_no_weakening_after_a_rename():
+    reports = open_reports(EXCLUDED, EXCLUDED.replace("scans", "reads"))
+    assert compare_reports(*reports).regressions == []
