@@ -1,4 +1,4 @@
-"""The gate lists a new `renamed_from`, and a new `duplicate_records: excluded` is a weakening."""
+"""The gate shows a new `renamed_from`, `duplicate_records: excluded` or unique index."""
 
 import pytest
 from msgspec.structs import replace
@@ -44,6 +44,13 @@ services:
 runtime: {operations: {rating.rate: {delivery: at_least_once}}}
 """
 EXCLUDED = RATING.replace("identity: scan_id", "identity: scan_id, duplicate_records: excluded")
+GENERATED_KEY = BILLING.replace(
+    "{key: order_id}", "{key: id, columns: {order_id: string}}"
+).replace(
+    "key: input.order_id, on_conflict",
+    "key: fresh(), values: {order_id: input.order_id}, on_conflict",
+)
+INDEXED = GENERATED_KEY.replace("{key: id,", "{key: id, unique_indexes: {by_order: order_id},")
 
 
 def open_reports(base_text, text):
@@ -89,6 +96,18 @@ def test_new_exclusion_of_duplicate_records_is_a_weakening():
     (change,) = compare_reports(*open_reports(RATING, EXCLUDED)).regressions
     assert (change.id, change.kind) == ("rating.rate", "weakened")
     assert "`duplicate_records: excluded`" in change.causes[0]
+
+
+def test_new_unique_index_is_a_weakening():
+    comparison = compare_reports(*open_reports(GENERATED_KEY, INDEXED))
+    (change,) = (change for change in comparison.changes if change.id == "table billing.payments")
+    assert (change.kind, change.is_regression) == ("weakened", True)
+    assert "`unique_indexes` has a new index" in change.causes[0]
+
+
+def test_renamed_unique_index_is_no_weakening():
+    reports = open_reports(INDEXED, INDEXED.replace("by_order", "by_id"))
+    assert list_changes(compare_reports(*reports)) == []
 
 
 def test_exclusion_of_the_base_is_no_weakening_after_a_rename():

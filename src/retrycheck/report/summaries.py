@@ -37,6 +37,8 @@ def build_service_summary(
         f"table {name}": describe_declaration(table, loaded.table_locations[name])
         for name, table in tables.items()
     }
+    for name, sizes in loaded.compiled_services[service.name].index_sizes.items():
+        declarations[f"table {service.name}.{name}"].members["unique_index_sizes"] = list(sizes)
     for name, callee in profile.callees.items():
         location = loaded.locations[name].operation
         declarations[f"request {name}"] = describe_declaration(callee.input, location)

@@ -62,7 +62,8 @@ class CompiledService(Value, frozen=True):
 
     `frozen_digest` enters the model's hash. `generated_tables` has the unqualified names of the
     tables that lowerings have added. `lowering` completes `fact_lowering` and `has_derived_values`.
-    `owner` and `tier` are empty if absent, and no digest covers them.
+    `owner` and `tier` are empty if absent, and no digest covers them. `index_sizes` has the
+    sorted column counts of the `unique_indexes` of each table that has any, by unqualified name.
     """
 
     cache_key: bytes
@@ -76,6 +77,7 @@ class CompiledService(Value, frozen=True):
     has_derived_values: bool = False
     owner: str = ""
     tier: str = ""
+    index_sizes: dict[str, tuple[int, ...]] = {}
 
 
 class _Body(NamedTuple):
@@ -181,6 +183,10 @@ def compile_service(
         any(body.compiled.has_derived_values for body in bodies.values()),
         reader.read_name(entries.get("owner")),
         reader.read_name(entries.get("tier")),
+        {
+            key: tuple(sorted(len(columns) for index, columns in layout.keys.items() if index))
+            for key, layout in layouts.items()
+        },
     )
 
 

@@ -3,6 +3,7 @@
 A member that has no rule here counts whenever it changes, so a new member fails closed.
 """
 
+from collections import Counter
 from collections.abc import Callable, Iterator
 from typing import Any
 
@@ -128,6 +129,12 @@ def _compare_table_key(old: Members, new: Members, name: str) -> Iterator[str]:
     return _report_change(old, new, name) if len(old[name]) != len(new[name]) else iter(())
 
 
+def _compare_index_sizes(old: Members, new: Members, name: str) -> Iterator[str]:
+    """As for the key of a table, only the column count of each index is compared."""
+    if Counter(new.get(name, ())) - Counter(old.get(name, ())):
+        yield "`unique_indexes` has a new index, or one with another number of columns"
+
+
 def _compare_initial_values(old: Members, new: Members, name: str) -> Iterator[str]:
     for column, values in new.get(name, {}).items():
         for old_column in list_predecessors(old.get("columns", {}), new["columns"], column):
@@ -184,6 +191,7 @@ _RULES: dict[str, dict[str, _Rule]] = {
         "initial": _report_unless_default,
         "initial_values": _compare_initial_values,
         "unique": _report_if_default,
+        "unique_index_sizes": _compare_index_sizes,
         # Each operation that uses the table has it as a mark.
         "bookkeeping": _ignore_change,
         "retention": _compare_retention,
