@@ -56,6 +56,20 @@ documents, the later ones aimed at gaps that the earlier had shown. **11 of the 
 Afterwards no fault of those pairs is proven (88 disproven, 19 unknown), and 96 repairs are; these are tuned figures. The pairs are in
 `tests/intent/flow_pairs`, but for one repair that takes over 20 s.
 
+## Amounts that are no literals
+
+The rule for constants read only literal amounts. So `row.paid <= 100` was proven without any guard, for amounts from 1 to 40 and two roots.
+
+| Option | Result |
+|---|---|
+| Take the `max` of the field's type | It misses an `if` that caps the amount, a computed amount and a stored one. Any static upper bound gives too few roots. |
+| Assume the amount 1 | Each limit above 3 needs a declared bound, and none above 61 is provable. |
+| Search for a count whose amount is at least `limit // roots + 1` | **Chosen.** It is independent of the source of the amount. A bisection names the needed bound. |
+
+Alone, that leaves a guarded stock of 1000 with amounts up to 10 unprovable, since it needs 101 roots. So the check then removes the ends of the
+input ranges. That only adds executions, and one root can use up the stock. List types and amounts that an `if` caps are not widened, so they
+need the higher bound. The cost of the further searches was not measured.
+
 ## What followed
 
 [callees-and-cuts.md](callees-and-cuts.md) has callees, the cut and further findings. Before the cut, with `once_per` by a name on each

@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from retrycheck.checker.assumptions import list_assumptions
 from retrycheck.checker.composed_guards import find_proof_obstacle
+from retrycheck.checker.counted_amounts import check_counted_amounts
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.findings import FindingBuilder
 from retrycheck.checker.flow_assumptions import check_flow_assumptions
@@ -152,7 +153,12 @@ def _prove_composition(slice_: Slice, may: SearchResult, search: LayeredSearch) 
         and is_exhaustive(later_may := search.run_search(later, "may"))
     ):
         slice_, may, obstacle = later, later_may, find_proof_obstacle(later, later_may)
-    return obstacle or check_flow_assumptions(slice_, search) or _create_proof(slice_, may)
+    return (
+        obstacle
+        or check_flow_assumptions(slice_, search)
+        or check_counted_amounts(slice_, search)
+        or _create_proof(slice_, may)
+    )
 
 
 def _describe_initial_rows(slice_: Slice) -> LocalResult:

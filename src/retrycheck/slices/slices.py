@@ -73,6 +73,7 @@ class Composition(Value, frozen=True):
     on after a finding of `accepted_kinds`. `obstacle` has the cause and a clause of an unknown that
     takes the place of a proof. `abstraction` has all executions of this slice and others, in fewer
     cases. With `is_abstract`, this slice is such a one, so a violation is no finding.
+    `input_bound` is the number of roots in the longest list, without those that set up rows.
     """
 
     table: str
@@ -88,6 +89,7 @@ class Composition(Value, frozen=True):
     obstacle: tuple[UnknownCause, str] | None = None
     abstraction: Slice | None = None
     is_abstract: bool = False
+    input_bound: int = Bounds().inputs
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:
         """Return `None` if no list has the roots `operations`."""

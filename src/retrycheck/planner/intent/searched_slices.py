@@ -74,6 +74,7 @@ def build_searched_slice(
         or limits.fault_count > bounds.single_fault_count
     )
     slice_ = build_composed_slice(view, goal, operations, counts, roots.lists)
+    slice_ = edit_composition(slice_, input_bound=bounds.input_count)
     return edit_composition(slice_, has_later_rows=has_later_rows, obstacle=obstacle), cut
 
 

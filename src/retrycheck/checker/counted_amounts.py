@@ -1,0 +1,192 @@
+"""Refuses the proof of a flow whose amounts are too small for its roots to pass a limit.
+
+Types, conditions and stored values all restrict an amount, so searches measure it.
+"""
+
+from bisect import bisect_left
+from collections.abc import Iterator
+from functools import cache
+from itertools import chain
+
+from msgspec.structs import replace
+
+from retrycheck.checker.coverage import is_exhaustive
+from retrycheck.checker.layers import LayeredSearch
+from retrycheck.model.declarations import FieldType, Message
+from retrycheck.model.expressions import Binary, Constant, Expression, RowColumn, Unary, iter_nodes
+from retrycheck.model.intent import Count
+from retrycheck.model.steps import Call, Publish, Step, Write, iter_steps, map_steps
+from retrycheck.semantics.properties.checks import list_operations
+from retrycheck.slices.results import LocalResult, create_unknown
+from retrycheck.slices.slices import Slice, edit_composition
+
+_COMPARISONS = frozenset(("==", "!=", "<", "<=", ">", ">="))
+# No model can name a counter so.
+_WITNESS_COUNTER = "counts in a range of amounts"
+_MAX_AMOUNT_BIT_COUNT = 30
+
+
+def check_counted_amounts(slice_: Slice, search: LayeredSearch) -> LocalResult | None:
+    """A proof for wider ranges holds too, and there one root can add as much as many."""
+    assert slice_.composition is not None
+    input_bound = slice_.composition.input_bound
+    root_count, counter = _AmountProbe(slice_, search).count_needed_roots()
+    if root_count <= input_bound:
+        return None
+    widened = _widen_input_ranges(slice_)
+    if (
+        widened != slice_
+        and is_exhaustive(search.run_search(widened, "may"))
+        and _AmountProbe(widened, search).count_needed_roots()[0] <= input_bound
+    ):
+        return None
+    return create_unknown(
+        "low_bounds",
+        f"The search found no violation, but the counter `{counter}` needs {root_count} inputs to "
+        f"pass the limit in its condition. Give the flow `bounds: {{inputs: {root_count}}}`.",
+    )
+
+
+class _AmountProbe:
+    def __init__(self, slice_: Slice, search: LayeredSearch) -> None:
+        assert slice_.composition is not None
+        self._slice, self._composition, self._search = slice_, slice_.composition, search
+        self._counts = [
+            (operation.name, count)
+            for operation in list_operations(slice_)
+            for count in chain(
+                self._composition.start_counts.get(operation.name, ()),
+                *(getattr(step, "counts", ()) for step in iter_steps(operation.steps)),
+            )
+        ]
+        self._has_amount = cache(self._search_amount)
+
+    def count_needed_roots(self) -> tuple[int, str]:
+        """Return the highest number of roots that some counter needs, and that counter."""
+        table = self._slice.tables[self._composition.table]
+        conditions = chain(table.invariant, table.final_state, *self._composition.before.values())
+        needs = (
+            need
+            for node in iter_nodes(conditions)
+            if isinstance(node, Binary) and node.operator in _COMPARISONS
+            for need in self._iter_needs([*_iter_terms(node.left, 1), *_iter_terms(node.right, -1)])
+        )
+        return max(needs, default=(0, ""))
+
+    def _iter_needs(self, terms: list[tuple[Expression, int]]) -> Iterator[tuple[int, str]]:
+        """A counter of the opposite sign is a stored limit, if one count cannot reach it."""
+        literals = ((term.value, sign) for term, sign in terms if isinstance(term, Constant))
+        constant = abs(sum(value * sign for value, sign in literals if type(value) is int))
+        signs = {term.name: sign for term, sign in terms if isinstance(term, RowColumn)}
+        sides = {i: signs[c.counter] for i, (_, c) in enumerate(self._counts) if c.counter in signs}
+        for index, side in sides.items():
+            others = (other for other in sides if sides[other] != side)
+            stored = max(map(self._find_smallest_amount, others), default=0)
+            for sign in (1, -1):
+                is_limit = stored > 1 and not self._has_amount(index, sign, stored, None)
+                root_count = self._count_roots(index, sign, constant + stored * is_limit)
+                yield root_count, self._counts[index][1].counter
+
+    def _count_roots(self, index: int, sign: int, limit: int) -> int:
+        """Return how many of the count's largest amounts exceed `limit`, or 0 within the bound."""
+
+        def can_pass_limit(root_count: int) -> bool:
+            return self._has_amount(index, sign, limit // root_count + 1, None)
+
+        bound = max(1, self._composition.input_bound)
+        if limit < bound or can_pass_limit(bound) or not can_pass_limit(limit + 1):
+            return 0
+        return bisect_left(range(limit + 1), True, bound + 1, key=can_pass_limit)
+
+    def _find_smallest_amount(self, index: int) -> int:
+        """Return the smallest absolute amount other than 0, or 0 if there is none."""
+
+        def has_amount_up_to(maximum: int | None) -> bool:
+            return any(self._has_amount(index, sign, 1, maximum) for sign in (1, -1))
+
+        if has_amount_up_to(1):
+            return 1
+        if not has_amount_up_to(None):
+            return 0
+        powers = [1 << bit_count for bit_count in range(1, _MAX_AMOUNT_BIT_COUNT + 1)]
+        maximum = next(filter(has_amount_up_to, powers), powers[-1])
+        return bisect_left(range(maximum), True, maximum // 2 + 1, key=has_amount_up_to)
+
+    def _search_amount(self, index: int, sign: int, minimum: int, maximum: int | None) -> bool:
+        """Tell whether `sign` times an amount of the count at `index` can be in the range."""
+        name, count = self._counts[index]
+        if isinstance(count.amount, Constant):
+            value = sign * count.amount.value if type(count.amount.value) is int else 0
+            return minimum <= value and (maximum is None or value <= maximum)
+        amount = count.amount if sign > 0 else Unary("-", count.amount)
+        condition = Binary(">=", amount, Constant(minimum))
+        if maximum is not None:
+            condition = Binary("and", condition, Binary("<=", amount, Constant(maximum)))
+        if count.when is not None:
+            condition = Binary("and", count.when, condition)
+        witness = replace(count, counter=_WITNESS_COUNTER, amount=Constant(1), when=condition)
+        result = self._search.run_search(self._add_witness(name, count, witness), "may")
+        # Only an exhaustive search shows that a count is always 0, which exempts it.
+        if (minimum, maximum) == (1, None):
+            return not is_exhaustive(result)
+        return result.find_violation() is not None
+
+    def _add_witness(self, name: str, count: Count, witness: Count) -> Slice:
+        def add_count(step: Step) -> Step:
+            if isinstance(step, Write | Publish | Call) and count in step.counts:
+                return replace(step, counts=(*step.counts, witness))
+            return step
+
+        first, *peers = (
+            replace(item, steps=map_steps(item.steps, add_count)) if item.name == name else item
+            for item in list_operations(self._slice)
+        )
+        start_counts = dict(self._composition.start_counts)
+        if count in start_counts.get(name, ()):
+            start_counts[name] += (witness,)
+        counters = self._slice.tables[self._composition.table]
+        witnessed = replace(
+            counters,
+            columns=counters.columns | {_WITNESS_COUNTER: FieldType("int")},
+            invariant=(Binary("==", RowColumn(_WITNESS_COUNTER), Constant(0)),),
+        )
+        tables = self._slice.tables | {self._composition.table: witnessed}
+        edited = replace(self._slice, operation=first, peers=tuple(peers), tables=tables)
+        return edit_composition(edited, start_counts=start_counts)
+
+
+def _iter_terms(expression: Expression, sign: int) -> Iterator[tuple[Expression, int]]:
+    match expression:
+        case Unary("-", operand):
+            yield from _iter_terms(operand, -sign)
+        case Binary("+" | "-" as operator, left, right):
+            yield from _iter_terms(left, sign)
+            yield from _iter_terms(right, sign if operator == "+" else -sign)
+        case _:
+            yield expression, sign
+
+
+def _widen_input_ranges(slice_: Slice) -> Slice:
+    first, *peers = (replace(o, input=_widen_message(o.input)) for o in list_operations(slice_))
+    return replace(
+        slice_,
+        operation=first,
+        peers=tuple(peers),
+        topics={name: _widen_message(message) for name, message in slice_.topics.items()},
+        callees={n: replace(c, input=_widen_message(c.input)) for n, c in slice_.callees.items()},
+    )
+
+
+def _widen_message(message: Message) -> Message:
+    """Remove the ends of each range that limit its absolute value, but not the length of a list."""
+    lengths = {item.length_field for item in message.lists.values()}
+    widened = {
+        name: replace(
+            type_,
+            minimum=None if (type_.minimum or 0) < 0 else type_.minimum,
+            maximum=None if (type_.maximum or 0) > 0 else type_.maximum,
+        )
+        for name, type_ in message.fields.items()
+        if name not in lengths
+    }
+    return replace(message, fields=message.fields | widened)
