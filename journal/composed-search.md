@@ -68,7 +68,11 @@ The rule for constants read only literal amounts. So `row.paid <= 100` was prove
 
 Alone, that leaves a guarded stock of 1000 with amounts up to 10 unprovable, since it needs 101 roots. So the check then removes the ends of the
 input ranges. That only adds executions, and one root can use up the stock. List types and amounts that an `if` caps are not widened, so they
-need the higher bound. The cost of the further searches was not measured.
+need the higher bound.
+
+One largest amount was a wrong guess: with a first payout of up to 60 and later ones of up to 30, two roots still gave a proof. The first and
+the later amounts are now measured apart. That fails if the one large amount can be counted in either position, which is a known issue.
+The cost of the further searches was not measured.
 
 ## What followed
 

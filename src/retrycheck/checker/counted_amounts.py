@@ -6,7 +6,7 @@ Types, conditions and stored values all restrict an amount, so searches measure 
 from bisect import bisect_left
 from collections.abc import Iterator
 from functools import cache
-from itertools import chain
+from itertools import chain, product
 
 from msgspec.structs import replace
 
@@ -82,16 +82,16 @@ class _AmountProbe:
         for index, side in sides.items():
             others = (other for other in sides if sides[other] != side)
             stored = max(map(self._find_smallest_amount, others), default=0)
-            for sign in (1, -1):
+            for sign, is_first in product((1, -1), (True, False)):
                 is_limit = stored > 1 and not self._has_amount(index, sign, stored, None)
-                root_count = self._count_roots(index, sign, constant + stored * is_limit)
+                root_count = self._count_roots(index, sign, constant + stored * is_limit, is_first)
                 yield root_count, self._counts[index][1].counter
 
-    def _count_roots(self, index: int, sign: int, limit: int) -> int:
+    def _count_roots(self, index: int, sign: int, limit: int, is_first: bool) -> int:
         """Return how many of the count's largest amounts exceed `limit`, or 0 within the bound."""
 
         def can_pass_limit(root_count: int) -> bool:
-            return self._has_amount(index, sign, limit // root_count + 1, None)
+            return self._has_amount(index, sign, limit // root_count + 1, None, is_first)
 
         bound = max(1, self._composition.input_bound)
         if limit < bound or can_pass_limit(bound) or not can_pass_limit(limit + 1):
@@ -112,8 +112,13 @@ class _AmountProbe:
         maximum = next(filter(has_amount_up_to, powers), powers[-1])
         return bisect_left(range(maximum), True, maximum // 2 + 1, key=has_amount_up_to)
 
-    def _search_amount(self, index: int, sign: int, minimum: int, maximum: int | None) -> bool:
-        """Tell whether `sign` times an amount of the count at `index` can be in the range."""
+    def _search_amount(
+        self, index: int, sign: int, minimum: int, maximum: int | None, is_first: bool | None = None
+    ) -> bool:
+        """Tell whether `sign` times an amount of the count at `index` can be in the range.
+
+        Unless `is_first` is `None`, it selects the counts at which the counter is 0, or the others.
+        """
         name, count = self._counts[index]
         if isinstance(count.amount, Constant):
             value = sign * count.amount.value if type(count.amount.value) is int else 0
@@ -125,7 +130,10 @@ class _AmountProbe:
         if count.when is not None:
             condition = Binary("and", count.when, condition)
         witness = replace(count, counter=_WITNESS_COUNTER, amount=Constant(1), when=condition)
-        result = self._search.run_search(self._add_witness(name, count, witness), "may")
+        variant = self._add_witness(name, count, witness)
+        is_excluded = Binary("!=" if is_first else "==", RowColumn(count.counter), Constant(0))
+        before = {_WITNESS_COUNTER: (Constant(False) if is_first is None else is_excluded,)}
+        result = self._search.run_search(edit_composition(variant, before=before), "may")
         # Only an exhaustive search shows that a count is always 0, which exempts it.
         if (minimum, maximum) == (1, None):
             return not is_exhaustive(result)
@@ -134,7 +142,7 @@ class _AmountProbe:
     def _add_witness(self, name: str, count: Count, witness: Count) -> Slice:
         def add_count(step: Step) -> Step:
             if isinstance(step, Write | Publish | Call) and count in step.counts:
-                return replace(step, counts=(*step.counts, witness))
+                return replace(step, counts=(witness, *step.counts))
             return step
 
         first, *peers = (
@@ -143,13 +151,10 @@ class _AmountProbe:
         )
         start_counts = dict(self._composition.start_counts)
         if count in start_counts.get(name, ()):
-            start_counts[name] += (witness,)
+            start_counts[name] = (witness, *start_counts[name])
         counters = self._slice.tables[self._composition.table]
-        witnessed = replace(
-            counters,
-            columns=counters.columns | {_WITNESS_COUNTER: FieldType("int")},
-            invariant=(Binary("==", RowColumn(_WITNESS_COUNTER), Constant(0)),),
-        )
+        columns = counters.columns | {_WITNESS_COUNTER: FieldType("int")}
+        witnessed = replace(counters, columns=columns)
         tables = self._slice.tables | {self._composition.table: witnessed}
         edited = replace(self._slice, operation=first, peers=tuple(peers), tables=tables)
         return edit_composition(edited, start_counts=start_counts)
