@@ -113,8 +113,9 @@ def _iter_sender_windows(view: RunView, name: str) -> Iterator[int]:
 
     A sender without one ends its chain: `retries_within` holds only if it cannot repeat the send.
     """
-    receivers, visited = [name], {name}
-    while receivers:
+    receivers, visited, distance = [name], {name}, 0
+    # A sender can be at several distances. A longer chain than `visited` has would repeat one.
+    while receivers and (distance := distance + 1) <= len(visited):
         channels = {view.get_profile(each).footprints[each].input_channel for each in receivers}
         windows = {
             sender: window
@@ -123,7 +124,7 @@ def _iter_sender_windows(view: RunView, name: str) -> Iterator[int]:
             if isinstance(window := _get_window(view, sender), int)
         }
         yield max(windows.values(), default=0)
-        receivers = sorted(windows.keys() - visited)
+        receivers = sorted(windows)
         visited.update(receivers)
 
 
