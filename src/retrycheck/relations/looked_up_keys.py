@@ -13,16 +13,25 @@ from weakref import WeakKeyDictionary
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import Operation, Service, Table
-from retrycheck.model.expressions import BindingMember, Constant, Expression, InputField, iter_nodes
+from retrycheck.model.expressions import (
+    Binding,
+    BindingMember,
+    Constant,
+    Expression,
+    InputField,
+    iter_nodes,
+)
 from retrycheck.model.steps import (
     Call,
     Insert,
     Let,
     PrefixRead,
+    Publish,
     Read,
     Step,
     TableStatement,
     Update,
+    Write,
     get_expressions,
     iter_steps,
     map_steps,
@@ -71,19 +80,24 @@ def _iter_resolved_keys(
     A chain of look-ups ends at a row of `updated` tables, as lints follow the values in those.
     """
     reads: dict[str, tuple[str, _Key]] = {}
+    aliases: dict[str, Expression] = {}
+
+    def resolve_alias(value: Expression) -> Expression:
+        return aliases.get(value.name, value) if isinstance(value, Binding) else value
 
     def resolve_key(table: str, key: _Key, kept_tables: Container[str] = ()) -> _Key:
         return tuple(new for old in key for new in resolve_part(table, old, kept_tables))
 
     def resolve_part(table: str, part: Expression, kept_tables: Container[str]) -> _Key:
-        if not isinstance(part, BindingMember) or part.binding not in reads:
+        value = resolve_alias(part)
+        if not isinstance(value, BindingMember) or value.binding not in reads:
             return (part,)
-        if part.member == "outcome":
+        if value.member == "outcome":
             return (part,)
-        source, key = reads[part.binding]
+        source, key = reads[value.binding]
         columns = tables[source].key if source in tables else ()
-        if part.member in columns and len(key) == len(columns):
-            return (key[columns.index(part.member)],)
+        if value.member in columns and len(key) == len(columns):
+            return (key[columns.index(value.member)],)
         return (part,) if source == table or source in kept_tables else key
 
     for step in iter_steps(operation.steps):
@@ -94,8 +108,11 @@ def _iter_resolved_keys(
             is_chain_end = is_looked_up and step.table in updated
             if isinstance(step, Read) and step.binding and not is_chain_end:
                 reads[step.binding] = step.table, resolve_key(step.table, key, updated)
+        elif isinstance(step, Let):
+            for name, value in step.bindings:
+                aliases[name] = resolve_alias(value)
         elif isinstance(step, Call) and step.binding and step.bookkeeping:
-            sent = (*step.key, *step.values.values())
+            sent = map(resolve_alias, (*step.key, *step.values.values()))
             if fields := tuple(dict.fromkeys(v for v in sent if isinstance(v, InputField))):
                 reads[step.binding] = "", fields
 
@@ -154,6 +171,8 @@ def _collect_needed_tables(operations: Iterable[Operation]) -> set[str]:
     needed, read, written = set[str](), set[str](), set[str]()
     for operation in operations:
         steps = list(iter_steps(operation.steps))
+        if not operation.poll and not any(isinstance(s, Write | Publish | Call) for s in steps):
+            continue  # A query changes nothing, whatever it finds.
         nodes = iter_nodes(value for step in steps for value in get_expressions(step))
         used = {getattr(node, "binding", None) for node in nodes}
         needed.update([operation.poll.table] if operation.poll else ())
