@@ -60,8 +60,15 @@ Coordinator._execute_run = record_execution
 """
 MISSING_FENCING_CHECK = f"""{LATE_WRITE}
 from retrycheck.service.storage import leases
+from retrycheck.service.storage.acknowledgements import merging
 
 leases._IS_LEASED = "id = ? AND ? IS NOT NULL AND ? IS NOT NULL"
+
+# The acknowledgement log could restore the overwritten run before any client has read it.
+async def skip_repair(*arguments):
+    return 0
+
+merging.repair_rows = skip_repair
 """
 CACHE_KEY_WITHOUT_FACTS = """
 from retrycheck.premises.checks import Check
