@@ -30,3 +30,8 @@ The first two alone pass the target, so no better snapshot can meet it. [Two ear
 - **No verdict depends on it.** Its memos are those that a planner keeps, and a test compares its output with that of a command on its own.
 
 It writes results to the cache, but no snapshot or report: writing those took longer than the run.
+
+## Result
+
+On 32 idle cores, `check` after an ordinary edit has a median of 1.05 s, and 0.42 s with `--base`; the worst of 21 edits took 4.9 and 2.4 s. Without the process, three edits took 3.1 s at the median.
+Each series had other edits. An edit of a comment takes 0.25 s.
