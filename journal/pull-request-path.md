@@ -34,7 +34,8 @@ Single runs. Seeds differ more than most changes do, and so does the delay by th
 | `90cc53fe` | ordinary, 7601 | 53 | 73 | 0.55; 4.1 | 0.11 |
 | `90cc53fe` | flows, 7601 | 275 | 118 | 0.81; 11 | 0.12 |
 
-The tangled load of seed 7601 ended at `90cc53fe`, but a timeout of 285 s cut its later comparison with `check --no-cache`, and its times were not kept.
+The tangled load of seed 7601 ended twice at `90cc53fe`, but a timeout cut the later verification both times. The second run, with a delay of 206, had an empty cache of 134 s and a slowest
+pull request of 60 s. The times of the first were not kept.
 
 ## Open
 
