@@ -77,3 +77,9 @@ Both stores sustained 93 to 99 runs/s of 100, before and after.
   Replaying records in doubt would instead let an aborted report replace a real one.
 - A power loss between a commit and the flush can lose that record. It was not acknowledged, but a later retry is.
 - PostgreSQL refuses to read or rewrite a table with an invalid page, unless a superuser zeroes it.
+
+## An index that the repair missed
+
+In one of four runs of the suite, zeros in the tables of a stock PostgreSQL were repaired, but `blobs_pkey` kept entries of lost rows. Reads passed, and
+each later write that had to split its page failed, so runs ended as failed. Why that repair did not rebuild the index is not known: two repairs ran at once,
+and the server was killed soon after. A write that meets a corrupt index now rebuilds it, so that the run's next attempt succeeds, whatever left it so.
