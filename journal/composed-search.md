@@ -71,8 +71,17 @@ input ranges. That only adds executions, and one root can use up the stock. List
 need the higher bound.
 
 One largest amount was a wrong guess: with a first payout of up to 60 and later ones of up to 30, two roots still gave a proof. The first and
-the later amounts are now measured apart. That fails if the one large amount can be counted in either position, which is a known issue.
-The cost of the further searches was not measured.
+the later amounts are now measured apart. That failed in turn if the one large amount could be counted in either position.
+
+| Option | Result |
+|---|---|
+| Require two large amounts in one execution | Not built: a correct guard of 100 never admits two of 51 either |
+| Require that the bound reaches the limit exactly | Not built: 60 and 40 reach it without a guard, and a guard at 80 never does |
+| Search with one further root | Alone, it misses 60 followed by amounts of 1 |
+| Find the counter's maximum, and require that one further root does not raise it | **Chosen.** A guard stops the growth, and nothing else does. It closes all three, and a stored limit |
+
+These searches have no faults, and run only for an amount that is no literal. A guard at the limit costs three, and a lower one a bisection.
+No labelled proof was lost.
 
 ## What followed
 

@@ -29,11 +29,6 @@ def test_case_has_its_verdicts(path):
     assert list_mismatches(path) == []
 
 
-@pytest.mark.xfail(strict=True, reason="The largest amount is assumed to be repeatable.")
-def test_limit_is_not_proven_if_only_one_amount_can_be_large():
-    assert list_mismatches(DIRECTORY.with_name("single_large_amount_bug.yaml")) == []
-
-
 def test_proof_lists_the_assume_of_its_flow():
     path = DIRECTORY / "probes" / "webhook_assumed_fix.yaml"
     obligation = get_obligations(run_model(load_path(path)))["order/invariants"]

@@ -6,10 +6,11 @@ Types, conditions and stored values all restrict an amount, so searches measure 
 from bisect import bisect_left
 from collections.abc import Iterator
 from functools import cache
-from itertools import chain, product
+from itertools import chain
 
 from msgspec.structs import replace
 
+from retrycheck.checker.counter_growth import can_counter_grow
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.model.declarations import FieldType, Message
@@ -42,8 +43,9 @@ def check_counted_amounts(slice_: Slice, search: LayeredSearch) -> LocalResult |
         return None
     return create_unknown(
         "low_bounds",
-        f"The search found no violation, but the counter `{counter}` needs {root_count} inputs to "
-        f"pass the limit in its condition. Give the flow `bounds: {{inputs: {root_count}}}`.",
+        f"The search found no violation, but the counter `{counter}` needs {root_count} inputs or "
+        "more to pass the limit in its condition. Give the flow "
+        f"`bounds: {{inputs: {root_count}}}`.",
     )
 
 
@@ -69,12 +71,13 @@ class _AmountProbe:
             need
             for node in iter_nodes(conditions)
             if isinstance(node, Binary) and node.operator in _COMPARISONS
-            for need in self._iter_needs([*_iter_terms(node.left, 1), *_iter_terms(node.right, -1)])
+            for need in self._iter_needs(node.left, node.right)
         )
         return max(needs, default=(0, ""))
 
-    def _iter_needs(self, terms: list[tuple[Expression, int]]) -> Iterator[tuple[int, str]]:
+    def _iter_needs(self, left: Expression, right: Expression) -> Iterator[tuple[int, str]]:
         """A counter of the opposite sign is a stored limit, if one count cannot reach it."""
+        terms = [*_iter_terms(left, 1), *_iter_terms(right, -1)]
         literals = ((term.value, sign) for term, sign in terms if isinstance(term, Constant))
         constant = abs(sum(value * sign for value, sign in literals if type(value) is int))
         signs = {term.name: sign for term, sign in terms if isinstance(term, RowColumn)}
@@ -82,10 +85,20 @@ class _AmountProbe:
         for index, side in sides.items():
             others = (other for other in sides if sides[other] != side)
             stored = max(map(self._find_smallest_amount, others), default=0)
-            for sign, is_first in product((1, -1), (True, False)):
+            count = self._counts[index][1]
+            for sign in (1, -1):
                 is_limit = stored > 1 and not self._has_amount(index, sign, stored, None)
-                root_count = self._count_roots(index, sign, constant + stored * is_limit, is_first)
-                yield root_count, self._counts[index][1].counter
+                limit = constant + stored * is_limit
+                root_count = max(self._count_roots(index, sign, limit, f) for f in (True, False))
+                excess = Binary("-", left, right) if side == sign else Binary("-", right, left)
+                if (
+                    not (root_count or isinstance(count.amount, Constant))
+                    and limit >= self._composition.input_bound
+                    and self._has_amount(index, sign, 1, None)
+                    and can_counter_grow(self._slice, self._search, count.counter, excess, limit)
+                ):
+                    root_count = self._composition.input_bound + 1
+                yield root_count, count.counter
 
     def _count_roots(self, index: int, sign: int, limit: int, is_first: bool) -> int:
         """Return how many of the count's largest amounts exceed `limit`, or 0 within the bound."""
