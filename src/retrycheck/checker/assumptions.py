@@ -94,7 +94,7 @@ def _iter_step_codes(slice_: Slice, step: Step) -> Iterator[AssumptionCode]:
     if isinstance(step, Read | PrefixRead):
         yield "lag-ends" if step.lagging else "primary-reads"
     if isinstance(step, Read | PrefixRead | Write) and slice_.tables[step.table].retention is None:
-        yield "kept-rows"
+        yield "kept-history" if slice_.tables[step.table].role == "history" else "kept-rows"
     if isinstance(step, Lock) and step.lifetime == "session":
         yield "session-lock-connection"
     if isinstance(step, Publish) and step.outbox is not None and is_recoverability:

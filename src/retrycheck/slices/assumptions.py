@@ -22,6 +22,7 @@ AssumptionCode = Literal[
     "increasing-sequence",
     "independent-reads",
     "isolated-attempts",
+    "kept-history",
     "kept-keys",
     "kept-rows",
     "lag-ends",
@@ -63,6 +64,8 @@ _TEXTS: dict[AssumptionCode, str] = {
     "independent-reads": "the work of one input does not change what a `read_only` external "
     "answers to another",
     "isolated-attempts": "attempts share no memory and no database connection",
+    "kept-history": "the engine of a `durable` operation runs one workflow for each identity, "
+    "never starts it again, and keeps its history while a duplicate can arrive",
     "kept-keys": "providers without `retention` keep each key while a duplicate can arrive",
     "kept-rows": "tables without `retention` keep each row until a step deletes it",
     "lag-ends": "a lagging replica or cache catches up in the end",

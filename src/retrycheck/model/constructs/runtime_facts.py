@@ -1,9 +1,10 @@
-"""Weaken the runtime facts that `batch`, `durable` and `dead_letters` invalidate.
+"""Weaken the runtime facts that a construct invalidates.
 
 | Construct | Why a declared fact does not hold for the lowered operation |
 |---|---|
 | `batch` | A failure sends the earlier messages of the batch again, although they have returned. |
 | `durable` | An activity's result outlives its attempt, and other inputs run before the next one. |
+| `durable`, `transactional` | The engine or an abort repeats steps, whatever the broker does. |
 | `dead_letters` | The inlined consumer has a delivery, members and a retry window of its own. |
 """
 
@@ -32,6 +33,7 @@ class FactLowering(Value, frozen=True, omit_defaults=True):
     workflows: tuple[str, ...] = ()
     consumers: dict[str, dict[str, bool]] = {}
     merged: tuple[str, ...] = ()
+    transactions: tuple[str, ...] = ()
 
 
 NO_FACT_LOWERING = FactLowering()
@@ -48,8 +50,9 @@ def describe_fact_lowering(
         for name, item in entries.items()
         if "durable" in item or type(item.get("subscribe")) is MappingNode
     }
+    subscriptions = {name: read_subscription(reader, item) for name, item in entries.items()}
     return FactLowering(
-        tuple(name for name, item in entries.items() if read_subscription(reader, item).is_batch),
+        tuple(name for name, item in subscriptions.items() if item.is_batch),
         tuple(name for name, item in entries.items() if reader.read_boolean(item.get("durable"))),
         {
             f"{service}.{name}": {f"{service}.{key}": value for key, value in inlined.items()}
@@ -57,6 +60,7 @@ def describe_fact_lowering(
             if inlined
         },
         tuple(f"{service}.{name}" for name in operations if name not in consumers),
+        tuple(name for name, item in subscriptions.items() if item.is_transactional),
     )
 
 
@@ -66,6 +70,9 @@ def lower_facts(declared: Facts, lowerings: Iterable[FactLowering]) -> Facts:
         for name in lowering.batches:
             if facts.get(("operations", name, "delivery")) == "until_acknowledged":
                 facts["operations", name, "delivery"] = "at_least_once"
+        for name in (*lowering.workflows, *lowering.transactions):
+            if facts.get(("operations", name, "delivery")) == "at_most_once":
+                facts["operations", name, "delivery"] = "best_effort"
         for name in lowering.workflows:
             _remove_exclusion(facts, name)
         for name, consumers in lowering.consumers.items():
