@@ -80,6 +80,24 @@ Both stores sustained 93 to 99 runs/s of 100, before and after.
 
 ## An index that the repair missed
 
-In one of four runs of the suite, zeros in the tables of a stock PostgreSQL were repaired, but `blobs_pkey` kept entries of lost rows. Reads passed, and
-each later write that had to split its page failed, so runs ended as failed. Why that repair did not rebuild the index is not known: two repairs ran at once,
-and the server was killed soon after. A write that meets a corrupt index now rebuilds it, so that the run's next attempt succeeds, whatever left it so.
+In one of four runs of the suite, zeros in the tables of a stock PostgreSQL were repaired, but `blobs_pkey` kept entries of lost rows. Each later write that had to split
+its page failed, so runs ended as failed. The first guess was a race of two repairs, and the first fix rebuilt an index that a write finds corrupt.
+
+The cause was no race. Two paths restore rows, and only the scrub rebuilt indexes. If `log_segments` is among the damaged tables, the counts fall, and the *merge* restores the rows as it
+would after a failover. The scrub then finds no lost row, and rebuilds nothing. The test mostly passed because a lookup through the index marks the entry of a lost row as dead, unless the planner
+prefers another scan. With `ANALYZE` before the damage, `test_repair_leaves_no_index_entry_of_a_lost_row` failed at its first run.
+
+It was worse than failed writes. PostgreSQL does not compare a row with the key of the B-tree entry that led to it. Once another row takes the position of a lost one:
+
+| Statement through the stale entry | Effect |
+|---|---|
+| The merge's `INSERT` | a duplicate key, on each attempt, so the store stayed unavailable. Reproduced |
+| The merge's `DELETE` by key | removes the other row, until the next scrub. By reading |
+| A lookup by key | an extra row, which is filed under its own key, so no wrong report and no 404. By reading |
+| A listing | a run twice. By reading |
+
+The merge now rebuilds each table first, unless a server's recorded timeline shows that a failover explains the loss: that leaves indexes and tables consistent, and must stay fast. It also rebuilds after a
+duplicate key. The rebuild ran under the 15 s of a request, which a large table would never have met, so its timeout now doubles. The connection of the scrub, with an hour, was the wrong choice:
+a paused primary would have held the lock of the synchronization for that hour.
+
+What remains is a lost page with only dead or unlogged rows, which no scrub misses. The rebuild by a failing write stays for it, and that write is now retried at once.

@@ -39,6 +39,20 @@ Waiting without a limit in the last row would stop a site whose power fails and 
 with the loss of the last server. Waiting for a majority of the servers proves nothing, because one server alone can confirm commits.
 A SQLite file that is overwritten in place, with logs that hide from each other, also looks unchanged.
 
+### Would a second witness close it?
+
+Let a commit wait until `W` of `N` servers have its count, and a start until `R` have compared theirs. Every rollback is then seen exactly if `W + R > N`. Today `W` is 1, and `R` is `N` for 60 s.
+
+| Option | Why it does not close the gap, or its price |
+|---|---|
+| The store's quorum holds the mark | It does: that is the gate of the replicated store, which covers one old disk. The gap needs every disk set back, and the mark with them |
+| `W` = 2, `R` = `N` - 1 | Two servers stop when one dies, and three when two do. Each commit pays a flush on another machine. If a lone server may lower `W`, it records that only in the store and in its own log, which is the gap again |
+| `R` = `N` without a timeout | An operator is needed whenever PostgreSQL restarts while a server is lost for good. A server that was cut off must wait too, so each failover of a machine with both the primary and a server stops the service |
+| Either, on a fleet that changes | `N` is kept in the store. A server that first started after the copy, and after A died, is in neither the copy nor A's log. Only a fixed list of servers, or a second store for the list, avoids that |
+| Workers or clients as witnesses | A run that needs no search has no worker. A client's run already gets 503 and not 404, through the checksum of its identifier |
+
+So the argument holds for servers that come and go, and of which one suffices. The case is a strict expected failure.
+
 ## The damage tests without a scrub
 
 The log had replaced SQLite's copies of tables, and the tests then scrubbed before they read. They now run both ways, and that found five faults between scrubs:

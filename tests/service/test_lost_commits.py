@@ -13,8 +13,6 @@ import psycopg
 import pytest
 
 from retrycheck.service.storage.acknowledgements.directory import get_default_path
-from retrycheck.service.storage.postgres import PostgresSession
-from retrycheck.service.storage.transactions import Mode, StoreError
 from tests.support.acknowledged_writes import (
     RUN,
     AcknowledgedWrites,
@@ -384,26 +382,6 @@ def test_log_of_another_store_is_not_merged(sqlite_deployment, tmp_path):
         )
         with contextlib.closing(Store(other.store_url)) as store:
             assert (store.count_rows("runs"), store.count_rows("tokens")) == (1, 1)
-
-
-def test_write_that_meets_a_damaged_index_rebuilds_it():
-    def insert_row(transaction):
-        transaction.query("INSERT INTO items VALUES (2)")
-
-    with PostgresServer() as postgres:
-        postgres.query("CREATE TABLE items (id int PRIMARY KEY); INSERT INTO items VALUES (1)")
-        ((name,),) = postgres.query(
-            "SELECT current_setting('data_directory') || '/' || pg_relation_filepath('items_pkey')"
-        )
-        postgres.query("CHECKPOINT")
-        postgres.kill()
-        Path(name).write_bytes(bytes(Path(name).stat().st_size))
-        postgres.start()
-        with contextlib.closing(PostgresSession(postgres.get_url())) as connection:
-            with pytest.raises(StoreError, match="items_pkey"):
-                connection.run_transaction(Mode.WRITE, insert_row)
-            connection.run_transaction(Mode.WRITE, insert_row)
-        assert postgres.query("SELECT id FROM items ORDER BY id") == [(1,), (2,)]
 
 
 @pytest.mark.parametrize(

@@ -35,6 +35,10 @@ BODY = {"files": {"model.yaml": FILES["model.yaml"].decode()}, "labels": {"team"
 HEADERS = {"Idempotency-Key": "key"}
 
 
+class StaleHeadError(Exception):
+    pass
+
+
 class RetryingApi(Api):
     def call(self, *arguments, **keywords):
         return call_until_available(super().call, *arguments, **keywords)
@@ -196,8 +200,8 @@ def test_server_starts_without_a_dead_one_on_the_same_store(deployment, tmp_path
     assert rollback.get_version() == 2
 
 
-@pytest.mark.parametrize("is_set_back", [True, False])
-def test_start_on_a_restarted_postgres_waits_for_the_other_server(tmp_path, is_set_back):
+@contextlib.contextmanager
+def restart_postgres(tmp_path, is_set_back):
     def save_store():
         postgres.kill()
         shutil.copytree(data_path, tmp_path / "old")
@@ -214,6 +218,20 @@ def test_start_on_a_restarted_postgres_waits_for_the_other_server(tmp_path, is_s
             for path in (data_path, *data_path.rglob("*")):
                 os.chown(path, owner.st_uid, owner.st_gid)
         postgres.start()
+        yield rollback
+
+
+@pytest.mark.xfail(strict=True, raises=StaleHeadError, reason="only the dead server can tell")
+def test_snapshot_of_postgres_is_not_served_while_the_last_server_stays_down(tmp_path):
+    with restart_postgres(tmp_path, is_set_back=True) as rollback:
+        rollback.start_server("a", END_WAIT, predecessor=rollback.first)
+        if rollback.get_version() != 2:
+            raise StaleHeadError
+
+
+@pytest.mark.parametrize("is_set_back", [True, False])
+def test_start_on_a_restarted_postgres_waits_for_the_other_server(tmp_path, is_set_back):
+    with restart_postgres(tmp_path, is_set_back) as rollback:
         if is_set_back:
             rollback.verify_wait_for_second_server()
         else:

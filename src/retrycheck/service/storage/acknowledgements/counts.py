@@ -97,6 +97,14 @@ class StoreState(NamedTuple):
         """Return the servers whose later commits an old copy of the store would lack."""
         return [k for k in self.keepers.values() if k.store_instance not in ("", self.instance)]
 
+    def can_have_stale_indexes(self) -> bool:
+        """Return whether damaged pages of PostgreSQL, and no failover, may explain lost counts.
+
+        Once a merge has restored their rows, no scrub would notice their index entries.
+        """
+        timelines = {keeper.timeline for keeper in self.keepers.values()}
+        return bool(self.timeline) and timelines <= {"", self.timeline}
+
     def list_possible_losses(self) -> list[str]:
         return self.list_losses() + list(map(describe_keeper, self.list_unchecked_keepers()))
 

@@ -1,8 +1,9 @@
 """Merges segments and backups into the store, in transactions of a bounded size."""
 
 import asyncio
+import functools
 import logging
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import IO
 
@@ -42,7 +43,7 @@ async def merge_missing_records(
     database: Database, directory: LogDirectory, state: StoreState, copy: StoreCopy
 ) -> int:
     """Supply the expected records from local files. Return the number of restored rows."""
-    row_count, segments_by_id = 0, dict(state.segments)
+    row_count, segments_by_id, rebuilt_tables = 0, dict(state.segments), set[str]()
 
     def list_incomplete_segments() -> list[Segment]:
         return [s for s in segments_by_id.values() if s.expected_count > s.record_count]
@@ -58,7 +59,9 @@ async def merge_missing_records(
             numbers = range(segment.record_count + 1, segment.expected_count + 1)
             logged, absent = await asyncio.to_thread(read_segment, directory, segment.id, numbers)
             for batch in _iter_batches(logged):
-                row_count += await database.run_unguarded(Mode.WRITE, rows.merge_rows, batch)
+                if state.can_have_stale_indexes():
+                    await rebuild_tables(database, batch, rebuilt_tables)
+                row_count += await _write_batch(database, rows.merge_rows, batch, rebuilt_tables)
             await raise_count(segment, min(absent, default=numbers.stop) - 1)
         empty = Segment("", "", "", 0)
         if all(segments_by_id.get(i, empty).record_count >= n for i, n in copy.required.items()):
@@ -67,7 +70,7 @@ async def merge_missing_records(
 
     await merge_local_files()
     uncovered = [s for s in list_incomplete_segments() if s.backed_up_count > s.record_count]
-    row_count += await merge_recorded_backups(database, state, uncovered, set())
+    row_count += await merge_recorded_backups(database, state, uncovered, rebuilt_tables)
     if uncovered:
         segments_by_id = (await database.run_unguarded(Mode.READ, counts.read_state)).segments
         await merge_local_files()
@@ -147,15 +150,7 @@ async def repair_rows(database: Database, logged: TableRows, rebuilt_tables: set
             if not is_damaged_read(error):
                 raise
         await rebuild_tables(database, batch, rebuilt_tables)
-        try:
-            row_count += await database.run_unguarded(Mode.WRITE, _repair_batch, batch)
-        except StoreError as error:
-            # The leader of the replicated store rebuilds its tables itself, in its next pass.
-            if is_damaged_write(error):
-                raise StoreUnavailableError(
-                    f"a damaged table is not yet rebuilt: {error}"
-                ) from error
-            raise
+        row_count += await _write_batch(database, _repair_batch, batch, rebuilt_tables)
     if row_count:
         _LOGGER.error("the store had damaged rows", extra={"restored_row_count": row_count})
     return row_count
@@ -166,8 +161,24 @@ async def rebuild_tables(
 ) -> None:
     for table in sorted(set(tables) - rebuilt_tables):
         for name in [table, *_DEPENDENT_TABLES.get(table, ())]:
-            await database.run_unguarded(Mode.WRITE, rebuild_table, name)
+            await database.run_long_write(functools.partial(rebuild_table, table=name))
         rebuilt_tables.add(table)
+
+
+async def _write_batch(
+    database: Database,
+    merge_rows: Callable[[Transaction, TableRows], int],
+    batch: TableRows,
+    rebuilt_tables: set[str],
+) -> int:
+    try:
+        return await database.run_unguarded(Mode.WRITE, merge_rows, batch)
+    except StoreError as error:
+        if not is_damaged_write(error):
+            raise
+        # The leader of the replicated store rebuilds its tables itself, in its next pass.
+        await rebuild_tables(database, batch, rebuilt_tables)
+        raise StoreUnavailableError(f"a damaged table is not yet rebuilt: {error}") from error
 
 
 def _repair_batch(transaction: Transaction, batch: TableRows) -> int:
