@@ -40,7 +40,8 @@ PINNED_NAMES = {
     "make_durable": (
         "cache_refresh_bug cas_miss_only_logged ship_after_check_no_write_bug two_providers_bug "
         "coarse_key_from_row_bug null_through_branch_bug job_before_commit_via_callee_bug "
-        "eight_columns_block_bug operator_resends_late_bug same_event_bug"
+        "eight_columns_block_bug operator_resends_late_bug same_event_bug "
+        "two_results_equal_bug number_read_back_bug guard_reset_bug callee_not_found_after_delete"
     ),
 }
 # Outside the pinned models, these constructs can repair the faults of other requirements.

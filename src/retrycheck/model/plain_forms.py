@@ -49,6 +49,12 @@ def remove_history(operation: Operation, tables: Mapping[str, Table]) -> Operati
     return _PlainFormBuilder(operation, tables, ("history",)).build_operation()
 
 
+def has_history(operation: str, tables: Mapping[str, Table]) -> bool:
+    """Tell whether the qualified `operation` is `durable`, which its plain form does not show."""
+    suffix = f" in {operation.partition('.')[2]}"
+    return any(name.endswith(suffix) and tables[name].role == "history" for name in tables)
+
+
 class _PlainFormBuilder:
     def __init__(
         self, operation: Operation, tables: Mapping[str, Table], roles: Container[str]

@@ -21,6 +21,7 @@ from retrycheck.model.expressions import (
     InputField,
     iter_nodes,
 )
+from retrycheck.model.plain_forms import remove_history
 from retrycheck.model.steps import (
     Call,
     Insert,
@@ -100,7 +101,8 @@ def _iter_resolved_keys(
             return (key[columns.index(value.member)],)
         return (part,) if source == table or source in kept_tables else key
 
-    for step in iter_steps(operation.steps):
+    # A replay repeats the values of the activity, and its own row is no mapping.
+    for step in iter_steps(remove_history(operation, tables).steps):
         if isinstance(step, TableStatement | PrefixRead):
             key = step.prefix if isinstance(step, PrefixRead) else step.key
             if is_looked_up := resolve_key(step.table, key) != key:

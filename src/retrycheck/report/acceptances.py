@@ -24,6 +24,7 @@ _ACCEPTING_REQUIREMENTS = {
     "commits_first": "recoverability",
     "reads_writes": "recoverability",
     "keeps_values": "recoverability",
+    "records_result": "result_replay",
     "owns_marks": "recoverability",
     "undoes_own_work": "recoverability",
     "keeps_tombstone": "recoverability",

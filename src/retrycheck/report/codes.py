@@ -30,6 +30,7 @@ DEPENDENCY_CLAUSES = {
     "separates_keys": "no other service sends the target the same key",
     "owns_keys": "no other service overwrites the keys of the target",
     "keeps_values": "a retry has the same values for the target",
+    "records_result": "a repeated write to the target does not change the recorded result",
     "owns_marks": "the work on the target is skipped only if it is done",
     "undoes_own_work": "a compensation undoes only a call that was applied",
     "keeps_tombstone": "a row of the target outlasts each input that it stops",

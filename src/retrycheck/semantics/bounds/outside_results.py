@@ -47,7 +47,7 @@ from retrycheck.semantics.bounds.lookups import list_callers, name_call_table
 from retrycheck.semantics.execution.flatten import OUTCOME_MEMBER
 from retrycheck.semantics.execution.providers import runs_callee
 from retrycheck.semantics.properties.labels import TIMEOUT_OUTCOME
-from retrycheck.semantics.properties.provider_keys import map_definitions, resolve_aliases
+from retrycheck.semantics.properties.provider_keys import map_definitions
 from retrycheck.slices.slices import Slice
 
 # Beyond this many combinations of the members of one target, no proof is issued.
@@ -135,14 +135,24 @@ def _iter_compared_members(slice_: Slice, operation: Operation) -> Iterator[Expr
     steps = iter_steps(operation.steps)
     for node in (node for step in steps for node in iter_nodes(get_expressions(step))):
         if isinstance(node, Binary) and node.operator in ("==", "!="):
-            sides = [resolve_aliases(operation, each) for each in (node.left, node.right)]
-            members = {
-                (targets[each.binding], each.member)
-                for each in sides
-                if isinstance(each, BindingMember) and each.binding in targets
-            }
-            if len(members) == 2:
-                yield from sides
+            for sides in product(*(_list_sources(operation, e) for e in (node.left, node.right))):
+                members = {
+                    (targets[each.binding], each.member)
+                    for each in sides
+                    if isinstance(each, BindingMember) and each.binding in targets
+                }
+                if len(members) == 2:
+                    yield from sides
+
+
+def _list_sources(operation: Operation, *expressions: Expression) -> list[Expression]:
+    """Return `expressions`, with each value that a `let` can give it in place of a name."""
+    values = list(expressions)
+    for value in values:
+        if isinstance(value, Binding):
+            sources = map_definitions(operation.steps).get(value.name, ())
+            values += [each for each in sources if each not in values]
+    return [value for value in values if not isinstance(value, Binding)]
 
 
 def _iter_stored_values(
@@ -156,12 +166,7 @@ def _iter_stored_values(
         for column, value in iter_assignments(step, slice_.tables[step.table])
         if is_selected(Column(step.table, column))
     ]
-    for value in values:
-        if isinstance(value, Binding):
-            sources = map_definitions(operation.steps).get(value.name, ())
-            values += [each for each in sources if each not in values]
-        else:
-            yield value
+    return iter(_list_sources(operation, *values))
 
 
 def _iter_stored_nulls(slice_: Slice, operation: Operation) -> Iterator[Expression]:

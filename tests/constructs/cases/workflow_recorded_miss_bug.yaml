@@ -1,0 +1,22 @@
+# The delete commits, and its worker crashes. The repeated activity misses, so the file is never archived.
+# expect mover.move/recoverability: unknown
+externals:
+  archive: {idempotency: by_key, once_per: step}
+services:
+  store:
+    tables:
+      files: {key: file_id}
+    operations:
+      take:
+        request: {fields: {file_id: string}, identity: file_id}
+        durable: true
+        steps:
+          - {delete: files, key: input.file_id, as: is_deleted}
+          - {if: not is_deleted, then: {return: not_found}}
+  mover:
+    operations:
+      move:
+        request: {fields: {file_id: string}, identity: file_id}
+        steps:
+          - {call: store.take, values: {file_id: input.file_id}, as: file}
+          - {if: file.outcome == ok, then: {call: archive, key: input.file_id}}

@@ -1,0 +1,26 @@
+# The activity stores its result in the transaction of the delete.
+# expect mover.move/recoverability: proven
+externals:
+  archive: {idempotency: by_key, once_per: step}
+services:
+  store:
+    tables:
+      files: {key: file_id, initial: any}
+      results: {key: file_id, columns: {is_taken: bool}, initial: absent, bookkeeping: true}
+    operations:
+      take:
+        request: {fields: {file_id: string}, identity: file_id}
+        durable: true
+        steps:
+          - transaction:
+              - {delete: files, key: input.file_id, as: is_deleted}
+              - {insert: results, key: input.file_id, values: {is_taken: is_deleted}, on_conflict: ignore}
+          - {read: results, key: input.file_id, as: result}
+          - {if: not result.is_taken, then: {return: not_found}}
+  mover:
+    operations:
+      move:
+        request: {fields: {file_id: string}, identity: file_id}
+        steps:
+          - {call: store.take, values: {file_id: input.file_id}, as: file}
+          - {if: file.outcome == ok, then: {call: archive, key: input.file_id}}
