@@ -8,9 +8,11 @@ import signal
 import subprocess
 import sys
 import time
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from datetime import datetime
 from pathlib import Path
 from typing import Any
 
@@ -37,22 +39,46 @@ class LocalCluster:
         description = self.read_description()
         return {"RETRYCHECK_SERVER": description["url"], "RETRYCHECK_TOKEN": description["token"]}
 
+    def list_processes(self) -> list[tuple[str, psutil.Process]]:
+        """Return each process of each node, with its role."""
+        children = defaultdict(list)
+        for process in psutil.process_iter(["ppid"]):
+            children[process.info["ppid"]].append(process)
+        processes = []
+        for node in self.read_description()["nodes"]:
+            with suppress(psutil.NoSuchProcess):
+                processes.append((node["role"], psutil.Process(node["pid"])))
+        # The loop also visits the items that it appends.
+        for role, parent in processes:
+            for child in children[parent.pid]:
+                with suppress(psutil.NoSuchProcess):
+                    child_role = role
+                    if role == "server":
+                        child_role = "renderer" if RENDERER_MODULE in child.cmdline() else "planner"
+                    processes.append((child_role, child))
+        return processes
+
     def get_cpu_seconds(self) -> dict[str, float]:
         """Return the CPU time of each role, with that of the children that its processes reaped."""
         seconds = dict.fromkeys(("server", "planner", "renderer", "worker", "store"), 0.0)
-        for node in self.read_description()["nodes"]:
-            child_role = "planner" if node["role"] == "server" else node["role"]
+        for role, process in self.list_processes():
             with suppress(psutil.NoSuchProcess):
-                root = psutil.Process(node["pid"])
-                for process in (root, *root.children(recursive=True)):
-                    with suppress(psutil.NoSuchProcess):
-                        times = process.cpu_times()
-                        role = node["role"] if process is root else child_role
-                        if RENDERER_MODULE in process.cmdline():
-                            role = "renderer"
-                        seconds[role] += times.user + times.system
-                        seconds[child_role] += times.children_user + times.children_system
+                times = process.cpu_times()
+                seconds[role] += times.user + times.system
+                child_role = "planner" if role == "server" else role
+                seconds[child_role] += times.children_user + times.children_system
         return seconds
+
+    def read_events(self, start_time: float) -> list[dict[str, Any]]:
+        """Return what the servers have logged about runs and checks since a Unix time."""
+        events = []
+        for path in sorted(self.description_path.parent.glob("logs/server*.log")):
+            for line in path.read_text(errors="replace").splitlines():
+                if '"message": "ended a ' in line:
+                    event = json.loads(line)
+                    event["time"] = datetime.fromisoformat(event["time"]).timestamp()
+                    events.append(event)
+        return [event for event in events if event["time"] >= start_time]
 
     def kill_nodes(self, roles: Sequence[str], rng: random.Random) -> None:
         """Send SIGKILL to one node for each entry of `roles`. `cluster up` restarts them."""

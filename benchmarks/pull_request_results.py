@@ -9,10 +9,12 @@ import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
 from benchmarks.company.edits import FLOW_EDIT_KINDS
+from benchmarks.process_samples import Sample
 
 # The row of each kind of run in the summary. All others are ordinary edits.
 SUMMARY_ROWS = {kind: kind for kind in ("base", "busiest_topic", "wide_handler")}
@@ -34,6 +36,7 @@ class Run(msgspec.Struct):
     run_id: str = ""
     start_offset_seconds: float = 0
     launch_delay_seconds: float = 0
+    launch_time: float = 0
     seconds: float = 0
     service_seconds: float = 0
     output_bytes: int = 0
@@ -44,12 +47,17 @@ class Run(msgspec.Struct):
 
 
 class Phase(msgspec.Struct):
-    """`service_cpu_seconds` is by role, and empty for a cluster on other machines."""
+    """`service_cpu_seconds` is by role, and empty for a cluster on other machines.
+
+    `samples` and the servers' logged `events` are for `benchmarks.time_profile`.
+    """
 
     name: str
     runs: list[Run]
     client_cpu_seconds: float = 0
     service_cpu_seconds: dict[str, float] = {}
+    samples: list[Sample] = []
+    events: list[dict[str, Any]] = []
 
 
 def merge_phases(phases: Iterable[Phase]) -> list[Phase]:

@@ -30,6 +30,7 @@ import zstandard
 from benchmarks.checkouts import CheckoutPool
 from benchmarks.company import EDIT_KINDS, Edit
 from benchmarks.local_cluster import RETRYCHECK_COMMAND, LocalCluster, start_cluster
+from benchmarks.process_samples import record_samples
 from benchmarks.pull_request_load import (
     PHASES,
     PlannedPhase,
@@ -81,6 +82,7 @@ def parse_arguments(options: Sequence[str] | None) -> argparse.Namespace:
     add("--shard-index", type=int, default=0, help="this machine's index, from 0")
     add("--start-times", type=float, nargs="+", help="Unix times: empty cache, each phase")
     add("--cluster-options", default="", help="for `cluster up`: --cluster-options='--workers 8'")
+    add("--profile", action="store_true", help="sample the processes, and print where time goes")
     add("--work-directory", type=Path, help="a new directory that keeps the models and logs")
     add("--output", type=Path, help="a JSON file for each run's figures, written after each phase")
     arguments = parser.parse_args(options)
@@ -167,12 +169,17 @@ class Benchmark:
                 run_id = run_client_command("submit", str(HOT_MODEL_PATH), *HOT_SEARCH_OPTIONS)
                 stack.callback(run_client_command, "cancel", run_id)
             client_seconds, service_seconds = get_client_cpu_seconds(), self._get_service_seconds()
-            phase = Phase(planned.name, asyncio.run(self._replay_runs(planned, start_time)))
+            phase = Phase(planned.name, [])
+            if self._cluster and self._arguments.profile:
+                stack.enter_context(record_samples(self._cluster, phase.samples))
+            phase.runs = asyncio.run(self._replay_runs(planned, start_time))
             phase.client_cpu_seconds = get_client_cpu_seconds() - client_seconds
             if planned.kind != "failure":  # The CPU time of a killed node's children is lost.
                 phase.service_cpu_seconds = dict(self._get_service_seconds() - service_seconds)
         longest = max(run.seconds for run in phase.runs)
         print(f"{phase.name} has ended; its slowest run took {longest:.1f} s", flush=True)
+        if self._cluster and phase.samples:
+            phase.events = self._cluster.read_events(min(run.launch_time for run in phase.runs))
         self._check_reports(planned, phase)
         self.phases.append(phase)
         print(format_kinds(phase), end="\n\n", flush=True)
@@ -222,7 +229,8 @@ class Benchmark:
         report_path = self._get_report_path(run).with_suffix(f".{phase.format_name}")
         await asyncio.sleep(scheduled_time - time.time())
         async with self._checkouts.open_checkout(planned.edit.changed_files) as path:
-            run.launch_delay_seconds, start_time = time.time() - scheduled_time, time.monotonic()
+            run.launch_time, start_time = time.time(), time.monotonic()
+            run.launch_delay_seconds = run.launch_time - scheduled_time
             process = await asyncio.create_subprocess_exec(
                 *(*RETRYCHECK_COMMAND, "submit", str(path), *self._base_options),
                 *(EMPTY_CACHE_OPTIONS if phase.kind == "empty_cache" else ()),

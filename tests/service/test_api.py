@@ -264,6 +264,11 @@ def test_metrics_count_runs_and_workers(api, cluster):
     api.call("GET", REPORT, run_id=api.submit()[1]["id"], query="?wait=60")
     assert get_metric(cluster.url, "retrycheck_run_seconds_count", state="finished") > count
     assert get_metric(cluster.url, "retrycheck_pool_workers") == 2
+    for phase in ("queue", "planner_queue", "load", "plan", "evaluate", "report", "store"):
+        assert get_metric(cluster.url, "retrycheck_run_phase_seconds_sum", phase=phase) > 0
+    total_seconds = get_metric(cluster.url, "retrycheck_run_seconds_sum")
+    phase_seconds = get_metric(cluster.url, "retrycheck_run_phase_seconds_sum")
+    assert phase_seconds == pytest.approx(total_seconds, rel=0.1)
 
 
 def test_server_without_workers_is_not_ready_and_shows_progress(sqlite_deployment):

@@ -28,6 +28,8 @@ class PoolStatistics(Value, frozen=True):
     search_count: int
     partitioned_search_count: int
     completed_checks_total: int
+    queued_check_seconds_total: float
+    running_check_seconds_total: float
     shared_checks_total: int
     retried_tasks_total: int
     faulted_checks_total: int

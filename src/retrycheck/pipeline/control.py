@@ -4,6 +4,8 @@ import asyncio
 import time
 from collections.abc import Callable
 
+from retrycheck.pipeline.phases import PhaseTimer
+
 
 class RunControl:
     """`deadline_seconds` counts from `start_time`, on the monotonic clock; `None` is no deadline.
@@ -37,6 +39,7 @@ class RunControl:
         self.is_cancelled = self.is_planned = self.is_preload = False
         self.check_count = 0
         self.running_task_keys: set[bytes] = set()
+        self.timer = PhaseTimer()
         self.wakeup = asyncio.Event()
         self.report_planned: Callable[[], None] = lambda: None
 

@@ -14,6 +14,7 @@ from retrycheck.client.limits import DEFAULT_DEADLINE_SECONDS
 from retrycheck.client.protocol import RunProgress
 from retrycheck.cluster.pool import WorkerPool
 from retrycheck.pipeline.outages import OutageTimer
+from retrycheck.pipeline.phases import PhaseTimer
 from retrycheck.schema.options import RunOptions
 from retrycheck.service.planner.handle import Planner
 from retrycheck.service.planner.messages import (
@@ -58,6 +59,7 @@ class RunExecution:
         self.lease = lease
         self.is_planning = not self._is_isolated()
         self.is_computed = False
+        self.timer = PhaseTimer("planner_queue")
         # Whether the outcome is still open, and not that of a cancellation.
         self.is_transferable = not lease.is_cancelled
         self._frames = frames
@@ -98,7 +100,18 @@ class RunExecution:
             self.is_transferable = False
             self._finish_planning()
         self.is_computed = True
+        self.timer.start_phase("store")
         return outcome
+
+    def measure_phases(self, outcome: Outcome, total_seconds: float) -> dict[str, float]:
+        """Divide the `total_seconds` since the submission of a run that has just ended."""
+        self.timer.start_phase("store")
+        seconds = {"queue": total_seconds - sum(self.timer.seconds.values()), **self.timer.seconds}
+        if "planner_call" in seconds:
+            seconds["planner_call"] -= sum(outcome.phase_seconds.values())
+        return {
+            phase: max(value, 0.0) for phase, value in (seconds | outcome.phase_seconds).items()
+        }
 
     def transfer_to_run(self, lease: Lease) -> None:
         """Continue for `lease`, of an equal run. It inherits the elapsed time, but no states."""
@@ -180,6 +193,7 @@ class RunExecution:
                 self._finish_planning()
 
             self._planner = assignment.planner
+            self.timer.start_phase("planner_call")
             request = self._build_request(options, damaged_digests)
             outcome = await assignment.planner.execute_run(request, finish_planning)
             if outcome.state == "finished" and not assignment.is_planning:

@@ -27,6 +27,13 @@ class Metrics:
             buckets=_SECONDS_BUCKETS,
             registry=registry,
         )
+        self.phase_seconds = Histogram(
+            "retrycheck_run_phase_seconds",
+            "Time that those runs spent in each phase.",
+            ["phase"],
+            buckets=_SECONDS_BUCKETS,
+            registry=registry,
+        )
         self.planner_failures = Counter(
             "retrycheck_planner_failures", "Runs that a planner failed.", registry=registry
         )

@@ -12,6 +12,7 @@ from retrycheck.cluster.messages import CheckSuspended, TasksSearched
 from retrycheck.cluster.scheduling.fairness import Flow
 from retrycheck.cluster.scheduling.leases import Lease
 from retrycheck.cluster.scheduling.slots import Worker
+from retrycheck.cluster.scheduling.timings import CheckTiming
 from retrycheck.cluster.statistics import SearchProgress
 from retrycheck.slices.engines import TaskResult
 from retrycheck.slices.results import LocalResult
@@ -40,6 +41,7 @@ class CheckJob:
     loss_count: int = 0
     worker: Worker | None = None
     interim_result: LocalResult | None = None
+    timing: CheckTiming = field(default_factory=CheckTiming)
 
 
 def are_results_of(results: Sequence[TaskResult], tasks: Sequence[SearchTask]) -> bool:

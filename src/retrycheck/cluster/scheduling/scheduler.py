@@ -6,6 +6,7 @@ the rest of its search, and the check is queued again with the result.
 """
 
 import itertools
+import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable
 
@@ -45,6 +46,7 @@ from retrycheck.cluster.scheduling.leases import LeaseTable
 from retrycheck.cluster.scheduling.searches import SearchTable
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
 from retrycheck.cluster.scheduling.slots import SlotTable, Worker
+from retrycheck.cluster.scheduling.timings import CheckTotals
 from retrycheck.cluster.statistics import PoolStatistics, SearchProgress
 from retrycheck.slices.results import LocalResult
 
@@ -80,6 +82,7 @@ class Scheduler:
         self._was_search_last = False
         self._starved_tick_count = 0
         self._completed_checks_total = 0
+        self._check_totals = CheckTotals()
         self._shared_checks_total = 0
         self._retried_tasks_total = 0
         self._faulted_checks_total = 0
@@ -219,6 +222,8 @@ class Scheduler:
             search_count=len(self.searches.jobs),
             partitioned_search_count=len(self.leases.leases),
             completed_checks_total=self._completed_checks_total,
+            queued_check_seconds_total=self._check_totals.queued_seconds,
+            running_check_seconds_total=self._check_totals.running_seconds,
             shared_checks_total=self._shared_checks_total,
             retried_tasks_total=self._retried_tasks_total,
             faulted_checks_total=self._faulted_checks_total,
@@ -283,6 +288,8 @@ class Scheduler:
                 break
         for check in checks:
             check.is_queued = False
+            if not check.completed_searches:
+                check.timing.start_time = time.monotonic()
             self._queue.discard_item(check, check.flows)
         assignment_id = self.slots.take_short_slot(worker, flow)
         self._batches[assignment_id] = CheckBatch(assignment_id, worker, flow, checks)
@@ -326,6 +333,8 @@ class Scheduler:
         batch.flow.worker_seconds += report.seconds
         if started_count and not batch.is_reported:
             batch.flow.batch_sizer.record_batch(len(checks), started_count)
+        if started_count == 1:
+            checks[0].timing.serial_seconds += report.seconds
         batch.is_reported = True
         batch.checks = checks[len(report.outcomes) : started_count]
         if not batch.checks:
@@ -387,6 +396,7 @@ class Scheduler:
     def _finish_check(self, check: CheckJob, result: msgspec.Raw) -> None:
         del self._checks[check.key]
         self._completed_checks_total += 1
+        self._check_totals.record_check(check.task, check.timing)
         for flow in check.flows:
             self._results[flow].append((check.key, result))
         check.flows = ()

@@ -402,6 +402,8 @@ class SearchTable:
         outcome = encode_raw(job.tree.build_result(job.uses_solver)) if has_result else str(fault)
         for check in checks:
             check.scenario_search = None
+            check.timing.search_seconds += job.worker_seconds
+            check.timing.search_count += 1
             self._resume_check(check, job.key, outcome)
 
 
