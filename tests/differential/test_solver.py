@@ -67,6 +67,7 @@ def test_seeded_fault_is_detected(name):
         pytest.param("calls", 6_000_485, id="relaxation resends a call without a retry"),
         pytest.param("locks", 7_000_329, id="relaxation resends a call under must"),
         pytest.param("errors", 5_000_211, id="relaxation reaches a step of larger bounds"),
+        pytest.param("retention", 31_000_015, id="two pending calls with fresh values"),
         *(pytest.param("providers", seed, id=f"late {seed}") for seed in range(500_084, 500_090)),
     ],
 )

@@ -230,12 +230,15 @@ class _Decoder:
         """Find the late call that `send` leaves pending. Equal ones of an input share an entry."""
         attempt = self._state.slots[slot]
         assert attempt is not None
-        deliveries = list(self._state.deliveries)
-        deliveries[attempt.input_index] = replace(deliveries[attempt.input_index], late_calls=())
-        state = replace(self._state, deliveries=tuple(deliveries))
-        trial = self._interpreter.apply_action(state, Action(actions.LOSE, None, slot))
-        for call in trial.state.deliveries[attempt.input_index].late_calls if trial else ():
-            self._lost_calls[send] = _identify(call)
+        index, deliveries = attempt.input_index, list(self._state.deliveries)
+        deliveries[index] = replace(deliveries[index], late_calls=())
+        # The actual state comes first: without the pending calls, `fresh()` reuses their values.
+        for state in (self._state, replace(self._state, deliveries=tuple(deliveries))):
+            trial = self._interpreter.apply_action(state, Action(actions.LOSE, None, slot))
+            pending = trial.state.deliveries[index].late_calls if trial else ()
+            if len(pending) > len(state.deliveries[index].late_calls):
+                self._lost_calls[send] = _identify(pending[-1])
+                return
 
     def _find_choice(self, event: Event) -> str | int | None:
         is_true, run = self._assignment.is_true, event.run
