@@ -3,6 +3,7 @@
 import argparse
 import hashlib
 import itertools
+import math
 import random
 from collections.abc import Iterator, Mapping
 
@@ -12,8 +13,11 @@ import zstandard
 from benchmarks.company import Company, Edit, iter_edits
 from benchmarks.pull_request_load import create_company
 from retrycheck.client.manifest import build_manifest, encode_page, iter_pages
+from retrycheck.forks import map_in_forks
 
 MAX_STACK_DEPTH = 8
+# One process generates this many edits, which favor the same services.
+_BATCH_SIZE = 500
 # An edit of a topic can make another edit invalid although they share no file.
 _TOPIC_KINDS = ("ordinary_topic", "busiest_topic")
 
@@ -46,19 +50,27 @@ def load_workload(arguments: argparse.Namespace) -> Workload:
     company = create_company(arguments)
     manifest = build_manifest(company.files)
     base = PullRequest("base", manifest.page_digests, manifest.blobs, list(company.seeded_bugs))
-    pull_requests = _iter_pull_requests(company, base, arguments.edit_seed, arguments.stacked_share)
-    workload = Workload(base, list(itertools.islice(pull_requests, arguments.edit_count)))
+
+    def encode_batch(batch_index: int) -> bytes:
+        seed, offset = f"{arguments.edit_seed}/{batch_index}", batch_index * _BATCH_SIZE
+        requests = _iter_pull_requests(company, base, seed, arguments.stacked_share, offset)
+        count = min(_BATCH_SIZE, arguments.edit_count - offset)
+        return msgspec.msgpack.encode(list(itertools.islice(requests, count)))
+
+    workload = Workload(base, [])
+    for batch in map_in_forks(encode_batch, math.ceil(arguments.edit_count / _BATCH_SIZE)):
+        workload.pull_requests += msgspec.msgpack.decode(batch, type=list[PullRequest])
     if path:
         path.write_bytes(zstandard.compress(msgspec.msgpack.encode(workload)))
     return workload
 
 
 def _iter_pull_requests(
-    company: Company, base: PullRequest, seed: int, stacked_share: float
+    company: Company, base: PullRequest, seed: str, stacked_share: float, offset: int
 ) -> Iterator[PullRequest]:
     rng, digests = random.Random(seed), _map_digests(company.files)
     stack: dict[int, Edit] = {}
-    for index, edit in enumerate(iter_edits(company, seed)):
+    for index, edit in enumerate(iter_edits(company, rng.getrandbits(32)), offset):
         earlier: dict[int, Edit] = {}
         if rng.random() < stacked_share and edit.services and edit.kind not in _TOPIC_KINDS:
             stacked_services = {name for each in stack.values() for name in each.services}

@@ -69,3 +69,13 @@ without a pause. A run whose load took over 0.2 s now waits, at most as long aga
 Each row is one run, and the second drew one edit of that topic where the first drew two.
 
 The target of 10 runs/s with bursts of 50 was not run. The edit of the busiest topic misses its p99 of 5 s by itself.
+
+## Questions for separate machines
+
+One machine holds neither the checks of the tenfold company, about 17,000 CPU-seconds, nor four servers with planners of 7 GB.
+
+1. What rate do one, two and four servers sustain, and which process limits it?
+2. How long does a new server take to serve runs, and do runs wait for it?
+3. What is the p99 while one machine is dead, paused, slow or cut off?
+4. Does the memory of a planner level off, and how much of it do forks share?
+5. Does the rate hold at ten times the capacity?
