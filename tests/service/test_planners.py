@@ -10,7 +10,10 @@ import pytest
 
 from retrycheck.client.manifest import build_manifest
 from retrycheck.service.planner.backend import PlannerBackend
-from retrycheck.service.planner.pool import SMALL_PAGE_COUNT, PlannerCall, PlannerPool
+from retrycheck.service.planner.pool import PlannerPool
+from retrycheck.service.planner.sizes import SMALL_PAGE_COUNT
+from retrycheck.service.planner.slots import PlannerCall
+from retrycheck.service.planner.snapshots import MIN_MODEL_BYTES
 from tests.support.cluster import get_metric, is_running, kill_process_tree, wait_until
 from tests.support.nodes import create_unique_files, get_causes, submit_and_wait_for_checks
 from tests.support.stores import Store
@@ -34,6 +37,18 @@ def log_load(self, files, *rest):
     return load(self, files, *rest)
 
 ModelLoader.load = log_load
+
+from retrycheck.service.planner import pool
+
+maintain_planners = pool.PlannerPool.maintain_planners
+
+async def log_planners(self, *arguments):
+    await maintain_planners(self, *arguments)
+    slots = filter(None, (self._template, *self._slots))
+    with open({log_path!r} + ".pids", "a") as log:
+        print(*(slot.planner._process.pid for slot in slots), file=log)
+
+pool.PlannerPool.maintain_planners = log_planners
 """
 # Planning a model with the service `endless` takes steps forever.
 SLOW_PLANNING = """
@@ -63,8 +78,8 @@ ModelLoader.load = lambda self, files, *rest: (
 LOG_MAINTENANCE = """
 maintain_planners = pool.PlannerPool.maintain_planners
 
-async def log_planner(self, model):
-    await maintain_planners(self, model)
+async def log_planner(self, *arguments):
+    await maintain_planners(self, *arguments)
     with open({log_path!r}, "a") as log:
         log.write(f"{{self._slots[0].planner._process.pid}}\\n")
 
@@ -77,10 +92,12 @@ class LoggedServer:
         directory.mkdir()
         self.log_path, self.gate_path = directory / "loads", directory / "gate"
         self.log_path.touch()
+        self.log_path.with_suffix(".pids").write_text("\n")
         self._deployment = deployment
 
-    def start(self):
+    def start(self, further_prelude=""):
         prelude = LOG_LOADS.format(log_path=str(self.log_path), gate_path=str(self.gate_path))
+        prelude += further_prelude
         self.node = self._deployment.start_server(f"--planners={PLANNER_COUNT}", prelude=prelude)
         self.client = self._deployment.create_client(self.node)
         self._deployment.callback(self.gate_path.unlink, missing_ok=True)
@@ -93,15 +110,20 @@ class LoggedServer:
     def count_cold_loads(self):
         return sum(earlier_count == 0 for _, earlier_count in self.list_loads())
 
+    def list_planners(self):
+        """Return the template, if there is one, and then the planners of the pool."""
+        pids = self.log_path.with_suffix(".pids").read_text().splitlines()[-1].split()
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return [psutil.Process(int(pid)) for pid in pids]
+        return []
+
     def wait_for_forks(self):
-        """Return the planner that loaded the model, and its forks, which replace the others."""
-        wait_until(self.list_loads)
-        source = psutil.Process(self.list_loads()[0][0])
-        server = psutil.Process(self.node.process.pid)
-        wait_until(lambda: server.children() == [source])
-        wait_until(lambda: len(source.children()) == PLANNER_COUNT - 1)
+        """Return the planner that loaded the model, and the template with its forks."""
         wait_until(lambda: get_metric(self.node.url, "retrycheck_warm_planners") == PLANNER_COUNT)
-        return source, source.children()
+        source = psutil.Process(self.list_loads()[0][0])
+        planners = wait_until(lambda: len(found := self.list_planners()) > PLANNER_COUNT and found)
+        wait_until(lambda: psutil.Process(self.node.process.pid).children() == [source])
+        return source, [planner for planner in planners if planner != source]
 
 
 def create_large_files():
@@ -323,13 +345,63 @@ def test_forks_outlive_their_source_and_end_with_their_server(deployment, server
     assert_proven(server.client, server.client.submit_run(create_large_files()).id)
     source, forks = server.wait_for_forks()
     source.kill()
-    # The server replaces the source with a new planner, and that one with a further fork.
-    wait_until(lambda: any(fork.children() for fork in forks))
-    forks += [child for fork in forks for child in fork.children()]
+    forks += wait_until(lambda: set(server.list_planners()) - {source, *forks})
     assert_proven(server.client, server.client.submit_run(create_large_files()).id)
     assert server.count_cold_loads() == 1
     os.kill(server.node.process.pid, signal.SIGKILL)
     wait_until(lambda: not any(map(is_running, forks)))
+
+
+def test_run_that_loses_every_planner_continues_on_a_fork_of_the_template(deployment, server):
+    deployment.start_workers(server.node)
+    base_id = server.client.submit_run(create_large_files()).id
+    assert_proven(server.client, base_id)
+    server.wait_for_forks()
+    load_count = len(server.list_loads())
+    server.gate_path.touch()
+    run_id = server.client.submit_run(create_large_files(), base=base_id).id
+    wait_until(lambda: len(server.list_loads()) > load_count)
+    for planner in server.list_planners()[1:]:
+        planner.kill()
+    server.gate_path.unlink()
+    assert_proven(server.client, run_id)
+    assert server.count_cold_loads() == 1
+
+
+def test_wide_runs_leave_the_planners_to_small_runs_of_the_same_submitter(
+    sqlite_deployment, tmp_path
+):
+    server = LoggedServer(sqlite_deployment, tmp_path / "first").start(SLOW_PLANNING)
+    sqlite_deployment.start_workers(server.node)
+    client, files = server.client, create_large_files()
+    assert_proven(client, base_id := client.submit_run(files).id)
+    server.wait_for_forks()
+    wide_ids = [
+        client.submit_run(files | create_slow_files(i), base=base_id, deadline_seconds=3600).id
+        for i in range(PLANNER_COUNT + 2)
+    ]
+    small_id = client.submit_run(create_large_files(), base=base_id).id
+    assert_proven(client, small_id)
+    wait_until(lambda: get_metric(server.node.url, "retrycheck_wide_runs") == len(wide_ids))
+    assert find_ended_run(client, wide_ids) is None
+    # The last two wait for a planner of their own.
+    for run_id in reversed(wide_ids):
+        client.cancel_run(run_id)
+    for run_id in wide_ids:
+        assert get_causes(client.wait_for_report(run_id)) == ["cancelled"] * 2
+    wait_until(lambda: get_metric(server.node.url, "retrycheck_wide_runs") == 0)
+    assert server.count_cold_loads() == 1
+    assert get_metric(server.node.url, "retrycheck_planner_failures_total") == 0
+
+
+def test_model_of_few_large_files_is_loaded_once(sqlite_deployment, tmp_path):
+    server = LoggedServer(sqlite_deployment, tmp_path / "first").start()
+    sqlite_deployment.start_workers(server.node)
+    padding = {"padding.yaml": b"services: {}\n" + b"# A comment.\n" * (MIN_MODEL_BYTES // 10)}
+    run_ids = [server.client.submit_run(padding | create_unique_files()).id for _ in range(5)]
+    for run_id in run_ids:
+        assert_proven(server.client, run_id)
+    assert server.count_cold_loads() == 1
 
 
 def test_fork_does_not_wait_for_the_checks_of_its_source(deployment, server):

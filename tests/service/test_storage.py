@@ -16,6 +16,7 @@ from retrycheck.service.maintenance import clean_store
 from retrycheck.service.storage import backup, blobs, migrations, projects, runs, tokens
 from retrycheck.service.storage.backup import restore_backup, write_backup
 from retrycheck.service.storage.postgres import PostgresSession
+from retrycheck.service.storage.recent_models import find_recent_model
 from retrycheck.service.storage.results import SqlResultCache, evict_entries
 from retrycheck.service.storage.searches import SqlSearchStore
 from retrycheck.service.storage.transactions import Mode, StoreError
@@ -58,7 +59,7 @@ def test_later_migration_is_atomic_and_keeps_reports(store, monkeypatch):
 def test_recent_run_may_have_an_option_of_a_later_release(store):
     store.admit_run(create_run())
     store.query("UPDATE runs SET state = 'finished', options = ?", '{"use_proofs":true}')
-    assert store.read(runs.find_recent_model).options == RunOptions()
+    assert store.read(find_recent_model).options == RunOptions()
 
 
 def test_cache_returns_the_first_stored_result(store):

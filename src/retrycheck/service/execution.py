@@ -1,11 +1,12 @@
 """The execution of one leased run, and what happens to a run that keeps failing.
 
 A run that was computing when its planner failed is executed again on a planner of its own, where it
-harms no other run. That planner starts cold, so a run that was only waiting is isolated later. If a
-run keeps failing, or keeps losing its server, its report lists every obligation as
-unknown. Only a model that is damaged or cannot be loaded ends as `failed`, without a report.
+harms no other run. A run that was only waiting is isolated later. If a run keeps failing, or keeps
+losing its server, its report lists every obligation as unknown.
+Only a model that is damaged or cannot be loaded ends as `failed`, without a report.
 """
 
+import asyncio
 import secrets
 import time
 from collections.abc import Callable, Mapping
@@ -23,10 +24,13 @@ from retrycheck.service.planner.messages import (
     PreloadModel,
     SkipInheritedChecks,
 )
-from retrycheck.service.planner.pool import PlannerCall, PlannerPool, is_large_model
+from retrycheck.service.planner.pool import PlannerPool
+from retrycheck.service.planner.sizes import count_pages, measure_size
+from retrycheck.service.planner.slots import PlannerCall
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.heads import HeadCache
 from retrycheck.service.storage.leases import Lease, Outcome
+from retrycheck.service.storage.manifests import ManifestIndex
 from retrycheck.service.storage.runs import StoredModel, get_models
 from retrycheck.service.storage.transactions import Mode
 
@@ -62,7 +66,11 @@ class RunExecution:
         self.timer = PhaseTimer("planner_queue")
         # Whether the outcome is still open, and not that of a cancellation.
         self.is_transferable = not lease.is_cancelled
+        self.size = count_pages(lease.manifest)
         self._frames = frames
+        # Expires to end the use of one planner, or the wait for one.
+        self._attempt: asyncio.Timeout | None = None
+        self._is_wide = False
         self._head_manifest = b""
         self._has_peer_servers = has_peer_servers
         self._outages, self._earlier_outage_seconds = outages, outages.measure_seconds()
@@ -81,7 +89,11 @@ class RunExecution:
         self._search_state_counts: dict[bytes, int] = {}
 
     async def compute_outcome(
-        self, planners: PlannerPool, heads: HeadCache, damaged_digests: frozenset[bytes]
+        self,
+        planners: PlannerPool,
+        heads: HeadCache,
+        manifests: ManifestIndex,
+        damaged_digests: frozenset[bytes],
     ) -> Outcome:
         """Raises `CallError` if the planner fails."""
         lease = self.lease
@@ -95,7 +107,8 @@ class RunExecution:
             else:
                 if lease.details.base is not None:
                     self._head_manifest = await heads.read_manifest(lease.details.base)
-                outcome = await self._execute_on_planner(planners, lease.options, damaged_digests)
+                self.size = await measure_size(manifests, lease.manifest)
+                outcome = await self._execute_attempts(planners, lease.options, damaged_digests)
         finally:
             self.is_transferable = False
             self._finish_planning()
@@ -124,6 +137,8 @@ class RunExecution:
             self._is_cancelled = True
             if self._planner is not None:
                 await self._planner.cancel_run(self._run_key)
+            elif self._is_wide:
+                self._restart_attempt(is_wide=False)
 
     def list_last_checks(self) -> list[bytes]:
         """Return the task keys of the running checks, or none while there are many."""
@@ -143,12 +158,14 @@ class RunExecution:
             request = SkipInheritedChecks(self._run_key, task_keys, PreloadModel(*base))
             await self._planner.skip_inherited_checks(request)
 
-    async def rewind_planner(self, planners: PlannerPool, database: Database) -> None:
+    async def rewind_planner(self, planners: PlannerPool) -> None:
         # The next submission of a published model is an edit of this run, and not of its base.
-        if self._planner is None or self.lease.details.is_publication:
-            return
-        if is_large_model(self.lease.manifest) and (base := await self._read_base(database)):
-            await planners.rewind_planner(self._planner, base)
+        if self._planner is not None and not self._is_base():
+            await planners.rewind_planner(self._planner, self.lease.manifest)
+
+    def _is_base(self) -> bool:
+        details = self.lease.details
+        return self.size > 0 and (details.is_publication or details.base is None)
 
     async def _read_base(self, database: Database) -> StoredModel | None:
         """Return the base if it has the options of this run, and so can share its checks."""
@@ -180,13 +197,40 @@ class RunExecution:
             ),
         )
 
+    async def _execute_attempts(
+        self, planners: PlannerPool, options: RunOptions, damaged_digests: frozenset[bytes]
+    ) -> Outcome:
+        while True:
+            attempt = self._attempt = asyncio.timeout(None)
+            try:
+                async with attempt:
+                    return await self._execute_on_planner(planners, options, damaged_digests)
+            except TimeoutError:
+                if not attempt.expired():
+                    raise
+            finally:
+                self._attempt = None
+            self._planner, self._run_key = None, secrets.token_hex(16)
+            self.timer.start_phase("planner_queue")
+
+    def _restart_attempt(self, is_wide: bool) -> None:
+        if self._attempt and not self._attempt.expired():
+            self._is_wide = is_wide and not self._is_cancelled
+            self._attempt.reschedule(0)
+
     async def _execute_on_planner(
         self, planners: PlannerPool, options: RunOptions, damaged_digests: frozenset[bytes]
     ) -> Outcome:
         is_long = self.lease.deadline_seconds > DEFAULT_DEADLINE_SECONDS
         end_time = self._deadline_start_time + self.lease.deadline_seconds
-        call = PlannerCall(self.lease.manifest, self.lease.submitter, end_time)
-        async with planners.use_planner(call, self._is_isolated(), is_long) as assignment:
+        lease, restart = self.lease, self._restart_attempt
+        call = PlannerCall(
+            lease.manifest, self.size, lease.submitter, end_time, restart, self._is_wide
+        )
+        if call.is_wide:
+            self._finish_planning()
+        is_isolated, may_fork = self._is_isolated(), self._may_use_memos()
+        async with planners.use_planner(call, is_isolated, is_long, may_fork) as assignment:
 
             def finish_planning() -> None:
                 assignment.finish_planning()
@@ -218,6 +262,10 @@ class RunExecution:
         lease = self.lease
         return lease.crash_count > 0 or lease.interruption_count >= ISOLATION_INTERRUPTION_COUNT
 
+    def _may_use_memos(self) -> bool:
+        """The snapshot or the template may be what crashes the planner."""
+        return self.lease.crash_count <= 1
+
     def _get_fault_reason(self) -> str | None:
         lease = self.lease
         if lease.crash_count >= FAULT_REPORT_CRASH_COUNT:
@@ -245,8 +293,6 @@ class RunExecution:
             lease.details.ownership,
             self._head_manifest,
             self._outages.measure_seconds(),
-            is_large_model(lease.manifest)
-            and (lease.details.is_publication or lease.details.base is None),
-            # The snapshot may be what crashes the planner.
-            may_use_snapshot=lease.crash_count <= 1,
+            self._is_base(),
+            self._may_use_memos(),
         )

@@ -57,6 +57,11 @@ class Metrics:
             "Planners that hold a large model and its results.",
             registry=registry,
         )
+        self.wide_runs = Gauge(
+            "retrycheck_wide_runs",
+            "Runs that have a planner of their own, or wait for one.",
+            registry=registry,
+        )
         self.unfinished_runs = Gauge(
             "retrycheck_unfinished_runs", "Runs in the whole cluster.", ["state"], registry=registry
         )

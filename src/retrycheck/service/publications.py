@@ -38,7 +38,9 @@ from retrycheck.service.gate import Gate, describe_open_regressions
 from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.handle import Planner
 from retrycheck.service.planner.messages import RemoveCopies, ValidateModel
-from retrycheck.service.planner.pool import PlannerCall, PlannerPool
+from retrycheck.service.planner.pool import PlannerPool
+from retrycheck.service.planner.sizes import count_pages
+from retrycheck.service.planner.slots import PlannerCall
 from retrycheck.service.proposals import Proposal, find_needed_components, select_components
 from retrycheck.service.storage import projects
 from retrycheck.service.storage.admission import NewRun
@@ -358,7 +360,7 @@ class PublicationService:
     async def _call_planner(
         self, files: VerifiedFiles, send_call: Callable[[Planner], Awaitable[_Reply]]
     ) -> _Reply:
-        call = PlannerCall(files.manifest)
+        call = PlannerCall(files.manifest, count_pages(files.manifest))
         for is_isolated in (False, True):
             with contextlib.suppress(CallError):
                 async with self._planners.use_planner(call, is_isolated) as assignment:

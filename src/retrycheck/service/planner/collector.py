@@ -26,6 +26,12 @@ def start_collector() -> None:
         gc.enable()
 
 
+def freeze_objects() -> None:
+    """Exempt every object, before a fork. A collection would copy the pages that hold them."""
+    gc.freeze()
+    gc.enable()
+
+
 def collect_while_idle() -> None:
     """Call it only while the server gives the planner no run."""
     new_count, *counts = gc.get_count()

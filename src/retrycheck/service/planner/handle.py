@@ -27,6 +27,7 @@ from retrycheck.service.planner.messages import (
     ForkPlanner,
     GetProgress,
     GetVersion,
+    HasSnapshot,
     PlannerRequest,
     PreloadModel,
     RemoveCopies,
@@ -34,6 +35,7 @@ from retrycheck.service.planner.messages import (
     ServerRequest,
     SkipInheritedChecks,
     ValidateModel,
+    WaitForSnapshot,
 )
 from retrycheck.service.planner.sockets import PlannerSockets
 from retrycheck.service.storage.leases import Outcome
@@ -47,6 +49,7 @@ _BLOCKED_INTERVAL_COUNT = 10
 # A signal has stopped it, so it is not merely slow, and none of its runs is the cause.
 _STOPPED_INTERVAL_COUNT = 2
 _WATCH_INTERVAL_SECONDS = 1.0
+_NICENESS_INCREMENT = 10
 _REQUEST_DECODER = msgspec.msgpack.Decoder(ServerRequest)
 _NOTIFICATION_DECODER = msgspec.msgpack.Decoder(RunPlanned | CheckNotification)
 _LOGGER = logging.getLogger(__name__)
@@ -75,6 +78,7 @@ class Planner:
         self._backend = backend
         self._has_work = asyncio.Event()
         self._was_stopped = False
+        self._fork_lock = asyncio.Lock()
         self._poll_start_time: float | None = None
         self._planning_callbacks: dict[str, Callable[[], None]] = {}
         self._relay = CheckRelay(channel, backend.workers)
@@ -102,6 +106,16 @@ class Planner:
             return int(self._process.memory_info().rss)
         return 0
 
+    def measure_private_bytes(self) -> int:
+        """Return the memory that no fork shares. This takes about 10 ms for each GiB."""
+        with contextlib.suppress(psutil.Error):
+            return int(self._process.memory_full_info().uss)
+        return 0
+
+    def lower_priority(self) -> None:
+        with contextlib.suppress(psutil.Error):
+            self._process.nice(self._process.nice() + _NICENESS_INCREMENT)
+
     def get_stalled_seconds(self) -> float:
         """Return for how long one computation has kept the process from answering."""
         return 0.0 if self._poll_start_time is None else time.monotonic() - self._poll_start_time
@@ -128,7 +142,17 @@ class Planner:
             await self._channel.call(request, object)
 
     async def preload_model(self, request: PreloadModel) -> None:
-        await self._call_or_kill(request, object)
+        """This has no timeout, since it can take long. The process still answers the polls."""
+        await self._channel.call(request, object)
+
+    async def has_snapshot(self, model: PreloadModel) -> bool:
+        with contextlib.suppress(CallError):
+            return await self._call_or_kill(HasSnapshot(model), bool)
+        return False
+
+    async def wait_for_snapshot(self) -> None:
+        with contextlib.suppress(CallError):
+            await self._call_or_kill(WaitForSnapshot(), object)
 
     async def validate_model(self, request: ValidateModel) -> list[Diagnostic] | None:
         return await self._call_or_kill(request, list[Diagnostic] | None)
@@ -137,12 +161,22 @@ class Planner:
         return await self._call_or_kill(request, dict[str, bytes])
 
     async def fork_planner(self) -> "Planner":
-        """Return a planner with the memos of this one. Calls must not overlap."""
+        """Return a planner with the memos of this one."""
+        forking = asyncio.create_task(self._fork_planner())
+        try:
+            # An abandoned request would leave its sockets to the next one.
+            return await asyncio.shield(forking)
+        except asyncio.CancelledError:
+            forking.add_done_callback(_discard_planner)
+            raise
+
+    async def _fork_planner(self) -> "Planner":
         sockets, fork_sockets = PlannerSockets.create_pair()
         try:
-            with contextlib.closing(fork_sockets):
-                self._sockets.send_sockets(fork_sockets)
-            process = psutil.Process(await self._call_or_kill(ForkPlanner(), int))
+            async with self._fork_lock:
+                with contextlib.closing(fork_sockets):
+                    self._sockets.send_sockets(fork_sockets)
+                process = psutil.Process(await self._call_or_kill(ForkPlanner(), int))
             channel = await open_channel(sockets.channel_socket)
         except BaseException:
             sockets.close()
@@ -157,15 +191,18 @@ class Planner:
 
     async def stop(self) -> int | None:
         """End the process, if it has not ended. Return its exit code, unless it is a fork."""
+        self.close()
+        if isinstance(self._process, psutil.Popen):
+            return await asyncio.to_thread(self._process.wait)
+        return None
+
+    def close(self) -> None:
         self._polling.cancel()
         self._watching.cancel()
         self._serving.cancel()
         self._channel.close()
         self._sockets.descriptor_socket.close()
         self._kill_process()
-        if isinstance(self._process, psutil.Popen):
-            return await asyncio.to_thread(self._process.wait)
-        return None
 
     def _finish_serving(self, serving: asyncio.Task[None]) -> None:
         self._relay.close()
@@ -199,7 +236,7 @@ class Planner:
 
     async def _kill_when_blocked(self) -> None:
         """Count intervals instead of seconds, so that a pause of the server is no timeout."""
-        interval_count, cpu_seconds = 0, 0.0
+        interval_count, stopped_count, cpu_seconds = 0, 0, 0.0
         while interval_count < _BLOCKED_INTERVAL_COUNT and not self._was_stopped:
             await asyncio.sleep(_WATCH_INTERVAL_SECONDS)
             is_stalled = self.get_stalled_seconds() >= _WATCH_INTERVAL_SECONDS
@@ -207,10 +244,9 @@ class Planner:
             cpu_seconds = _measure_cpu_seconds(self._process) if is_stalled else -1.0
             interval_count = interval_count + 1 if cpu_seconds == previous_seconds >= 0 else 0
             with contextlib.suppress(psutil.NoSuchProcess):
-                self._was_stopped = (
-                    interval_count >= _STOPPED_INTERVAL_COUNT
-                    and self._process.status() == psutil.STATUS_STOPPED
-                )
+                is_stopped = is_stalled and self._process.status() == psutil.STATUS_STOPPED
+                stopped_count = stopped_count + 1 if is_stopped else 0
+                self._was_stopped = stopped_count >= _STOPPED_INTERVAL_COUNT
         _LOGGER.error("planner %d is paused or blocked", self._process.pid)
         self._kill_process()
 
@@ -229,6 +265,11 @@ class Planner:
                 return
             self._poll_start_time = None
             self.progress.update((key, reply[key]) for key in reply.keys() & self.progress.keys())
+
+
+def _discard_planner(forking: asyncio.Task[Planner]) -> None:
+    if not (forking.cancelled() or forking.exception()):
+        forking.result().close()
 
 
 def _measure_cpu_seconds(process: psutil.Process) -> float:

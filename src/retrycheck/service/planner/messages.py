@@ -50,6 +50,16 @@ class PreloadModel(Request, frozen=True):
     options: RunOptions
 
 
+class HasSnapshot(Request, frozen=True):
+    """`bool`: whether the store has a snapshot for `model`, or the model needs none."""
+
+    model: PreloadModel
+
+
+class WaitForSnapshot(Request, frozen=True):
+    """`None`, once the planner has stored any snapshot that it is writing."""
+
+
 class ValidateModel(Request, frozen=True):
     """`list[Diagnostic] | None`: the errors of a model, or `None` if its files are damaged.
 
@@ -116,6 +126,8 @@ class CheckProgress(msgspec.Struct, frozen=True, array_like=True):
 PlannerRequest = (
     ExecuteRun
     | PreloadModel
+    | HasSnapshot
+    | WaitForSnapshot
     | ValidateModel
     | RemoveCopies
     | ForkPlanner

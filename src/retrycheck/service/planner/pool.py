@@ -1,21 +1,19 @@
 """The planners of one server: it gives each call a planner, and replaces planners.
 
-A planner loads and plans one model at a time, so no call queues behind a wide edit while another
-planner is free. If none is, a call may share a planner with the long planning of other submitters,
-so nobody can hold them all. Only one planner loads a large model from a cold start, and its forks
-then replace the others. A planner that has grown too much is replaced by one that has loaded the
-model afresh.
+Only one planner loads a large model from a cold start. A fork of it becomes the *template*, which
+takes no run and follows the base of the recent runs. Every further planner is a fork of that.
+
+A planner plans one run at a time. One whose run turns out to be a wide edit leaves the pool with
+that run, and its other runs start again. Where that is impossible, a call may share a planner with
+the long planning of other submitters, so nobody can hold them all.
 """
 
 import asyncio
 import contextlib
 import itertools
 import logging
-import math
 import time
 from collections.abc import AsyncIterator
-from dataclasses import dataclass, field
-from typing import NamedTuple
 
 import psutil
 from msgspec.structs import replace
@@ -24,111 +22,27 @@ from retrycheck.cluster.processes import RestartBackoff
 from retrycheck.service.planner.backend import PlannerBackend
 from retrycheck.service.planner.channel import CallError
 from retrycheck.service.planner.handle import Planner, start_planner
+from retrycheck.service.planner.memory import measure_free_fraction
 from retrycheck.service.planner.messages import PreloadModel
-from retrycheck.service.storage.blobs import DIGEST_BYTES
+from retrycheck.service.planner.sizes import is_cold, is_edit_of
+from retrycheck.service.planner.slots import EXCLUSIVE_SECONDS, Assignment, PlannerCall, Slot
+from retrycheck.service.planner.wide_runs import WideRuns
 from retrycheck.service.storage.runs import StoredModel
 from retrycheck.service.tasks import TaskSet
 
-# A model with no more manifest pages than this loads quickly on any planner.
-SMALL_PAGE_COUNT = 7
-SMALL_MANIFEST_BYTES = SMALL_PAGE_COUNT * DIGEST_BYTES
 MIN_MEMORY_LIMIT_BYTES = 2**30
 
 # The limit on a planner's memory, as a multiple of what it used with its model just loaded.
-_MEMORY_GROWTH_FACTOR = 3
-# A planner that has not answered for this long is evaluating or rendering a wide edit.
-_STALL_SECONDS = 0.25
-# A call that has planned for this long takes turns with the calls of other submitters.
-EXCLUSIVE_SECONDS = 2.0
+_MEMORY_GROWTH_FACTOR = 2
+# With less free memory, the planner that shares the least is replaced, if that frees enough.
+_MIN_FREE_FRACTION = 0.3
+_MIN_FREED_BYTES = 2**29
+_MEMORY_INTERVAL_SECONDS = 2.0
+# The template plans for at most one part in this many of the time.
+_TEMPLATE_PAUSE_FACTOR = 10
+_MIN_TEMPLATE_PAUSE_SECONDS = 5.0
 _POLL_SECONDS = 0.05
-_LARGE_RUN_CHECK_COUNT = 200
 _LOGGER = logging.getLogger(__name__)
-
-
-class PlannerCall(NamedTuple):
-    """`submitter` is `None` for the service's own calls. `end_time` is that of a run's deadline."""
-
-    manifest: bytes
-    submitter: str | None = None
-    end_time: float = math.inf
-
-    @property
-    def size(self) -> int:
-        return _get_size(self.manifest)
-
-
-@dataclass(eq=False)
-class _Slot:
-    """`assigned_size` is that of the largest model that the planner was given, in manifest pages.
-
-    `warm_size` is that of the largest whose results it holds. Both are 0 for small models.
-    `planning` holds the assignments that have not finished planning.
-    """
-
-    planner: Planner
-    assigned_size: int = 0
-    warm_size: int = 0
-    warm_memory_bytes: int = 0
-    call_count: int = 0
-    planning: set["Assignment"] = field(default_factory=set)
-    last_turn: int = 0
-
-    @property
-    def has_large_run(self) -> bool:
-        """Each evaluation of such a run holds the planner for longer than a small run takes."""
-        return self.planner.count_running_checks() >= _LARGE_RUN_CHECK_COUNT
-
-    @property
-    def is_loading_cold(self) -> bool:
-        return any(_is_cold(self.warm_size, each.call.size) for each in self.planning)
-
-    def can_start_call(self, call: PlannerCall) -> bool:
-        """A run whose deadline has passed plans only briefly, so it may join any submitter."""
-        now = time.monotonic()
-        if self.is_loading_cold or self.planner.get_stalled_seconds() >= _STALL_SECONDS:
-            return False
-        return all(
-            now - each.start_time >= EXCLUSIVE_SECONDS
-            and (each.call.submitter != call.submitter or each.call.end_time > now >= call.end_time)
-            for each in self.planning
-        )
-
-    @property
-    def is_bloated(self) -> bool:
-        limit = max(_MEMORY_GROWTH_FACTOR * self.warm_memory_bytes, MIN_MEMORY_LIMIT_BYTES)
-        is_loading = _is_cold(self.warm_size, self.assigned_size) and self.call_count > 0
-        return not is_loading and self.planner.get_memory_bytes() > limit
-
-
-class Assignment:
-    """One call's use of a planner, which keeps other calls away until `finish_planning`."""
-
-    def __init__(self, pool: "PlannerPool", slot: _Slot, call: PlannerCall) -> None:
-        self.planner, self.call = slot.planner, call
-        self.start_time = time.monotonic()
-        self._pool, self._slot = pool, slot
-        slot.planning.add(self)
-        slot.call_count += 1
-        slot.assigned_size = max(slot.assigned_size, call.size)
-
-    @property
-    def is_planning(self) -> bool:
-        return self in self._slot.planning
-
-    def finish_planning(self) -> None:
-        if self.is_planning:
-            self._slot.planning.remove(self)
-            self._pool._assign_planners()
-
-    def record_results(self) -> None:
-        """Record that the planner holds the results of the model."""
-        if _is_cold(self._slot.warm_size, self.call.size):
-            self._slot.warm_size = self.call.size
-            self._slot.warm_memory_bytes = self.planner.get_memory_bytes()
-
-    def close(self) -> None:
-        self._slot.call_count -= 1
-        self.finish_planning()
 
 
 class PlannerPool:
@@ -136,7 +50,12 @@ class PlannerPool:
         self.planner_count = planner_count
         self.outages = backend.outages
         self._backend = backend
-        self._slots: list[_Slot] = []
+        self._slots: list[Slot] = []
+        self._template: Slot | None = None
+        # The model that the template has loaded last, and the earliest time for the next.
+        self._base: StoredModel | None = None
+        self._next_base_time = 0.0
+        self._wide_runs = WideRuns(planner_count)
         # The calls that wait for a planner, in the order of arrival.
         self._waiters: dict[asyncio.Future[Assignment | None], PlannerCall] = {}
         self._turns = itertools.count(1)
@@ -149,14 +68,19 @@ class PlannerPool:
 
     async def start(self) -> None:
         async def add_planner() -> None:
-            self._add_slot(_Slot(await start_planner(self._backend)))
+            self._add_slot(await self._create_slot())
 
         await asyncio.gather(*(add_planner() for _ in range(self.planner_count)))
         self._tasks.start_loop(self._resume_stalled_planners, _POLL_SECONDS)
+        self._tasks.start_loop(self._free_memory, _MEMORY_INTERVAL_SECONDS)
 
     async def close(self) -> None:
         await self._tasks.close()
-        await asyncio.gather(*(slot.planner.stop() for slot in self._slots))
+        slots = filter(None, (*self._slots, self._template))
+        await asyncio.gather(*(slot.planner.stop() for slot in slots))
+
+    def count_wide_runs(self) -> int:
+        return self._wide_runs.count_runs()
 
     def count_warm_planners(self) -> int:
         return sum(slot.warm_size > 0 for slot in self._slots)
@@ -167,68 +91,80 @@ class PlannerPool:
         While all load a large model, the temporary planners of small models count as one.
         """
         sizes = [slot.assigned_size for slot in self._slots]
-        return sum(_is_cold(size, max(sizes)) for size in sizes) or int(self._are_all_loading())
+        return sum(is_cold(size, max(sizes)) for size in sizes) or int(self._are_all_loading())
 
     def _are_all_loading(self) -> bool:
         return bool(self._slots) and all(slot.is_loading_cold for slot in self._slots)
 
+    def needs_preload(self, size: int) -> bool:
+        slots = filter(None, (*self._slots, self._template))
+        return bool(self._slots) and all(is_cold(slot.assigned_size, size) for slot in slots)
+
     @contextlib.asynccontextmanager
     async def use_planner(
-        self, call: PlannerCall, is_isolated: bool, is_long: bool = False
+        self, call: PlannerCall, is_isolated: bool, is_long: bool = False, may_fork: bool = False
     ) -> AsyncIterator[Assignment]:
-        """Yield the next free planner that suits `call`, or a new one if `is_isolated`.
+        """Yield the next free planner that suits `call`, or one of its own if `is_isolated`.
 
-        A small model also gets a new planner while all others load a large one from a cold start.
+        That one is a fork of the template only if `may_fork`. A small model also gets its own while
+        all others load a large one from a cold start.
         """
         async with contextlib.AsyncExitStack() as resources:
-            assignment = None if is_isolated else await self._wait_for_assignment(call)
+            resources.callback(self._wide_runs.release, call)
+            is_wide = call.is_wide and await self._wide_runs.acquire(call)
+            assignment = None if is_isolated or is_wide else await self._wait_for_assignment(call)
             if assignment is None:
-                if is_long:
-                    await resources.enter_async_context(self._long_isolation_slots)
-                await resources.enter_async_context(self._isolation_slots)
-                planner = await start_planner(self._backend)
-                resources.push_async_callback(planner.stop)
-                assignment = Assignment(self, _Slot(planner), call)
+                if not is_wide:
+                    if is_long:
+                        await resources.enter_async_context(self._long_isolation_slots)
+                    await resources.enter_async_context(self._isolation_slots)
+                slot = await self._create_slot(is_wide or (may_fork and call.size > 0))
+                resources.push_async_callback(slot.planner.stop)
+                if is_wide:
+                    slot.planner.lower_priority()
+                assignment = Assignment(slot, call)
             resources.callback(assignment.close)
             yield assignment
 
-    async def rewind_planner(self, planner: Planner, base: StoredModel) -> None:
-        """If `planner` is idle, load the base of its last run, which the next edit likely shares.
+    async def rewind_planner(self, planner: Planner, manifest: bytes) -> None:
+        """If `planner` is idle after a run of `manifest`, load the base, which the next one shares.
 
         A run otherwise first undoes the previous edit, and may have to wait for a collection.
         """
-        size = _get_size(base.manifest)
-        for slot in self._slots:
-            if (
-                slot.planner is planner
-                and not slot.call_count
-                and not _is_cold(slot.warm_size, size)
-            ):
-                with (
-                    contextlib.closing(Assignment(self, slot, PlannerCall(base.manifest))),
-                    contextlib.suppress(CallError),
-                ):
-                    return await planner.preload_model(PreloadModel(*base))
-        return None
+        slot = next((each for each in self._slots if each.planner is planner), None)
+        if not (slot and slot.warm_size and (base := self._base)) or slot.assignments:
+            return
+        if manifest != base.manifest and is_edit_of(manifest, base.manifest):
+            await self._preload_model(slot, base, slot.warm_size)
 
-    async def maintain_planners(self, model: StoredModel | None) -> None:
-        """Make every planner warm for `model`, and replace the bloated ones.
+    async def maintain_planners(
+        self, model: StoredModel | None, size: int = 0, needs_snapshot: bool = False
+    ) -> None:
+        """Make every planner warm for `model`, whose size is `size`, and replace the bloated ones.
 
-        The limit of a successor follows its memory after the preload, so only runs can bloat it.
+        With `needs_snapshot`, cold planners stay cold while the store has no snapshot.
         """
-        size = _get_size(model.manifest) if model else 0
         # A small model gains nothing from a preload, and may be what bloated a planner.
         if model is not None and (not size or model.manifest == self._failed_manifest):
             model = None
-        if model and self._slots and all(_is_cold(s.assigned_size, size) for s in self._slots):
-            await self._preload_model(min(self._slots, key=lambda slot: slot.call_count), model)
+        if model and self.needs_preload(size):
+            slot = min(self._slots, key=lambda each: len(each.assignments))
+            if needs_snapshot and not await slot.planner.has_snapshot(_build_preload(model)):
+                return
+            await self._preload_model(slot, model, size)
+        if self._template and not self._template.planner.is_alive:
+            self._replace_template(None, None)
+        source = max(self._slots, key=lambda slot: slot.warm_size, default=None)
+        if source and is_cold(self._get_template_size(), source.warm_size):
+            self._replace_template(await _fork_slot(source), model)
+        if model and self._template and not is_cold(self._template.warm_size, size):
+            await self._advance_template(self._template, model, size)
         for slot in list(self._slots):
-            source = max(self._slots, key=lambda other: other.warm_size, default=slot)
-            if _is_cold(slot.assigned_size, source.warm_size):
-                await self._replace_with_fork(slot, source)
-            elif slot.is_bloated:
-                _LOGGER.info("replacing a planner of %d bytes", slot.planner.get_memory_bytes())
-                await self._replace_with_new_planner(slot, model)
+            if is_cold(slot.assigned_size, self._get_template_size()) or _is_bloated(slot):
+                await self._replace_slot(slot)
+
+    def _get_template_size(self) -> int:
+        return self._template.warm_size if self._template else 0
 
     async def _wait_for_assignment(self, call: PlannerCall) -> Assignment | None:
         """Return `None` if the call should start a planner of its own."""
@@ -245,20 +181,49 @@ class PlannerPool:
             self._waiters.pop(future, None)
 
     def _assign_planners(self) -> None:
+        self._separate_wide_runs()
         slots = [slot for slot in self._slots if slot.planner.is_alive]
         for future, call in list(self._waiters.items()):
-            suitable = [s for s in slots if not _is_cold(s.assigned_size, call.size)] or slots
+            suitable = [s for s in slots if not is_cold(s.assigned_size, call.size)]
+            # Otherwise a fork of the template is about to join.
+            if not suitable and is_cold(self._get_template_size(), call.size):
+                suitable = slots
             free = [slot for slot in suitable if slot.can_start_call(call)]
             if free and not future.done():
                 # Planners take turns, so that none falls far behind the main branch.
                 slot = min(
                     free,
-                    key=lambda s: (len(s.planning), s.has_large_run, s.call_count, s.last_turn),
+                    key=lambda s: (
+                        len(s.planning),
+                        s.has_large_run,
+                        len(s.assignments),
+                        s.last_turn,
+                    ),
                 )
                 slot.last_turn = next(self._turns)
-                future.set_result(Assignment(self, slot, call))
+                future.set_result(Assignment(slot, call, self._assign_planners))
+
+    def _separate_wide_runs(self) -> None:
+        """Take each planner with a wide run out of the pool. Without room, that run must wait."""
+        now, base = time.monotonic(), self._base
+        for slot in list(self._slots) if base else ():
+            for wide in slot.planning if slot.planner.is_alive and not slot.is_loading_cold else ():
+                call = wide.call
+                if not (base and call.restart and wide.start_time + EXCLUSIVE_SECONDS <= now):
+                    continue
+                if now < call.end_time and is_edit_of(call.manifest, base.manifest):
+                    self._slots.remove(slot)
+                    self._tasks.start_task(self._add_new_slot())
+                    may_continue = self._wide_runs.try_acquire(call)
+                    for each in slot.assignments:
+                        if each.call.restart and not (each is wide and may_continue):
+                            each.call.restart(each is wide)
+                    slot.planner.lower_priority()
+                    self._tasks.start_task(_stop_when_idle(slot, is_graceful=may_continue))
+                    break
 
     async def _resume_stalled_planners(self) -> None:
+        self._wide_runs.follow_memory()
         self._assign_planners()
         # One call at a time, so that none waits for a semaphore after the load has ended.
         has_slot = not (self._isolation_slots.locked() or self._long_isolation_slots.locked())
@@ -266,35 +231,65 @@ class PlannerPool:
         if has_slot and self._are_all_loading() and (future := next(futures, None)):
             future.set_result(None)
 
-    async def _preload_model(self, slot: _Slot, model: StoredModel) -> None:
-        options = replace(model.options, select=(), use_cache=True)
-        with contextlib.closing(Assignment(self, slot, PlannerCall(model.manifest))) as assignment:
+    async def _preload_model(self, slot: Slot, model: StoredModel, size: int) -> bool:
+        call = PlannerCall(model.manifest, size)
+        with contextlib.closing(Assignment(slot, call, self._assign_planners)) as assignment:
             try:
-                await slot.planner.preload_model(PreloadModel(model.manifest, options))
+                await slot.planner.preload_model(_build_preload(model))
             except CallError:
-                self._failed_manifest = model.manifest
-            else:
-                assignment.record_results()
+                # A planner that was warm has more likely been killed than crashed by its model.
+                self._failed_manifest = self._failed_manifest if slot.warm_size else model.manifest
+                return False
+            assignment.record_results()
+            return True
 
-    async def _replace_with_fork(self, slot: _Slot, source: _Slot) -> None:
-        try:
-            fork = await source.planner.fork_planner()
-        except (CallError, OSError, psutil.Error) as error:
-            _LOGGER.error("cannot fork a planner: %s", error)
-        else:
-            size = source.warm_size
-            self._replace_slot(slot, _Slot(fork, size, size, source.warm_memory_bytes))
+    async def _advance_template(self, template: Slot, model: StoredModel, size: int) -> None:
+        """Let a successor load `model`, so that the template can be forked meanwhile.
 
-    async def _replace_with_new_planner(self, slot: _Slot, model: StoredModel | None) -> None:
-        successor = _Slot(await start_planner(self._backend))
+        A successor that starts afresh has its own limit on memory, so only runs can bloat it.
+        """
+        start_time, is_bloated = time.monotonic(), _is_bloated(template)
+        if (model == self._base and not is_bloated) or start_time < self._next_base_time:
+            return
+        successor: Slot | None = await self._create_slot(may_fork=not is_bloated)
         try:
-            if model is not None:
-                await self._preload_model(successor, model)
+            if successor and await self._preload_model(successor, model, size):
+                self._replace_template(successor, model)
+                successor = None
         finally:
-            self._replace_slot(slot, successor)
+            if successor:
+                await successor.planner.stop()
+        seconds = time.monotonic() - start_time
+        pause_seconds = max(_TEMPLATE_PAUSE_FACTOR * seconds, _MIN_TEMPLATE_PAUSE_SECONDS)
+        self._next_base_time = time.monotonic() + pause_seconds
+        # Each planner would otherwise plan the same wide change, or keep the old template's memory.
+        is_outdated = self._template is not template and (is_bloated or seconds > EXCLUSIVE_SECONDS)
+        for slot in list(self._slots) if is_outdated else ():
+            await self._replace_slot(slot)
 
-    def _replace_slot(self, slot: _Slot, successor: _Slot) -> None:
-        """Discard `successor` if the planner of `slot` has ended, and so is being replaced."""
+    def _replace_template(self, successor: Slot | None, base: StoredModel | None) -> None:
+        if self._template:
+            self._tasks.start_task(_stop_when_idle(self._template))
+        self._template, self._base = successor, base if successor else None
+
+    async def _free_memory(self) -> None:
+        if not self._template or measure_free_fraction() >= _MIN_FREE_FRACTION:
+            return
+        sizes = {
+            slot: await asyncio.to_thread(slot.planner.measure_private_bytes)
+            for slot in list(self._slots)
+        }
+        if sizes and sizes[slot := max(sizes, key=sizes.__getitem__)] >= _MIN_FREED_BYTES:
+            _LOGGER.info("replacing a planner with %d private bytes", sizes[slot])
+            await self._replace_slot(slot)
+
+    async def _create_slot(self, may_fork: bool = True) -> Slot:
+        fork = await _fork_slot(self._template) if may_fork and self._template else None
+        return fork or Slot(await start_planner(self._backend))
+
+    async def _replace_slot(self, slot: Slot) -> None:
+        """Discard the successor if `slot` has left the pool meanwhile, and so is being replaced."""
+        successor = await self._create_slot()
         if slot in self._slots:
             self._slots.remove(slot)
             self._add_slot(successor)
@@ -302,42 +297,57 @@ class PlannerPool:
             slot = successor
         self._tasks.start_task(_stop_when_idle(slot))
 
-    def _add_slot(self, slot: _Slot) -> None:
+    def _add_slot(self, slot: Slot) -> None:
         self._slots.append(slot)
         self._backoff.record_start()
         self._tasks.start_task(self._replace_when_ended(slot))
         self._assign_planners()
 
-    async def _replace_when_ended(self, slot: _Slot) -> None:
+    async def _replace_when_ended(self, slot: Slot) -> None:
         await slot.planner.wait_until_ended()
-        if slot not in self._slots:
-            return None
-        self._slots.remove(slot)
-        _LOGGER.error("a planner ended", extra={"exit_code": await slot.planner.stop()})
+        if slot in self._slots:
+            self._slots.remove(slot)
+            _LOGGER.error("a planner ended", extra={"exit_code": await slot.planner.stop()})
+            delay_seconds = self._backoff.record_exit()
+            await asyncio.sleep(
+                min(delay_seconds, _POLL_SECONDS) if self._template else delay_seconds
+            )
+            await self._add_new_slot()
+
+    async def _add_new_slot(self) -> None:
         while True:
-            await asyncio.sleep(self._backoff.record_exit())
             try:
-                return self._add_slot(_Slot(await start_planner(self._backend)))
+                return self._add_slot(await self._create_slot())
             except (CallError, OSError) as error:
                 _LOGGER.error("cannot start a planner: %s", error)
                 self._backoff.record_start()
+            await asyncio.sleep(self._backoff.record_exit())
 
 
-def is_large_model(manifest: bytes) -> bool:
-    return len(manifest) // DIGEST_BYTES > SMALL_PAGE_COUNT
+def _build_preload(model: StoredModel) -> PreloadModel:
+    return PreloadModel(model.manifest, replace(model.options, select=(), use_cache=True))
 
 
-def _get_size(manifest: bytes) -> int:
-    return len(manifest) // DIGEST_BYTES if is_large_model(manifest) else 0
+def _is_bloated(slot: Slot) -> bool:
+    limit = max(_MEMORY_GROWTH_FACTOR * slot.warm_memory_bytes, MIN_MEMORY_LIMIT_BYTES)
+    is_loading = is_cold(slot.warm_size, slot.assigned_size) and bool(slot.assignments)
+    return not is_loading and slot.planner.get_memory_bytes() > limit
 
 
-def _is_cold(loaded_size: int, size: int) -> bool:
-    return 2 * loaded_size < size
-
-
-async def _stop_when_idle(slot: _Slot) -> None:
+async def _fork_slot(source: Slot) -> Slot | None:
     try:
-        while slot.call_count or slot.planner.has_checks:
+        return await source.create_fork()
+    except (CallError, OSError, psutil.Error) as error:
+        _LOGGER.error("cannot fork a planner: %s", error)
+        return None
+
+
+async def _stop_when_idle(slot: Slot, is_graceful: bool = True) -> None:
+    """If `is_graceful`, also wait for the checks that other runs may share, and for a snapshot."""
+    try:
+        while slot.assignments or (is_graceful and slot.planner.has_checks):
             await asyncio.sleep(_POLL_SECONDS)
+        if is_graceful:
+            await slot.planner.wait_for_snapshot()
     finally:
         await slot.planner.stop()

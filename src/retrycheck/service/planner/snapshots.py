@@ -11,6 +11,7 @@ import contextlib
 import hashlib
 import logging
 import secrets
+import time
 from collections.abc import Collection, Mapping
 
 import msgspec
@@ -34,6 +35,8 @@ _MAX_CHANGED_FRACTION = 0.03
 _PART_BYTES = 2**20
 _SERVICE_DIGEST_BYTES = 6
 _POLL_SECONDS = 0.1
+# If a planner ends while it writes a snapshot, another may write it after at most this long.
+_CLAIM_SECONDS = 600
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -133,10 +136,23 @@ class SnapshotStore:
         self._tasks.add(task := asyncio.create_task(write_snapshot()))
         task.add_done_callback(self._tasks.discard)
 
+    async def wait_for_tasks(self) -> None:
+        if self._tasks:
+            await asyncio.wait(self._tasks)
+
     def forget_tasks(self) -> None:
         """Leave the snapshot in progress to the parent of this fork."""
         for task in self._tasks:
             task.cancel()
+            # The parent may end before it has stored that snapshot.
+            self._listing = _Listing()
+
+
+async def has_snapshot(cache: ResultCache, files: Mapping[str, bytes], options: RunOptions) -> bool:
+    """A small model needs none."""
+    if _is_small(files):
+        return True
+    return bool((await _read_listing(cache, _get_listing_key(files, options))).loader_keys)
 
 
 def _is_small(files: Mapping[str, bytes]) -> bool:
@@ -155,7 +171,7 @@ async def _claim_listing(cache: ResultCache, key: bytes, digests: frozenset[byte
     keys = {*listing.loader_keys, *listing.pipeline_keys}
     if listing.is_similar(digests) and len(await _read_entries(cache, keys)) == len(keys):
         return False
-    claim_key = compute_digest((key, digests))
+    claim_key = compute_digest((key, digests, time.time() // _CLAIM_SECONDS))
     entry = create_entry(claim_key, claim_key, secrets.token_bytes())
     return await cache.put_entries([entry]) == [entry]
 

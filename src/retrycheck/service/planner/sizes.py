@@ -1,0 +1,45 @@
+"""The size of a model, which decides the planners that may load it.
+
+A size counts manifest pages, and is 0 for a model that loads quickly on any planner.
+"""
+
+import contextlib
+
+from retrycheck.service.errors import RequestError
+from retrycheck.service.planner.snapshots import MIN_MODEL_BYTES
+from retrycheck.service.storage.blobs import DIGEST_BYTES, split_digests
+from retrycheck.service.storage.manifests import ManifestIndex
+from retrycheck.service.storage.transactions import DamagedDataError, StoreError
+
+SMALL_PAGE_COUNT = 7
+SMALL_MANIFEST_BYTES = SMALL_PAGE_COUNT * DIGEST_BYTES
+
+# Unrelated models share no page. An edit of a busy topic's publishers can change half of them.
+_MIN_SHARED_FRACTION = 0.25
+
+
+def count_pages(manifest: bytes) -> int:
+    """Return the size of a model that is not known to have large files."""
+    return len(manifest) // DIGEST_BYTES if len(manifest) > SMALL_MANIFEST_BYTES else 0
+
+
+async def measure_size(manifests: ManifestIndex, manifest: bytes) -> int:
+    """A model with few pages is still large if its files are."""
+    if size := count_pages(manifest):
+        return size
+    # The planner that reads the files reports any damage.
+    with contextlib.suppress(RequestError, StoreError, DamagedDataError):
+        pages = (await manifests.read_files(manifest)).pages.values()
+        if sum(page.byte_count for page in pages) >= MIN_MODEL_BYTES:
+            return SMALL_PAGE_COUNT + 1
+    return 0
+
+
+def is_cold(loaded_size: int, size: int) -> bool:
+    return 2 * loaded_size < size
+
+
+def is_edit_of(manifest: bytes, base_manifest: bytes) -> bool:
+    pages = split_digests(manifest)
+    shared_count = len(set(pages).intersection(split_digests(base_manifest)))
+    return shared_count >= _MIN_SHARED_FRACTION * len(pages)

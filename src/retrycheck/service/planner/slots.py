@@ -1,0 +1,102 @@
+"""What the pool knows of one planner, and of each call that uses it."""
+
+import math
+import time
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from retrycheck.service.planner.handle import Planner
+from retrycheck.service.planner.sizes import is_cold
+
+# A call that has planned for this long is wide, or else takes turns with other submitters' calls.
+EXCLUSIVE_SECONDS = 2.0
+
+# A planner that has not answered for this long is evaluating or rendering a wide edit.
+_STALL_SECONDS = 0.25
+_LARGE_RUN_CHECK_COUNT = 200
+
+
+class PlannerCall(NamedTuple):
+    """`submitter` is `None` for the service's own calls. `end_time` is that of a run's deadline.
+
+    `restart` makes a run leave its planner and ask for another, with its argument as `is_wide`.
+    """
+
+    manifest: bytes
+    size: int = 0
+    submitter: str | None = None
+    end_time: float = math.inf
+    restart: Callable[[bool], None] | None = None
+    is_wide: bool = False
+
+
+@dataclass(eq=False)
+class Slot:
+    """`assigned_size` is that of the largest model that the planner was given.
+
+    `warm_size` is that of the largest whose results it holds. Both are 0 for small models.
+    """
+
+    planner: Planner
+    assigned_size: int = 0
+    warm_size: int = 0
+    warm_memory_bytes: int = 0
+    assignments: set["Assignment"] = field(default_factory=set)
+    last_turn: int = 0
+
+    @property
+    def planning(self) -> list["Assignment"]:
+        return [each for each in self.assignments if each.is_planning]
+
+    @property
+    def has_large_run(self) -> bool:
+        """Each evaluation of such a run holds the planner for longer than a small run takes."""
+        return self.planner.count_running_checks() >= _LARGE_RUN_CHECK_COUNT
+
+    @property
+    def is_loading_cold(self) -> bool:
+        return any(is_cold(self.warm_size, each.call.size) for each in self.planning)
+
+    def can_start_call(self, call: PlannerCall) -> bool:
+        """A run whose deadline has passed plans only briefly, so it may join any submitter."""
+        now = time.monotonic()
+        if self.is_loading_cold or self.planner.get_stalled_seconds() >= _STALL_SECONDS:
+            return False
+        return all(
+            now - each.start_time >= EXCLUSIVE_SECONDS
+            and (each.call.submitter != call.submitter or each.call.end_time > now >= call.end_time)
+            for each in self.planning
+        )
+
+    async def create_fork(self) -> "Slot":
+        size = self.warm_size
+        return Slot(await self.planner.fork_planner(), size, size, self.warm_memory_bytes)
+
+
+class Assignment:
+    """One call's use of a planner, which keeps other calls away until `finish_planning`."""
+
+    def __init__(
+        self, slot: Slot, call: PlannerCall, report_planned: Callable[[], None] = lambda: None
+    ) -> None:
+        self.slot, self.planner, self.call = slot, slot.planner, call
+        self.start_time, self.is_planning = time.monotonic(), True
+        self._report_planned = report_planned
+        slot.assignments.add(self)
+        slot.assigned_size = max(slot.assigned_size, call.size)
+
+    def finish_planning(self) -> None:
+        if self.is_planning:
+            self.is_planning = False
+            self._report_planned()
+
+    def record_results(self) -> None:
+        """Record that the planner holds the results of the model."""
+        if is_cold(self.slot.warm_size, self.call.size):
+            self.slot.warm_size = self.call.size
+            self.slot.warm_memory_bytes = self.planner.get_memory_bytes()
+
+    def close(self) -> None:
+        self.slot.assignments.discard(self)
+        self.finish_planning()
