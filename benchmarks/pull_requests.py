@@ -82,7 +82,7 @@ def parse_arguments(options: Sequence[str] | None) -> argparse.Namespace:
     add("--shard-index", type=int, default=0, help="this machine's index, from 0")
     add("--start-times", type=float, nargs="+", help="Unix times: empty cache, each phase")
     add("--cluster-options", default="", help="for `cluster up`: --cluster-options='--workers 8'")
-    add("--profile", action="store_true", help="sample the processes, and print where time goes")
+    add("--profile", action="store_true", help="add what benchmarks.time_profile needs to --output")
     add("--work-directory", type=Path, help="a new directory that keeps the models and logs")
     add("--output", type=Path, help="a JSON file for each run's figures, written after each phase")
     arguments = parser.parse_args(options)

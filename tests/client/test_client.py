@@ -13,6 +13,8 @@ import types
 import msgspec
 import pytest
 
+from retrycheck.cli import output
+from retrycheck.cli.main import main
 from retrycheck.client import transport
 from retrycheck.client.errors import RefusalError, ServiceError
 from retrycheck.client.manifest import build_manifest, encode_page
@@ -33,6 +35,7 @@ RUN = {
 }
 ACCEPTED = (202, {}, RUN)
 DISCONNECT = None
+ENDLESS_BODY = object()
 
 
 def refuse(status, retry_after_seconds):
@@ -57,7 +60,14 @@ class Script(contextlib.ExitStack):
                     for header in headers.items():
                         self.send_header(*header)
                     self.end_headers()
-                    self.wfile.write(json.dumps(body).encode())
+                    with contextlib.suppress(OSError):
+                        while body is ENDLESS_BODY:
+                            self.wfile.write(b" ")
+                            time.sleep(0.01)
+                        self.wfile.write(json.dumps(body).encode())
+
+            def do_GET(self):
+                self.do_POST()
 
         server = self.enter_context(http.server.HTTPServer(("127.0.0.1", 0), Handler))
         threading.Thread(target=server.serve_forever, args=[0.01]).start()
@@ -88,6 +98,32 @@ def test_submit_omits_the_base_for_a_server_that_lacks_that_member(script, tmp_p
     result = run_command("submit", *arguments, environment={"RETRYCHECK_TOKEN": "token"})
     assert result.returncode == 0, result.stderr
     assert ["base" in json.loads(body) for body in script.bodies] == [True, False]
+
+
+@pytest.fixture
+def submit_arguments(tmp_path, monkeypatch):
+    """Those of a `submit` whose deadline has passed when its run ends."""
+    (tmp_path / "model.yaml").write_bytes(FILES["model.yaml"])
+    monkeypatch.setenv("RETRYCHECK_TOKEN", "token")
+    monkeypatch.setattr(output, "MIN_COMPARISON_SECONDS", 0.2)
+    return ["submit", str(tmp_path), "--deadline=0.001"]
+
+
+@pytest.mark.parametrize("format_name", ["json", "html", "text"])
+def test_deadline_ends_a_download_that_never_pauses(script, submit_arguments, capsys, format_name):
+    url = script.start_server([ACCEPTED, (200, {}, ENDLESS_BODY)])
+    assert main([*submit_arguments, f"--server={url}", f"--format={format_name}"]) == 4
+    assert "run `retrycheck report run-1`" in capsys.readouterr().err
+    assert len(script.requests) == 2
+
+
+@pytest.mark.parametrize("format_name", ["html", "text"])
+def test_deadline_ends_the_wait_for_a_base(script, submit_arguments, capsys, format_name):
+    base_id = f"run-{'0' * 24}"
+    url = script.start_server([ACCEPTED, *[(202, {}, RUN | {"id": base_id})] * 100_000])
+    options = [f"--server={url}", f"--format={format_name}", f"--base={base_id}"]
+    assert main([*submit_arguments, *options]) == 4
+    assert f"run `retrycheck report run-1 --base {base_id}`" in capsys.readouterr().err
 
 
 def test_lost_reply_is_retried_elsewhere_with_the_same_idempotency_key(script):

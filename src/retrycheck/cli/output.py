@@ -15,11 +15,11 @@ from typing import TYPE_CHECKING
 from retrycheck.cli.connection import create_client, create_progress_printer
 from retrycheck.cli.destinations import get_format, get_model_root, write_blocks
 from retrycheck.cli.exits import CommandError, ExitCode
+from retrycheck.client.deadlines import DeadlineError, ReportDeadline
 from retrycheck.client.errors import RefusalError, ServiceError
 from retrycheck.client.limits import MAX_TEXT_WIDTH
 from retrycheck.client.names import get_component_prefix
 from retrycheck.client.runs import (
-    ComparisonTimeoutError,
     RenderedComparison,
     RunReference,
     get_page_url,
@@ -41,7 +41,7 @@ if TYPE_CHECKING:
 # The server renders an output that stays small: the changes, or the first findings.
 _CHANGE_FORMATS = ("text", "markdown", "github", "json")
 _ABRIDGED_FORMATS = ("text", "markdown")
-# A run that ends at its deadline, or later after a fault, leaves its comparison this long.
+# A run that ends at its deadline, or later after a fault, leaves its output this long.
 MIN_COMPARISON_SECONDS = 10.0
 _EXIT_CODES = {
     "proven": ExitCode.PROVEN,
@@ -68,7 +68,8 @@ class ReportWriter:
         component: str | None = None,
         end_time: float = math.inf,
     ) -> None:
-        self._arguments, self._end_time = arguments, end_time
+        self._arguments = arguments
+        self._deadline = ReportDeadline(end_time, MIN_COMPARISON_SECONDS)
         self._format, self._has_policy = get_format(arguments), False
         self._settings = ViewSettings(
             model_root=get_model_root(arguments),
@@ -125,6 +126,7 @@ class ReportWriter:
     ) -> ExitCode:
         """Wait for a run and its base, and download only what the output needs."""
         self._settings = self._settings._replace(page_url=get_page_url(transport, run_id, base_id))
+        transport.deadline = self._deadline
         try:
             if base_json is not None:
                 self._read_policy(transport, run_id)
@@ -140,6 +142,10 @@ class ReportWriter:
             if error.reply.code == "invalid_model":
                 self.write_errors(error.reply.message)
             raise
+        except DeadlineError as error:
+            base_option = "" if base_id is None else f" --base {base_id}"
+            hint = f"to wait for it, run `retrycheck report {run_id}{base_option}`"
+            raise CommandError(f"{error}\n  hint: {hint}", ExitCode.INCOMPLETE) from error
 
     def describe_output(self) -> dict[str, object]:
         """Return what another process needs to render the report."""
@@ -194,18 +200,7 @@ class ReportWriter:
             "has_color": has_color,
             "is_verbose": self._arguments.verbose,
         }
-        try:
-            return wait_for_comparison(
-                transport,
-                run_id,
-                members,
-                create_progress_printer(),
-                lambda start_time: max(self._end_time, start_time + MIN_COMPARISON_SECONDS),
-            )
-        except ComparisonTimeoutError as error:
-            base_option = "" if base_id is None else f" --base {base_id}"
-            hint = f"to wait for it, run `retrycheck report {run_id}{base_option}`"
-            raise CommandError(f"{error}\n  hint: {hint}", ExitCode.INCOMPLETE) from error
+        return wait_for_comparison(transport, run_id, members, create_progress_printer())
 
     def _write_comparison(
         self, transport: Transport, run_id: str, comparison: RenderedComparison

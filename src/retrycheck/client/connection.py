@@ -6,7 +6,7 @@ httptools parses the replies, because importing `http.client` takes a third of t
 
 import re
 import socket
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from typing import NamedTuple
 from urllib.parse import urlsplit
@@ -18,6 +18,9 @@ from retrycheck.client.errors import ConfigurationError, ServiceError
 _DEFAULT_PORTS = {"http": 80, "https": 443}
 _CONNECT_TIMEOUT_SECONDS = 3.0
 _RECEIVE_BYTES = 2**18
+
+# Shortens the timeout of the next pause in a reply, given its status, or 0 before that has arrived.
+TimeoutLimit = Callable[[int, float], float]
 
 
 class Response(NamedTuple):
@@ -52,7 +55,13 @@ class Connection:
         self._socket: socket.socket | None = None
 
     def send_request(
-        self, method: str, path: str, headers: Mapping[str, str], body: bytes, timeout: float
+        self,
+        method: str,
+        path: str,
+        headers: Mapping[str, str],
+        body: bytes,
+        timeout: float,
+        limit_timeout: TimeoutLimit = lambda _, seconds: seconds,
     ) -> Response:
         """`timeout` limits the sending of the request, and each pause in the reply, in seconds."""
         fields = {"Host": self._authority, **headers, "Content-Length": str(len(body))}
@@ -65,9 +74,9 @@ class Connection:
         reader = _ResponseReader()
         try:
             stream = self._socket = self._socket or self._connect()
-            stream.settimeout(timeout)
+            stream.settimeout(limit_timeout(0, timeout))
             stream.sendall(request)
-            return reader.read_response(stream)
+            return reader.read_response(stream, timeout, limit_timeout)
         finally:
             if not reader.is_connection_reusable:
                 self.close()
@@ -115,12 +124,16 @@ class _ResponseReader:
         self._blocks: list[bytes] = []
         self._is_complete = False
 
-    def read_response(self, stream: socket.socket) -> Response:
+    def read_response(
+        self, stream: socket.socket, timeout: float, limit_timeout: TimeoutLimit
+    ) -> Response:
         while not self._is_complete and (data := stream.recv(_RECEIVE_BYTES)):
             try:
                 self._parser.feed_data(data)
             except (httptools.HttpParserError, httptools.HttpParserUpgrade) as error:
                 raise ConnectionError(f"the reply is not HTTP/1.1: {error}") from error
+            if not self._is_complete:
+                stream.settimeout(limit_timeout(self._status, timeout))
         # A reply without either header ends with its connection.
         has_length = "content-length" in self._headers or "transfer-encoding" in self._headers
         if not self._is_complete and (has_length or self._status < HTTPStatus.OK):

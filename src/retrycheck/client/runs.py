@@ -4,7 +4,6 @@ This module does not import msgspec, whose import takes longer than these reques
 """
 
 import json
-import time
 from collections.abc import Callable, Mapping
 from http import HTTPStatus
 from types import SimpleNamespace
@@ -43,10 +42,6 @@ class RenderedComparison(NamedTuple):
 _Reply = TypeVar("_Reply", RunReference, RenderedComparison)
 
 
-class ComparisonTimeoutError(ServiceError):
-    """The run and its base have ended, but their comparison has not."""
-
-
 def read_run(response: Response) -> RunReference:
     run = _read_members(response.body, RunReference, "the status of a run")
     if not (isinstance(run.id, str) and isinstance(run.progress, dict | None)):
@@ -63,21 +58,17 @@ def wait_for_comparison(
     run_id: str,
     members: Mapping[str, object],
     report_progress: Callable[[RunReference], None],
-    get_end_time: Callable[[float], float],
 ) -> RenderedComparison | None:
-    """Post `members` of a `ComparisonRequest`. Return `None` if this server cannot compare.
-
-    `get_end_time` maps the monotonic time at which both runs had ended to that of the timeout.
-    """
+    """Post `members` of a `ComparisonRequest`. Return `None` if this server cannot compare."""
     path, body = f"{get_run_path(run_id)}/comparison?wait={POLL_SECONDS}", json.dumps(members)
-    request = Request("POST", path, {"Accept-Encoding": "zstd"}, body.encode(), POLL_SECONDS)
-    end_time = None
+    headers = {"Accept-Encoding": "zstd"}
+    request = Request("POST", path, headers, body.encode(), POLL_SECONDS, is_download=True)
     try:
         while (response := transport.send_request(request)).status == HTTPStatus.ACCEPTED:
             if (run := read_run(response)).state != "finished":
                 report_progress(run)
-            elif time.monotonic() >= (end_time := end_time or get_end_time(time.monotonic())):
-                raise ComparisonTimeoutError("the deadline passed during the comparison")
+            if run.state == "finished" or run.id != run_id:
+                transport.deadline.record_ended_run()
     except RefusalError as error:
         # During an upgrade, a server can lack the route.
         if error.reply.code in ("not_found", "invalid_base"):

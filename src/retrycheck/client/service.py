@@ -179,11 +179,11 @@ class ServiceClient:
 
     def stream_report(self, run_id: str) -> Iterator[bytes]:
         """Wait for the report and download it, and return an iterator that decompresses it."""
-        return _check_report_end(self._wait_for_content("GET", f"{get_run_path(run_id)}/report"))
+        return _check_report_end(self._wait_for_content(run_id, "GET", "report"))
 
     def wait_for_excerpt(self, run_id: str, request: ExcerptRequest) -> EncodedExcerpt:
         path = f"{get_run_path(run_id)}/excerpt"
-        blocks = self._wait_for_content("POST", path, msgspec.json.encode(request))
+        blocks = self._wait_for_content(run_id, "POST", "excerpt", msgspec.json.encode(request))
         try:
             excerpt = msgspec.json.decode(join_blocks(blocks), type=EncodedExcerpt)
         except (ValueError, RecursionError) as error:
@@ -196,11 +196,18 @@ class ServiceClient:
         request = Request("POST", f"{get_run_path(run_id)}/cancel")
         return decode_status(self._transport.send_request(request))
 
-    def _wait_for_content(self, method: str, path: str, body: bytes = b"") -> Iterator[bytes]:
-        headers = {"Accept-Encoding": "zstd"}
-        request = Request(method, f"{path}?wait={POLL_SECONDS}", headers, body, POLL_SECONDS)
+    def _wait_for_content(
+        self, run_id: str, method: str, name: str, body: bytes = b""
+    ) -> Iterator[bytes]:
+        path, headers = (
+            f"{get_run_path(run_id)}/{name}?wait={POLL_SECONDS}",
+            {"Accept-Encoding": "zstd"},
+        )
+        request = Request(method, path, headers, body, POLL_SECONDS, is_download=True)
         while (response := self._transport.send_request(request)).status == HTTPStatus.ACCEPTED:
-            self._report_progress(decode_status(response))
+            self._report_progress(status := decode_status(response))
+            if status.id != run_id:
+                self._transport.deadline.record_ended_run()
         if response.headers.get("content-encoding") != "zstd":
             return iter([response.body])
         return iter_decompressed_blocks(response.body)

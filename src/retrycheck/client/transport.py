@@ -8,7 +8,8 @@ from collections.abc import Callable, Mapping, Sequence
 from http import HTTPStatus
 from typing import TYPE_CHECKING, NamedTuple
 
-from retrycheck.client.connection import Connection, Response
+from retrycheck.client.connection import Connection, Response, TimeoutLimit
+from retrycheck.client.deadlines import DeadlineError, ReportDeadline
 from retrycheck.client.errors import ConfigurationError, RefusalError, ServiceError
 
 if TYPE_CHECKING:
@@ -30,7 +31,8 @@ _RETRIED_STATUSES = (HTTPStatus.REQUEST_TIMEOUT, HTTPStatus.TOO_MANY_REQUESTS)
 class Request(NamedTuple):
     """`wait_seconds` is how long the server may hold the request before it starts to reply.
 
-    The caller handles a reply with `expected_status`, although that is an error.
+    The caller handles a reply with `expected_status`, although that is an error. The status 200
+    of a request that `is_download` says that its run has ended.
     """
 
     method: str
@@ -39,6 +41,7 @@ class Request(NamedTuple):
     body: bytes = b""
     wait_seconds: float = 0.0
     expected_status: int | None = None
+    is_download: bool = False
 
 
 class _Server:
@@ -52,7 +55,9 @@ class _Server:
         self.failure_count = 0
         self._timeout_count = 0
 
-    def send_request(self, request: Request, headers: Mapping[str, str]) -> Response:
+    def send_request(
+        self, request: Request, headers: Mapping[str, str], limit_timeout: TimeoutLimit
+    ) -> Response:
         # The timeout grows, so that a slow server is not given up on again and again.
         timeout_seconds = (
             request.wait_seconds
@@ -62,10 +67,12 @@ class _Server:
         headers = {**headers, **request.headers}
         try:
             return self.connection.send_request(
-                request.method, request.path, headers, request.body, timeout_seconds
+                request.method, request.path, headers, request.body, timeout_seconds, limit_timeout
             )
         except TimeoutError:
             self._timeout_count += 1
+            raise
+        except DeadlineError:
             raise
         except ServiceError as error:
             # The certificate may lack the name under which the server is announced.
@@ -103,6 +110,7 @@ class Transport:
             "Content-Type": "application/json",
             "User-Agent": "retrycheck/2",
         }
+        self.deadline = ReportDeadline()
         self._retry_seconds = retry_seconds
         self._report_retry = report_retry
 
@@ -111,7 +119,7 @@ class Transport:
         start_time = time.monotonic()
         while True:
             server = self._servers[0]
-            time.sleep(max(server.retry_time - time.monotonic(), 0.0))
+            time.sleep(self.deadline.limit_timeout(max(server.retry_time - time.monotonic(), 0.0)))
             outcome = self._attempt_request(server, request)
             if isinstance(outcome, Response):
                 return outcome
@@ -146,11 +154,21 @@ class Transport:
 
     def _attempt_request(self, server: _Server, request: Request) -> Response | str:
         """Return the response, or postpone the server and describe its transient failure."""
+
+        def record_status(status: int) -> None:
+            if request.is_download and status == HTTPStatus.OK:
+                self.deadline.record_ended_run()
+
+        def limit_timeout(status: int, seconds: float) -> float:
+            record_status(status)
+            return self.deadline.limit_timeout(seconds)
+
         try:
-            response = server.send_request(request, self._headers)
+            response = server.send_request(request, self._headers, limit_timeout)
         except OSError as error:
             server.postpone(0.0)
             return f"cannot reach {server.url}: {error}"
+        record_status(response.status)
         self._learn_servers(server, response.headers.get(SERVERS_HEADER.lower(), ""))
         if (
             response.status < HTTPStatus.MULTIPLE_CHOICES
