@@ -68,7 +68,7 @@ class DataFlow:
         self._exclusions: dict[int, int] = {}
         self._nodes: dict[Expression, tuple[Expression, ...]] = {}
         self._fields: dict[Expression, frozenset[str]] = {}
-        self.step_memo: dict[tuple[object, int], Any] = {}
+        self.step_memo: dict[Hashable, Any] = {}
         # The memos of `reachability.py`.
         self.reached_steps: dict[Hashable, tuple[int, ...]] = {}
         self.branch_values: dict[int, bool | None] = {}

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.continuations import collect_polled_columns
-from retrycheck.analysis.data_flows import EXISTENCE, DataFlow
+from retrycheck.analysis.data_flows import EXISTENCE, DataFlow, memoize_by_step
 from retrycheck.analysis.footprints import get_output_channel, is_send
 from retrycheck.analysis.reachability import (
     collect_reached_steps,
@@ -209,12 +209,8 @@ class Attempt:
         return {Binding(binding): False}
 
     def _list_tested_columns(self, table: str) -> list[str]:
-        return [c for c in self.profile.service.tables[table].columns if c in self._tested_names]
-
-    @functools.cached_property
-    def _tested_names(self) -> set[str]:
-        nodes = self.flow.iter_nodes(list_tests(self.flow))
-        return {getattr(node, "member", None) or getattr(node, "name", "") for node in nodes}
+        names = _collect_tested_names(self.flow, self.flow.steps[0])
+        return [c for c in self.profile.service.tables[table].columns if c in names]
 
     def _is_implied(self, step: Step, later: Step) -> bool:
         return {*self.flow.list_conditions(step)} <= {*self.flow.list_conditions(later)}
@@ -304,17 +300,8 @@ class Attempt:
 
     def _list_writing_steps(self, cell: StoredValue) -> list[Step]:
         """Return the writes of the column of `cell` and the calls of operations, last first."""
-        return [
-            step
-            for step in reversed(self.flow.steps)
-            if step.index in self._reached
-            if (isinstance(step, Call) and step.calls_operation)
-            or (
-                isinstance(step, Write)
-                and step.table == cell.row.table
-                and (not isinstance(step, Update) or cell.column in step.assignments)
-            )
-        ]
+        steps = _list_possible_writes(self.flow, cell.row.table, cell.column)
+        return [step for step in steps if step.index in self._reached]
 
     def _get_written_value(self, step: Step, cell: StoredValue) -> TracedValue | None:
         if not isinstance(step, Write):
@@ -386,6 +373,27 @@ class Attempt:
             if name != self.name
             if isinstance(step, Insert) or collect_polled_columns(poller) & step.assignments.keys()
         ]
+
+
+@memoize_by_step
+def _collect_tested_names(flow: DataFlow, _: Step) -> set[str]:
+    nodes = flow.iter_nodes(list_tests(flow))
+    return {getattr(node, "member", None) or getattr(node, "name", "") for node in nodes}
+
+
+def _list_possible_writes(flow: DataFlow, table: str, column: str) -> list[Step]:
+    if (steps := flow.step_memo.get(key := (Attempt, table, column))) is None:
+        steps = flow.step_memo[key] = [
+            step
+            for step in reversed(flow.steps)
+            if (isinstance(step, Call) and step.calls_operation)
+            or (
+                isinstance(step, Write)
+                and step.table == table
+                and (not isinstance(step, Update) or column in step.assignments)
+            )
+        ]
+    return steps
 
 
 def _omit_visited(send: Site, names: Iterable[str]) -> list[str]:

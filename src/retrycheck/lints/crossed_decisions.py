@@ -1,12 +1,14 @@
 """Two operations that exclude each other only by messages, which can cross."""
 
 import functools
+import itertools
 from collections.abc import Iterator, Mapping
+from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import get_assignments
 from retrycheck.analysis.data_flows import is_marked_as_work
 from retrycheck.analysis.footprints import Channel
-from retrycheck.lints.attempts import Attempt, Site, iter_reached_sites
+from retrycheck.lints.attempts import Attempt, iter_reached_sites
 from retrycheck.lints.repeated_work import map_work
 from retrycheck.lints.successors import create_successor
 from retrycheck.lints.version_guards import is_column, list_guards
@@ -16,26 +18,28 @@ from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_relayed_topics
 from retrycheck.relations.views import derive_relation
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
+
+
+class _Publish(NamedTuple):
+    step_index: int
+    topic: str
 
 
 def iter_crossed_decisions(
     relations: Relations, profile: ServiceProfile, name: str
 ) -> Iterator[Hazard]:
     """Each side publishes while its copy admits that, and its message ends that of the other."""
-    get_copies = functools.cache(lambda owner, operation: list(_iter_copies(owner, operation)))
     replicates_debit = functools.cache(_replicates_debit)
-    for publish, subscriber, topic in _iter_copies(profile, name):
-        is_final = functools.cache(
-            functools.partial(_is_final_decision, relations, name, publish, subscriber)
-        )
+    for publish, subscriber, topic in _list_copies(relations, name)[None]:
         outgoing = list_relayed_topics(relations, publish.topic)
         incoming = list_relayed_topics(relations, topic, is_downstream=False)
         channels = [Channel(each, is_topic=True) for each in incoming]
         services = _find_bridges(relations, publish.topic, topic)[None]
         for remote in (relations.profiles[each] for each in services):
             for rival in (name for each in channels for name in remote.senders.get(each, ())):
-                for reply, receiver, received in get_copies(remote, rival):
+                for reply, receiver, received in _list_copies(relations, rival)[None]:
                     if reply.topic not in incoming or received not in outgoing or remote is profile:
                         continue
                     if replicates_debit(profile, name, subscriber) and replicates_debit(
@@ -47,8 +51,8 @@ def iter_crossed_decisions(
                         )
                         yield Hazard(name, "repeats_test", publish.topic, reason)
                     elif (
-                        is_final()
-                        and _is_final_decision(relations, rival, reply, receiver)
+                        _is_final_decision(relations, name, publish.step_index, subscriber)[None]
+                        and _is_final_decision(relations, rival, reply.step_index, receiver)[None]
                         and _decide_separately(relations, (name, receiver), (rival, subscriber))
                     ):
                         reason = (
@@ -67,6 +71,12 @@ def _find_bridges(relations: Relations, sent: str, received: str) -> Mapping[Non
     senders = {s for t in incoming for s in relations.sending_services.get(Channel(t, True), ())}
     services = {s for each in outgoing for s in relations.subscribing_services.get(each, ())}
     return {None: sorted(services & senders)}
+
+
+@derive_relation()
+def _list_copies(relations: Relations, name: str) -> Mapping[None, list[tuple[_Publish, str, str]]]:
+    copies = _iter_copies(relations.profiles[get_service_name(name)], name)
+    return {None: [(_Publish(s.index, s.topic), other, topic) for s, other, topic in copies]}
 
 
 def _iter_copies(profile: ServiceProfile, name: str) -> Iterator[tuple[Publish, str, str]]:
@@ -106,12 +116,16 @@ def _iter_decrements(
                 yield write.table, column
 
 
-def _is_final_decision(relations: Relations, name: str, publish: Publish, subscriber: str) -> bool:
-    """Tell whether `subscriber` prevents `publish` if it is first, and else undoes nothing."""
-    return any(
-        Site(later, publish) not in later.list_sites()
-        for later in _iter_later_attempts(Attempt(relations, subscriber), name)
-    ) and not any(map(_has_reaction, _iter_later_attempts(Attempt(relations, name), subscriber)))
+@derive_relation()
+def _is_final_decision(
+    relations: Relations, name: str, index: int, subscriber: str
+) -> Mapping[None, bool]:
+    """Tell whether `subscriber` prevents step `index` if it is first, and else undoes nothing."""
+    after_subscriber = _iter_later_attempts(Attempt(relations, subscriber), name)
+    if all(later.can_reach(later.flow.steps[index]) for later in after_subscriber):
+        return {None: False}
+    after_decision = _iter_later_attempts(Attempt(relations, name), subscriber)
+    return {None: not any(map(_has_reaction, after_decision))}
 
 
 def _decide_separately(relations: Relations, *sides: tuple[str, str]) -> bool:
@@ -119,15 +133,20 @@ def _decide_separately(relations: Relations, *sides: tuple[str, str]) -> bool:
 
     Each of `sides` is an operation, and the receiver of its message in the other service.
     """
-    passive = [name for name, receiver in sides if not _reaches_work(relations, name, receiver)]
-    return len(passive) < len(sides) and not any(_reaches_work(relations, n, None) for n in passive)
+    passive = [name for name, other in sides if not _reaches_work(relations, name, other)[None]]
+    return len(passive) < len(sides) and not any(
+        _reaches_work(relations, name, None)[None] for name in passive
+    )
 
 
-def _reaches_work(relations: Relations, name: str, receiver: str | None) -> bool:
+@derive_relation()
+def _reaches_work(relations: Relations, name: str, receiver: str | None) -> Mapping[None, bool]:
     """The work of `receiver`, which tests the copy of the other side, does not count."""
     starts = Attempt(relations, name).list_sites()
-    sites = iter_reached_sites(starts, lambda site: site.attempt.name != receiver)
-    return any(map_work([site]) for site in sites if site.attempt.name != receiver)
+    reached = iter_reached_sites(starts, lambda site: site.attempt.name != receiver)
+    # Its own steps come first, as following a publish costs an attempt of each subscriber.
+    sites = itertools.chain(starts, reached)
+    return {None: any(map_work([site]) for site in sites if site.attempt.name != receiver)}
 
 
 def _iter_later_attempts(first: Attempt, name: str) -> Iterator[Attempt]:

@@ -1,7 +1,7 @@
 """A status that can return, while the work of its transition is keyed by only the entity."""
 
+from collections import defaultdict
 from collections.abc import Iterator
-from itertools import product
 
 from retrycheck.analysis.data_flows import DataFlow
 from retrycheck.analysis.footprints import get_key
@@ -35,9 +35,14 @@ def _iter_hazards(relations: Relations, profile: ServiceProfile, name: str) -> I
         own = Site(Attempt(relations, name), update)
         keyed = [work for work in _list_work(own) if _has_entity_key(own, work)]
         for other, reversal in reversals if keyed else ():
-            undoing = _list_work(Site(Attempt(relations, other), reversal))
-            for work, _ in filter(_are_opposite, product(keyed, undoing)):
-                target = get_step_target(work.site.step)
+            undoing = defaultdict[tuple[str, str], set[tuple[Constant, ...]]](set)
+            for work in _list_work(Site(Attempt(relations, other), reversal)):
+                undoing[get_step_target(work.site.step), work.column].add(_list_literals(work))
+            for work in keyed:
+                # Opposite work has the same target, and differs in a literal such as the sign.
+                literals = undoing.get((target := get_step_target(work.site.step), work.column))
+                if not literals or literals == {_list_literals(work)}:
+                    continue
                 reason = (
                     f"After {other} has reversed its work on {target}, a further input repeats "
                     f"the transition of {update.table} under the same key, and passes for a "
@@ -103,12 +108,6 @@ def _has_entity_key(transition: Site, work: Work) -> bool:
     )
 
 
-def _are_opposite(pair: tuple[Work, Work]) -> bool:
-    """Tell whether two steps have one target, and differ in a literal such as the sign."""
-    targets = {(get_step_target(work.site.step), work.column) for work in pair}
-    keys = (work.site.resolve_values(get_key(work.site.step)) for work in pair)
-    own, other = (
-        [each for each in (*key, *work.arguments.values()) if isinstance(each, Constant)]
-        for key, work in zip(keys, pair, strict=True)
-    )
-    return len(targets) == 1 and own != other
+def _list_literals(work: Work) -> tuple[Constant, ...]:
+    values = (*work.site.resolve_values(get_key(work.site.step)), *work.arguments.values())
+    return tuple(each for each in values if isinstance(each, Constant))

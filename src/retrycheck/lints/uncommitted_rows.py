@@ -195,7 +195,7 @@ class UncommittedRows:
         Another sender need not send anything for the input of `name`.
         """
         finder, profile = self._finder, self._finder.get_profile(name)
-        channels = set(finder.list_upstream_channels(finder.get_input_channel(receiver), name))
+        channels = finder.collect_upstream_channels(finder.get_input_channel(receiver), name)
         sends = profile.footprints[name].sends
         own_indexes = {step.index for channel in channels & sends.keys() for step in sends[channel]}
         for poller in (n for n in profile.pollers if finder.get_input_channel(n) in channels):

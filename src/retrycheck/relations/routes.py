@@ -92,6 +92,13 @@ def _find_senders(senders: Senders, channel: Channel, fields: tuple[str, ...]) -
 
 
 @derive_relation(level=1)
+def _has_job_sender(senders: Senders, poller: str) -> Mapping[None, bool]:
+    return {
+        None: bool(RouteFinder(senders.profiles, senders.sending_services).list_sends_to(poller))
+    }
+
+
+@derive_relation(level=1)
 def _group_senders(
     senders: Senders, channel: Channel
 ) -> Mapping[None, dict[Channel, tuple[str, ...]]]:
@@ -105,28 +112,56 @@ def _group_senders(
     return {None: {source: tuple(names)[:2] for source, names in groups.items()}}
 
 
-@derive_relation(level=1)
-def _summarize_sends(
-    senders: Senders, channel: Channel, names: tuple[str, ...]
-) -> Mapping[None, list[tuple[str, dict[str, Term], frozenset[Guard]]]]:
-    """Return the operation, fields and guards of each send. Most edits of a sender keep these."""
-    finder = RouteFinder(senders.profiles, senders.sending_services)
-    sends = finder._list_sends(channel, names)
-    return {None: [(send.operation, send.fields, finder._get_guards(send)) for send in sends]}
+class _SendSummary(NamedTuple):
+    """`channel` is that of the input of `operation`, or `None` if nothing sends it one."""
+
+    operation: str
+    channel: Channel | None
+    fields: dict[str, Term]
+    guards: frozenset[Guard]
 
 
 @derive_relation(level=2)
-def _find_upstream_flows(senders: Senders, flow: Flow) -> Mapping[None, frozenset[Flow]]:
-    """Return the flows that lead to `flow` by one send, and that have a sender in turn."""
-    finder = RouteFinder(senders.profiles, senders.sending_services)
-    sends = _summarize_sends(senders, flow.channel, _list_key_fields(flow))[None]
-    sent = (_create_route(flow, name, 0, fields, guards, 1) for name, fields, guards in sends)
-    routes = (each for route in sent if route for each in finder._follow_rows(route))
-    fed = (r for r in routes if InputField in map(type, r.key) and finder.has_sender(r.operation))
-    return {None: frozenset(filter(None, (create_flow(finder, route) for route in fed)))}
+def _summarize_service_sends(
+    senders: Senders, channel: Channel, names: tuple[str, ...], service: str
+) -> Mapping[None, list[_SendSummary]]:
+    finder, summaries = RouteFinder(senders.profiles, senders.sending_services), []
+    for send in finder._list_sends(channel, names, service):
+        name = send.operation
+        source = finder.get_input_channel(name) if finder.has_sender(name) else None
+        summaries.append(_SendSummary(name, source, send.fields, finder._get_guards(send)))
+    return {None: summaries}
 
 
 @derive_relation(level=3)
+def _summarize_sends(
+    senders: Senders, channel: Channel, names: tuple[str, ...], has_local_key: bool
+) -> Mapping[None, list[_SendSummary]]:
+    """Return the sends that can pass a key on in `names`. Most edits of a sender keep these."""
+    services = sorted(senders.sending_services.get(channel, ())) if channel.is_topic else [""]
+    parts = (_summarize_service_sends(senders, channel, names, each)[None] for each in services)
+    return {None: [s for part in parts for s in part if has_local_key or _can_pass_key(s, names)]}
+
+
+def _can_pass_key(send: _SendSummary, names: tuple[str, ...]) -> bool:
+    types = {type(send.fields.get(name)) for name in names}
+    return LocalValue in types or (send.channel is not None and InputField in types)
+
+
+@derive_relation(level=4)
+def _find_upstream_flows(senders: Senders, flow: Flow) -> Mapping[None, frozenset[Flow]]:
+    """Return the flows that lead to `flow` by one send, and that have a sender in turn."""
+    finder, flows = RouteFinder(senders.profiles, senders.sending_services), set[Flow | None]()
+    names, has_local_key = _list_key_fields(flow), LocalValue in map(type, flow.key)
+    for send in _summarize_sends(senders, flow.channel, names, has_local_key)[None]:
+        if route := _create_route(flow, send.operation, 0, send.fields, send.guards, 1):
+            flows.add(_create_channel_flow(send.channel, route) if send.channel else None)
+            stored = finder._follow_rows(route)[1:]
+            flows.update(create_flow(finder, r) for r in stored if finder.has_sender(r.operation))
+    return {None: frozenset(filter(None, flows))}
+
+
+@derive_relation(level=5)
 def _map_upstream_flows(senders: Senders, first: Flow) -> Mapping[Channel, set[Flow]]:
     """Return those flows for any number of sends, by channel."""
     pending, flows = [first], dict[Channel, set[Flow]]()
@@ -147,6 +182,7 @@ class RouteFinder:
         self._profiles = profiles
         self._senders = Senders(profiles, sending_services)
         self._sends: dict[tuple[Channel, tuple[str, ...], str], list[Send]] = {}
+        self._upstream_channels: dict[tuple[Channel, str], set[Channel]] = {}
 
     def get_profile(self, operation: str) -> ServiceProfile:
         return self._profiles[get_service_name(operation)]
@@ -162,20 +198,21 @@ class RouteFinder:
         """Return the steps of the model that give `operation` an input."""
         return self._list_sends(self.get_input_channel(operation), ())
 
-    def list_upstream_channels(self, channel: Channel, ignored: str) -> list[Channel]:
+    def collect_upstream_channels(self, channel: Channel, ignored: str) -> set[Channel]:
         """Return `channel`, and those from which operations other than `ignored` lead to it."""
-        channels, visited = [channel], {channel}
-        for current in channels:
-            for source, names in _group_senders(self._senders, current)[None].items():
-                if source not in visited and names != (ignored,):
-                    visited.add(source)
-                    channels.append(source)
-        return channels
+        if (visited := self._upstream_channels.get((channel, ignored))) is None:
+            visited = self._upstream_channels[channel, ignored] = {channel}
+            for current in (pending := [channel]):
+                for source, names in _group_senders(self._senders, current)[None].items():
+                    if source not in visited and names != (ignored,):
+                        visited.add(source)
+                        pending.append(source)
+        return visited
 
     def has_sender(self, operation: str) -> bool:
+        if operation in self.get_profile(operation).pollers:
+            return _has_job_sender(self._senders, operation)[None]
         channel = self.get_input_channel(operation)
-        if self.get_profile(operation).service.operations[operation].poll:
-            return bool(self.list_sends_to(operation))
         return bool(_find_senders(self._senders, channel, ())["exists"])
 
     def _list_sends(
@@ -407,17 +444,18 @@ def _create_route(
 
 
 def create_flow(finder: RouteFinder, route: Route) -> Flow | None:
-    """Return what `route` needs of its input, if a part of its key comes from there.
+    """Return what `route` needs of its input, if a part of its key comes from there."""
+    return _create_channel_flow(finder.get_input_channel(route.operation), route)
 
-    It keeps one guard of a field, the strictest, so that paths do not multiply the flows.
-    """
+
+def _create_channel_flow(channel: Channel, route: Route) -> Flow | None:
+    """Keep one guard of a field, the strictest, so that paths do not multiply the flows."""
     if InputField not in map(type, route.key):
         return None
     guards: dict[Term, Guard] = {}
     for guard in sorted(route.guards, key=_rank_guard):
         if type(guard.term) is InputField and len(guards) < _MAX_GUARDED_FIELD_COUNT:
             guards.setdefault(guard.term, guard)
-    channel = finder.get_input_channel(route.operation)
     return Flow(channel, route.key, route.values, frozenset(guards.values()))
 
 

@@ -102,7 +102,7 @@ class TargetViews:
         return self._views[target]
 
 
-@derive_relation(level=2)
+@derive_relation(level=3)
 def _list_edges(senders: Senders, node: _Node) -> Mapping[None, _Edges]:
     """Return the edges into `node`. An edit that keeps them repeats no fixpoint."""
     subject = node.subject
@@ -121,7 +121,7 @@ def _list_edges(senders: Senders, node: _Node) -> Mapping[None, _Edges]:
     return {None: edges}
 
 
-@derive_relation(level=1)
+@derive_relation(level=2)
 def _list_service_edges(senders: Senders, node: _Node, service: str) -> Mapping[None, _Edges]:
     return {None: _follow_sends(senders, node, service)}
 

@@ -8,6 +8,7 @@ no view knows counts as a read of the whole service.
 from __future__ import annotations
 
 import copy
+import math
 from collections.abc import Callable, Collection, Hashable, Iterable, Iterator, Mapping
 from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar, cast
 from weakref import WeakKeyDictionary
@@ -116,14 +117,25 @@ def _get_projections(profile: ServiceProfile) -> dict[Subject, object]:
 def find_projection_changes(
     old: Mapping[str, ServiceProfile], new: Mapping[str, ServiceProfile]
 ) -> set[Subject]:
+    """A subject has changed if it differs in the services or in their resolved forms."""
     changes = set[Subject]()
     for name in find_replaced_keys(old, new):
-        before, after = (
-            _get_projections(each[name]) if name in each else {} for each in (old, new)
-        )
         changes.add(("profiles", name))
-        changes.update(key for key in {*before, *after} if before.get(key) != after.get(key))
+        profiles = old.get(name), new.get(name)
+        changes.update(_iter_differences(*profiles))
+        first, second = (find_resolution(each) if each else None for each in profiles)
+        if first or second:
+            forms = (r.profile if r else p for r, p in zip((first, second), profiles, strict=True))
+            changes.update(_iter_differences(*forms))
+            names, other_names = (r.operations if r else frozenset() for r in (first, second))
+            for each in names ^ other_names:
+                changes.update([("steps", each), ("operation", name, each)])
     return changes
+
+
+def _iter_differences(old: ServiceProfile | None, new: ServiceProfile | None) -> Iterator[Subject]:
+    before, after = (_get_projections(each) if each else {} for each in (old, new))
+    return (key for key in {*before, *after} if before.get(key) != after.get(key))
 
 
 def intern_subjects(subjects: Collection[Subject]) -> tuple[Subject, ...]:
@@ -152,6 +164,8 @@ class DerivedRelations:
         self._entries: dict[Subject, _Entry | None] = {}
         self._shared_entries: Mapping[Subject, _Entry | None] = {}
         self._new_entries: list[tuple[Subject, _Entry]] | None = None
+        # The level of the function that is running.
+        self.level = math.inf
         if parent is not None:
             if len(parent._entries) > _MAX_OWN_ENTRY_COUNT:
                 parent._shared_entries = {**parent._shared_entries, **parent._entries}
@@ -159,18 +173,31 @@ class DerivedRelations:
             self._entries, self._shared_entries = parent._entries.copy(), parent._shared_entries
         # All versions share it, so it holds a superset of the readers in each.
         self._readers: dict[Subject, set[Subject]] = parent._readers if parent else {}
-        for level in sorted({level for level, _ in _DERIVATIONS.values()}):
-            keys = set[Subject]().union(*filter(None, map(self._readers.get, changes)))
+        # By level, the entries that may have read one of `changes`.
+        pending = {level: set[Subject]() for level in sorted({v[0] for v in _DERIVATIONS.values()})}
+        self._add_readers(changes, pending)
+        for keys in pending.values():
+            added = set[Subject]()
             for key in keys:
-                entry = self._find_entry(key) if _DERIVATIONS[key[0]][0] == level else None
+                entry = self._find_entry(key)
                 if entry is not None and not changes.isdisjoint(entry.reads):
-                    old, new = entry.values, self._compute_entry(key).values
-                    if isinstance(old, Exception) or isinstance(new, Exception):
-                        # Its arguments may name a step that is gone, so that no query asks again.
-                        self._entries[key] = None
-                        changes.add(key)
-                    elif old != new:
-                        changes.update((*key, k) for k in {*old, *new} if old.get(k) != new.get(k))
+                    added.update(self._update_entry(key, entry))
+            changes |= added
+            self._add_readers(added, pending)
+
+    def _add_readers(self, subjects: set[Subject], pending: dict[int, set[Subject]]) -> None:
+        for key in set[Subject]().union(*filter(None, map(self._readers.get, subjects))):
+            pending[_DERIVATIONS[key[0]][0]].add(key)
+
+    def _update_entry(self, key: Subject, entry: _Entry) -> Iterable[Subject]:
+        """Compute `entry` again, and return the subjects that have changed."""
+        old, new = entry.values, self._compute_entry(key).values
+        if isinstance(old, Exception) or isinstance(new, Exception):
+            # Its arguments may name a step that is gone, so that no query asks again.
+            self._entries[key] = None
+            return [key]
+        names = () if old == new else {*old, *new}
+        return [(*key, name) for name in names if old.get(name) != new.get(name)]
 
     def get_values(self, key: Subject) -> Mapping[Any, Any]:
         values = (self._find_entry(key) or self._compute_entry(key)).values
@@ -195,24 +222,33 @@ class DerivedRelations:
     def _compute_entry(self, key: Subject) -> _Entry:
         reads = set[Subject]()
         values: Mapping[Any, Any] | Exception
+        outer_level = self.level
+        self.level, function = _DERIVATIONS[key[0]]
         try:
             with limit_work():
                 view, arguments = create_view(self, reads), key[1:]
                 if arguments[:1] == _ResolvedViews.key_prefix:
                     view, arguments = _resolve_view(view), arguments[1:]
-                values = _DERIVATIONS[key[0]][1](view, *arguments)
+                values = function(view, *arguments)
         except Exception as error:
             values = error.with_traceback(None)
+        finally:
+            self.level = outer_level
         return self._add_entry(key, values, reads)
 
     def _add_entry(
         self, key: Subject, values: Mapping[Any, Any] | Exception, reads: Collection[Subject]
     ) -> _Entry:
-        entry = self._entries[key] = _Entry(values, intern_subjects(reads))
+        old = self._find_entry(key)
+        if old and len(old.reads) == len(reads) and all(map(reads.__contains__, old.reads)):
+            entry = _Entry(values, old.reads)
+        else:
+            entry = _Entry(values, intern_subjects(reads))
+            for subject in entry.reads:
+                self._readers.setdefault(subject, set()).add(key)
+        self._entries[key] = entry
         if self._new_entries is not None:
             self._new_entries.append((key, entry))
-        for subject in entry.reads:
-            self._readers.setdefault(subject, set()).add(key)
         return entry
 
 
@@ -228,6 +264,8 @@ def derive_relation(level: int = 0) -> Callable[[_Derivation], _Derivation]:
         def get_mapping(relations: Relations, *arguments: Hashable) -> Mapping[Any, Any]:
             if not isinstance(views := relations.profiles, _ProfileViews) or not views.derived:
                 return function(relations, *arguments)
+            if level >= views.derived.level:
+                raise TypeError(f"a caller of {function.__name__} needs a level above {level}")
             views.reads.add(key := (function.__name__, *views.key_prefix, *arguments))
             return _RelationView(key, views.derived.get_values(key), views.reads)
 
@@ -240,13 +278,8 @@ def derive_relation(level: int = 0) -> Callable[[_Derivation], _Derivation]:
 
 def create_view(derived: DerivedRelations, reads: set[Subject]) -> Relations:
     """Return a view for one query. What it returns must not be memoized beyond that query."""
-    relations = derived.relations
-    members: dict[str, Any] = {
-        name: _RelationView((name,), mapping, reads)
-        for name, mapping in relations._asdict().items()
-    }
-    members["profiles"] = _ProfileViews(relations.profiles, reads, derived)
-    return type(relations)(**members)
+    profiles = _ProfileViews(derived.relations.profiles, reads, derived)
+    return cast("Relations", _RelationsView(derived.relations, profiles))
 
 
 def create_resolved_view(view: Relations) -> Relations | None:
@@ -262,7 +295,24 @@ def create_resolved_view(view: Relations) -> Relations | None:
 
 def _resolve_view(view: Relations) -> Relations:
     views = cast(_ProfileViews, view.profiles)
-    return view._replace(profiles=_ResolvedViews(views._profiles, views.reads, views.derived))
+    profiles = _ResolvedViews(views._profiles, views.reads, views.derived)
+    return cast("Relations", _RelationsView(cast(_RelationsView, view)._relations, profiles))
+
+
+class _RelationsView:
+    """Most queries read few members, so each view of one is created on first use."""
+
+    def __init__(self, relations: Relations, profiles: _ProfileViews) -> None:
+        self._relations, self.profiles = relations, profiles
+
+    def __getattr__(self, name: str) -> Any:
+        value: Any
+        if name in self._relations._fields:
+            value = _RelationView((name,), getattr(self._relations, name), self.profiles.reads)
+        else:
+            return getattr(type(self._relations), name).__get__(self)
+        self.__dict__[name] = value
+        return value
 
 
 class _RelationView(Mapping[_K, _V]):
@@ -326,8 +376,11 @@ class _ProfileViews(dict[str, ServiceProfile]):
     def __missing__(self, name: str) -> ServiceProfile:
         if name not in self._profiles:
             self.reads.add(("profiles", name))
-        view = self[name] = cast(ServiceProfile, _ProfileView(self._profiles[name], self.reads))
+        view = self[name] = cast(ServiceProfile, _ProfileView(self._get_profile(name), self.reads))
         return view
+
+    def _get_profile(self, name: str) -> ServiceProfile:
+        return self._profiles[name]
 
     def _reject_access(self, *arguments: object) -> Any:
         raise TypeError("a query can read profiles only by subscript")
@@ -335,22 +388,12 @@ class _ProfileViews(dict[str, ServiceProfile]):
     get = items = keys = values = __contains__ = __iter__ = __len__ = _reject_access
 
 
-@register_projection
-def _has_resolution(profile: ServiceProfile) -> bool:
-    return find_resolution(profile) is not None
-
-
 class _ResolvedViews(_ProfileViews):
-    """No projection describes a resolved service, so a read of it is one of the whole service."""
-
     key_prefix = ("<resolved>",)
 
-    def __missing__(self, name: str) -> ServiceProfile:
-        view = super().__missing__(name)
-        if _has_resolution(view) and (resolution := find_resolution(self._profiles[name])):
-            self.reads.add(("profiles", name))
-            view = self[name] = cast(ServiceProfile, _ProfileView(resolution.profile, self.reads))
-        return view
+    def _get_profile(self, name: str) -> ServiceProfile:
+        resolution = find_resolution(profile := self._profiles[name])
+        return resolution.profile if resolution else profile
 
 
 class _FootprintView:

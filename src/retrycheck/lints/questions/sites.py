@@ -1,20 +1,17 @@
 """The steps on both ends of a channel, and the kinds of work that the questions ask about."""
 
-from collections.abc import Iterator
-from typing import NamedTuple
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
 
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work, memoize_by_step
+from retrycheck.analysis.footprints import Channel
 from retrycheck.lints.repeated_jobs import list_subscribers
 from retrycheck.model.expressions import Binary, Expression, RowColumn
 from retrycheck.model.steps import Call, Insert, Publish, Step, Update, Write, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
-
-
-class Send(NamedTuple):
-    operation: str
-    step: Publish | Call
 
 
 def get_profile(relations: Relations, name: str) -> ServiceProfile:
@@ -46,25 +43,52 @@ def list_other_writers(profile: ServiceProfile, table: str, name: str) -> list[s
     return [writer for writer in dict.fromkeys(writers) if writer != name]
 
 
-def iter_sends(relations: Relations, name: str) -> Iterator[Send]:
-    """Yield each step that is work, and that gives the operation `name` an input."""
-    channel = get_profile(relations, name).footprints[name].input_channel
-    for service in sorted(relations.sending_services.get(channel, ())):
-        profile = relations.profiles[service]
-        for sender in profile.senders[channel]:
-            steps = profile.footprints[sender].sends[channel]
-            yield from (Send(sender, step) for step in steps if not step.bookkeeping)
+def list_sources(relations: Relations, channel: Channel) -> list[str]:
+    """Return the senders of work on `channel`, and to each sender that only passes an input on."""
+    return _find_sources(relations, channel)[None]
 
 
-def iter_sources(relations: Relations, name: str) -> Iterator[Send]:
-    """Like `iter_sends`, and also yield the sends to each sender that only passes an input on."""
-    queue, visited = [name], {name}
-    for receiver in queue:
-        for send in iter_sends(relations, receiver):
-            yield send
-            if send.operation not in visited and is_relay(relations, send.operation):
-                visited.add(send.operation)
-                queue.append(send.operation)
+@derive_relation(level=2)
+def map_sources(relations: Relations, channel: Channel) -> Mapping[str, list[str]]:
+    """Map each of `list_sources` to the names of the channels through which it is one."""
+    targets = defaultdict[str, list[str]](list)
+    for name, target in _iter_sources(relations, channel):
+        targets[name].append(target)
+    return dict(targets)
+
+
+@derive_relation(level=2)
+def _find_sources(relations: Relations, channel: Channel) -> Mapping[None, list[str]]:
+    return {None: list(dict.fromkeys(name for name, _ in _iter_sources(relations, channel)))}
+
+
+def _iter_sources(relations: Relations, first: Channel) -> Iterator[tuple[str, str]]:
+    queue, visited = [first], {first}
+    for channel in queue:
+        for name, relayed in _map_senders(relations, channel)[None]:
+            yield name, channel.name
+            if relayed is not None and relayed not in visited:
+                visited.add(relayed)
+                queue.append(relayed)
+
+
+@derive_relation(level=1)
+def _map_senders(
+    relations: Relations, channel: Channel
+) -> Mapping[None, list[tuple[str, Channel | None]]]:
+    """Return each sender of work on `channel`, with its own channel if it is a relay."""
+    services = sorted(relations.sending_services.get(channel, ()))
+    names = (name for each in services for name in relations.profiles[each].senders[channel])
+    outputs = ((name, _map_outputs(relations, name).get(channel)) for name in names)
+    return {None: [(name, found[0]) for name, found in outputs if found]}
+
+
+@derive_relation()
+def _map_outputs(relations: Relations, name: str) -> Mapping[Channel, tuple[Channel | None]]:
+    footprint = get_profile(relations, name).footprints[name]
+    relayed = footprint.input_channel if is_relay(relations, name) else None
+    sends = footprint.sends.items()
+    return {c: (relayed,) for c, steps in sends if not all(step.bookkeeping for step in steps)}
 
 
 def is_relay(relations: Relations, name: str) -> bool:

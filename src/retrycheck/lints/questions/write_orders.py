@@ -1,9 +1,10 @@
 """Asks about work whose order a sender decides, and that its receivers can apply in another."""
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
+from typing import NamedTuple
 
 from retrycheck.analysis.data_flows import DataFlow
-from retrycheck.analysis.footprints import get_key
+from retrycheck.analysis.footprints import Channel, get_key
 from retrycheck.lints.overtaken_messages import check_early_inputs
 from retrycheck.lints.questions.sites import (
     get_assignments,
@@ -11,18 +12,29 @@ from retrycheck.lints.questions.sites import (
     get_profile,
     is_applied_call,
     is_blind_write,
-    iter_sources,
     list_callees,
     list_other_writers,
+    list_sources,
+    map_sources,
 )
 from retrycheck.model.expressions import Constant, Expression, RowColumn
 from retrycheck.model.steps import Insert, Read, Write, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.slices.values import Hazard
 
 _Cell = tuple[str, str]
+
+
+class _Rival(NamedTuple):
+    """`operation` calls `external` beside a change of `table`."""
+
+    operation: str
+    table: str
+    external: str
+    written: frozenset[tuple[str, str]]
 
 
 def iter_unordered_writes(
@@ -61,12 +73,12 @@ def iter_unordered_jobs(
             _iter_overwrites(profile.get_data_flow(job))
         ):
             continue
-        for step in (step for sender, step in iter_sources(relations, job) if sender == name):
+        for target in map_sources(relations, profile.footprints[job].input_channel).get(name, ()):
             reason = (
                 f"It leaves a write to {job}, which can handle its inputs in any order. Require "
                 "`ordering` of that too. If the order is irrelevant, mark the write `bookkeeping`."
             )
-            yield Hazard(name, "orders_job", get_step_target(step), reason)
+            yield Hazard(name, "orders_job", target, reason)
 
 
 def iter_overtaken_jobs(
@@ -77,23 +89,44 @@ def iter_overtaken_jobs(
     calls = (get_step_target(step) for step in footprint.steps if is_applied_call(relations, step))
     if not footprint.input_channel.is_topic or (target := next(calls, None)) is None:
         return
-    for sender, _ in iter_sources(relations, name):
-        source = get_profile(relations, sender)
-        inserts = (s for s in source.footprints[sender].steps if isinstance(s, Insert))
-        for table in dict.fromkeys(step.table for step in inserts if not step.bookkeeping):
-            for other in list_other_writers(source, table, sender):
-                if other != name and (work := _find_overtaking_work(relations, other, table, name)):
-                    reason = (
-                        f"Its input waits in a queue while {other} can change the row of {table} "
-                        f"and call {work}, which leaves nothing that it tests. Its call of "
-                        f"{target} then comes last. Test a row that the other writes. If the order "
-                        "is irrelevant, mark one of the calls `bookkeeping`."
-                    )
-                    yield Hazard(name, "orders_writes", target, reason)
+    if not (rivals := _list_channel_rivals(relations, footprint.input_channel)[None]):
+        return
+    tested = {
+        (get_service_name(reader), table)
+        for reader in list_callees(relations, name)
+        for table in get_profile(relations, reader).footprints[reader].tested_tables
+    }
+    # Each has the same hazard, of which a report has only the first.
+    if rival := next((r for r in rivals if r.operation != name and not r.written & tested), None):
+        reason = (
+            f"Its input waits in a queue while {rival.operation} can change the row of "
+            f"{rival.table} and call {rival.external}, which leaves nothing that it tests. Its "
+            f"call of {target} then comes last. Test a row that the other writes. If the order "
+            "is irrelevant, mark one of the calls `bookkeeping`."
+        )
+        yield Hazard(name, "orders_writes", target, reason)
 
 
-def _find_overtaking_work(relations: Relations, name: str, table: str, job: str) -> str | None:
-    """Return an external that `name` calls beside a change of `table`, unless `job` can notice."""
+@derive_relation(level=3)
+def _list_channel_rivals(relations: Relations, channel: Channel) -> Mapping[None, list[_Rival]]:
+    senders = list_sources(relations, channel)
+    return {None: [rival for name in senders for rival in _list_rivals(relations, name)[None]]}
+
+
+@derive_relation()
+def _list_rivals(relations: Relations, sender: str) -> Mapping[None, list[_Rival]]:
+    """Return the operations that can change a row that `sender` inserts, and call an external."""
+    profile = get_profile(relations, sender)
+    inserts = (s for s in profile.footprints[sender].steps if isinstance(s, Insert))
+    rivals = (
+        _create_rival(relations, other, table)
+        for table in dict.fromkeys(step.table for step in inserts if not step.bookkeeping)
+        for other in list_other_writers(profile, table, sender)
+    )
+    return {None: list(filter(None, rivals))}
+
+
+def _create_rival(relations: Relations, name: str, table: str) -> _Rival | None:
     profile, flow = get_profile(relations, name), get_flow(relations, name)
     changes = (s for s in flow.steps if get_step_target(s) == table and get_assignments(s))
     operation = profile.service.operations[name]
@@ -105,13 +138,9 @@ def _find_overtaking_work(relations: Relations, name: str, table: str, job: str)
     names = list_callees(relations, name)
     steps = [(callee, step) for callee in names for step in get_flow(relations, callee).steps]
     written = {(get_service_name(n), step.table) for n, step in steps if isinstance(step, Write)}
-    tested = {
-        (get_service_name(reader), tested_table)
-        for reader in list_callees(relations, job)
-        for tested_table in get_profile(relations, reader).footprints[reader].tested_tables
-    }
     calls = (get_step_target(step) for _, step in steps if is_applied_call(relations, step))
-    return next(calls, None) if written.isdisjoint(tested) else None
+    external = next(calls, None)
+    return _Rival(name, table, external, frozenset(written)) if external else None
 
 
 def _iter_overwrites(flow: DataFlow) -> Iterator[tuple[_Cell, Expression]]:
@@ -123,17 +152,21 @@ def _iter_overwrites(flow: DataFlow) -> Iterator[tuple[_Cell, Expression]]:
 
 def _find_shared_table(relations: Relations, first: str, second: str) -> str | None:
     """Return a table that a sender of one operation writes, and a sender of the other uses."""
-    tables, other_tables = (_map_sender_tables(relations, name) for name in (first, second))
+    footprints = (get_profile(relations, name).footprints[name] for name in (first, second))
+    tables, other_tables = (
+        _map_sender_tables(relations, each.input_channel)[None] for each in footprints
+    )
     shared = (name for name in sorted(tables.keys() & other_tables.keys()))
     return next((name for name in shared if tables[name] or other_tables[name]), None)
 
 
-def _map_sender_tables(relations: Relations, name: str) -> dict[str, bool]:
-    """Return each qualified table of a sender of `name`, and whether one writes it."""
+@derive_relation(level=3)
+def _map_sender_tables(relations: Relations, channel: Channel) -> Mapping[None, dict[str, bool]]:
+    """Return each qualified table of a source of `channel`, and whether one writes it."""
     tables: dict[str, bool] = {}
-    for sender, _ in iter_sources(relations, name):
+    for sender in list_sources(relations, channel):
         for step in get_flow(relations, sender).steps:
             if isinstance(step, Read | Write) and not step.bookkeeping:
                 table = f"{get_service_name(sender)}.{step.table}"
                 tables[table] = tables.get(table, False) or isinstance(step, Write)
-    return tables
+    return {None: tables}
