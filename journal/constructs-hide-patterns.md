@@ -22,7 +22,7 @@ rewritten with each construct (`tests/support/construct_rewrites.py`), and its f
 
 The second, third and fifth rows start from a later design than the first. The 58 were judged by their names, and six by their steps. They need a
 retry that reads or generates a value anew, which a history prevents. In one, a durable callee deletes a row and crashes before the record,
-and then consistently answers `not_found`. A stored result in a transaction of its own has that verdict too.
+and then consistently answers `not_found`. A stored result in a transaction of its own has that verdict too. That was wrong: see [the review](durable-review.md).
 
 ## Unique indexes
 

@@ -1,0 +1,32 @@
+# A handler stores the answer of a callee, which is `not_found` for a repeat.
+# expect mover.move/recoverability: unknown
+externals:
+  archive: {idempotency: by_key, once_per: step}
+services:
+  store:
+    tables:
+      files: {key: file_id}
+    operations:
+      take:
+        request: {fields: {file_id: string}, identity: file_id}
+        steps:
+          - {delete: files, key: input.file_id, as: is_deleted}
+          - {if: not is_deleted, then: {return: not_found}}
+  gateway:
+    tables:
+      results: {key: file_id, columns: {is_taken: bool}, initial: absent, bookkeeping: true}
+    operations:
+      take:
+        request: {fields: {file_id: string}, identity: file_id}
+        steps:
+          - {call: store.take, values: {file_id: input.file_id}, as: file}
+          - {insert: results, key: input.file_id, values: {is_taken: file.outcome == ok}, on_conflict: ignore}
+          - {read: results, key: input.file_id, as: result}
+          - {if: not result.is_taken, then: {return: not_found}}
+  mover:
+    operations:
+      move:
+        request: {fields: {file_id: string}, identity: file_id}
+        steps:
+          - {call: gateway.take, values: {file_id: input.file_id}, as: file}
+          - {if: file.outcome == ok, then: {call: archive, key: input.file_id}}
