@@ -43,7 +43,7 @@ in: its lines are then in the user's model, a release cannot change a hash, and 
 **Dead letters.** As a plain publish, the dead letter is searched as if it were unrelated to its source, which disproves correct
 designs. As a `bookkeeping` publish with `abandoned`, a consumer that does nothing is proven. So the consumer is inlined under
 `expired()`. The prototype kept the facts of the source, which proves a lost update: routing by key does not cover the consumer.
-Those facts now count as absent, and the deliveries are joined. The price is an unknown that names a `routing` which is declared.
+Those facts now count as absent, and the deliveries are joined. The report then says that the construct ignores that `routing`.
 With `required`, inlining disproved 9 sampled correct models, as each input executes only one of the two steps; that is now an error.
 For a consumer elsewhere, the marked publish is used only if a flow's `final_state` judges what is owed.
 
@@ -71,12 +71,23 @@ under a test, and the last addition stays in place. `row` cannot be bound, so it
 | System | Before | Now | CPU-seconds |
 |---|---|---|---|
 | workflow | 1 proven, 2 disproven; or 57 lines with a history table | 6 of 6 proven, in 28 lines | 2 |
-| mall | 43 of 52 proven, with a field that the code does not send | 49 of 52, without it | 5 |
-| food | 6 of 25, and a deadline of 200 s (uncorrected) | 14 of 19 | 9 |
+| mall | 43 of 52 proven, with a field that the code does not send | 52 of 52, without it | 5 |
+| food | 6 of 25, and a deadline of 200 s (uncorrected) | 19 of 19 | 9 |
 
-The unknowns need what a saga can have sent before: that a reply's `order_id` belongs to its `saga_id`, or that a list is completed only
-after its order is approved. Each reason says so or advises `accept`. The workflow showed a real fault: an activity that has timed out
-sets `processing` after `completed`.
+The workflow showed a real fault: an activity that has timed out sets `processing` after `completed`.
+
+The first versions (commit a08ba34c) had 49 and 14 proofs. Each unknown needed what a saga can have sent before, which no slice knows. All eight were
+settled in the models, and none in the checker, so the first versions are still unknown:
+
+| Unknown | Cause | Change |
+|---|---|---|
+| mall: `depot.on_command`, `ordering.on_shopping_completed` | Shopping starts before the approval. A list can be completed for an order that is then canceled, and its event waits for the approval. | The saga approves first, and cancels only a pending list. `early_inputs: excluded` is then true. |
+| mall: `cosec.on_reply` | A reply does not name its step. That is right only because one command is open at a time. | Commands and replies carry the step. |
+| food: three of `order`, and `payment.on_request` | Two sagas can name one order, and one request can get `completed` and `failed`. | One identifier stands for both. The identity of a response is that of its request, as in the outbox's index. |
+| food: `order.on_payment/recoverability` | A cancellation that nobody has requested fails forever. | Two such branches return with the trusted `abandoned`. |
+
+A relaxation of `deferred-write` was considered and dropped. The later write names the changed status in its `where`, but so does a consumer
+that a user's cancellation and a late sweeper share, and declared `transitions` allow both.
 
 | Departure that remains | Why |
 |---|---|
@@ -87,4 +98,7 @@ sets `processing` after `completed`.
 | food: the original outbox has the relay's status in its unique index | no step can change an indexed column. The correction drops it from the index |
 | food: payments are found by a column without a unique index | no lookup by such a column. The correction adds the index |
 | food: the outbox tables of the order service are also its saga's state | they are the built-in outbox and two tables |
+| mall: the order of two saga steps, and the step in each reply | corrections, above. No declaration says that one command is open at a time |
+| food: the saga has the identifier of its order | no declaration says that two fields determine each other |
+| food: two impossible states are `abandoned`, where the code throws | no declaration says which replies a saga can get |
 | food: the endpoint has no idempotency key, but an `identity` is required | the correction adds one |

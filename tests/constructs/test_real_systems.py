@@ -7,45 +7,20 @@ from pathlib import Path
 
 import pytest
 
-from tests.support.cases import INCONCLUSIVE_CAUSES
 from tests.support.model_texts import load_files
-from tests.support.runs import get_obligations, get_verdicts, run_model
+from tests.support.runs import get_verdicts, run_model
 
 SYSTEMS_DIRECTORY = Path(__file__).with_name("systems")
-# These depend on what a saga can have sent before, which no slice of one service knows.
-UNKNOWN_OBLIGATIONS = {
-    "workflow": set(),
-    "mall": {
-        "cosec.on_reply/race_freedom",
-        "depot.on_command/race_freedom",
-        "ordering.on_shopping_completed/recoverability",
-    },
-    "food": {
-        "order.on_approval/recoverability",
-        "order.on_payment/invariants",
-        "order.on_payment/race_freedom",
-        "order.on_payment/recoverability",
-        "payment.on_request/recoverability",
-    },
-}
 
 
 def read_system(name):
     return {path.name: path.read_text() for path in (SYSTEMS_DIRECTORY / name).iterdir()}
 
 
-@pytest.mark.parametrize("name", UNKNOWN_OBLIGATIONS)
-def test_corrected_system_is_proven_but_for_its_known_unknowns(name):
-    obligations = get_obligations(run_model(load_files(read_system(name))))
-    assert {item.verdict for item in obligations.values()} <= {"proven", "unknown"}
-    assert not [item.id for item in obligations.values() if item.cause in INCONCLUSIVE_CAUSES]
-    causes = {
-        blocker.goal.replace("/repeats_test", "/race_freedom")
-        for item in obligations.values()
-        for blocker in item.blockers
-    }
-    causes.update(item.id for item in obligations.values() if item.findings or item.check_cause)
-    assert causes == UNKNOWN_OBLIGATIONS[name]
+@pytest.mark.parametrize(("name", "count"), [("workflow", 6), ("mall", 52), ("food", 19)])
+def test_corrected_system_is_proven(name, count):
+    verdicts = get_verdicts(run_model(load_files(read_system(name))))
+    assert list(verdicts.values()) == ["proven"] * count
 
 
 @pytest.mark.parametrize(
@@ -75,6 +50,7 @@ def test_corrected_system_is_proven_but_for_its_known_unknowns(name):
             "",
             "payment.on_request/invariants",
         ),
+        ("mall", "cosec.yaml", "saga.step != input.step", "false", "cosec.on_reply/race_freedom"),
         ("food", "order.yaml", "key: input.request_id", "key: fresh()", "order.create/idempotency"),
     ],
 )

@@ -1,17 +1,13 @@
 # A food-ordering system in Java, on Kafka and PostgreSQL, with its faults corrected.
-# The corrected outbox is unique by saga and action. The original index has the status of the relay,
+# The corrected outbox is unique by order and action. The original index has the status of the relay,
 # which no step may change.
 topics:
   payment_response:
-    fields: {saga_id: string, order_id: string, status: [completed, cancelled, failed]}
-    identity: [saga_id, status]
-procedures:
-  respond:
-    parameters: {result: value}
-    steps:
-      - publish: payment_response
-        outbox: outbox
-        values: {saga_id: input.saga_id, order_id: input.order_id, status: result}
+    fields: {order_id: string}
+    identity: [order_id, message]
+    messages:
+      decided: {status: [completed, failed]}
+      cancelled: {}
 services:
   payment:
     tables:
@@ -24,8 +20,8 @@ services:
         initial: absent
       responses:
         key: response_id
-        columns: {saga_id: string, action: [pending, cancelled]}
-        unique_indexes: {by_saga: [saga_id, action]}
+        columns: {order_id: string, action: [pending, cancelled]}
+        unique_indexes: {by_saga: [order_id, action]}
         initial: absent
         bookkeeping: true
     operations:
@@ -33,7 +29,7 @@ services:
         subscribe: {topic: payment_request, batch: true}
         steps:
           - transaction:
-              - {insert: responses, key: fresh(), values: {saga_id: input.saga_id, action: input.action}, on_conflict: ignore, as: is_new}
+              - {insert: responses, key: fresh(), values: {order_id: input.order_id, action: input.action}, on_conflict: ignore, as: is_new}
               - {if: not is_new, then: {return: ok}}
               - if: input.action == pending
                 then:
@@ -42,7 +38,7 @@ services:
                   - {insert: payments, key: fresh(), values: {order_id: input.order_id, customer_id: input.customer_id, price: input.price, status: result}, on_conflict: ignore, as: is_first}
                   - {if: not is_first, then: {return: ok, rollback: true}}
                   - {if: is_debited, then: {insert: history, key: fresh(), values: {customer_id: input.customer_id, amount: -1 * input.price}}}
-                  - {use: respond, arguments: {result: result}}
+                  - {publish: payment_response, message: decided, outbox: outbox, values: {order_id: input.order_id, status: result}}
                 else:
                   - {read: payments, index: by_order, key: input.order_id, for_update: true, as: payment}
                   - {if: not exists(payment), then: {return: ok}}
@@ -50,11 +46,11 @@ services:
                   - {update: payments, key: payment.payment_id, set: {status: cancelled}}
                   - {update: credit, key: payment.customer_id, set: {total: row.total + payment.price}}
                   - {insert: history, key: fresh(), values: {customer_id: payment.customer_id, amount: payment.price}}
-                  - {use: respond, arguments: {result: cancelled}}
+                  - {publish: payment_response, message: cancelled, outbox: outbox, values: {order_id: input.order_id}}
 runtime:
   topics:
-    payment_response: {preset: {broker: kafka, key: saga_id}}
+    payment_response: {preset: {broker: kafka, key: order_id}}
   operations:
-    payment.on_request: {preset: {broker: kafka, key: saga_id, acknowledge: after_handler, on_failure: retry}, pool: payment_listeners, early_inputs: excluded}
+    payment.on_request: {preset: {broker: kafka, key: order_id, acknowledge: after_handler, on_failure: retry}, pool: payment_listeners, early_inputs: excluded}
   pools:
     payment_listeners: {preset: kafka, concurrency: 1}

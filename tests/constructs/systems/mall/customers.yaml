@@ -1,6 +1,6 @@
 topics:
   customer_commands:
-    fields: {command_id: {namespace: messages}, saga_id: string, customer_id: string}
+    fields: {command_id: {namespace: messages}, saga_id: string, step: string, customer_id: string}
     identity: command_id
 services:
   customers:

@@ -1,7 +1,7 @@
 # Shopping lists, without their items and stops.
 topics:
   depot_commands:
-    fields: {command_id: {namespace: messages}, saga_id: string}
+    fields: {command_id: {namespace: messages}, saga_id: string, step: string}
     identity: command_id
     messages:
       create: {order_id: string}
@@ -31,7 +31,7 @@ services:
                   then:
                     - let: {new_id: fresh()}
                     - {insert: lists, key: new_id, values: {order_id: input.order_id, status: pending}}
-                    - {publish: saga_replies, message: list_created, outbox: outbox, values: {reply_id: fresh(), saga_id: input.saga_id, outcome: success, shopping_id: new_id}}
+                    - {publish: saga_replies, message: list_created, outbox: outbox, values: {reply_id: fresh(), saga_id: input.saga_id, step: input.step, outcome: success, shopping_id: new_id}}
                     - return: ok
                 - {read: lists, key: input.shopping_id, for_update: true, as: list}
                 - if: input.message == initiate and list.status == pending
@@ -39,9 +39,9 @@ services:
                     - {update: lists, key: input.shopping_id, where: row.status == pending, set: {status: available}}
                     - {use: reply, arguments: {result: success}}
                     - return: ok
-                - if: input.message == cancel and list.status in (pending, available, assigned)
+                - if: input.message == cancel and list.status == pending
                   then:
-                    - {update: lists, key: input.shopping_id, where: "row.status in (pending, available, assigned)", set: {status: canceled}}
+                    - {update: lists, key: input.shopping_id, where: row.status == pending, set: {status: canceled}}
                     - {use: reply, arguments: {result: success}}
                     - return: ok
                 - {use: reply, arguments: {result: failure}}

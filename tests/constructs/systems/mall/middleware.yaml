@@ -12,7 +12,7 @@ procedures:
       - publish: saga_replies
         message: done
         outbox: outbox
-        values: {reply_id: fresh(), saga_id: input.saga_id, outcome: result}
+        values: {reply_id: fresh(), saga_id: input.saga_id, step: input.step, outcome: result}
   save_version:
     description: An aggregate is one row with a version, in place of its stream of events.
     parameters: {aggregates: table, aggregate_id: value, read_version: value, new_status: value}

@@ -8,7 +8,7 @@ topics:
       decided: {status: [rejected, approved, canceled]}
       readied: {total: int}
   order_commands:
-    fields: {command_id: {namespace: messages}, saga_id: string, order_id: string}
+    fields: {command_id: {namespace: messages}, saga_id: string, step: string, order_id: string}
     identity: command_id
     messages: {reject: {}, approve: {}}
 procedures:
@@ -71,7 +71,6 @@ services:
               body:
                 - {read: orders, key: input.order_id, as: order}
                 - {if: not exists(order), then: {fail: no_order}}
-                - {if: order.status == pending, then: {fail: not_approved_yet}}
                 - {if: order.status != approved, then: {return: ok}}
                 - use: save_version
                   arguments: {aggregates: orders, aggregate_id: input.order_id, read_version: order.version, new_status: ready}
@@ -87,5 +86,5 @@ runtime:
   operations:
     ordering.on_checked_out: {delivery: at_least_once, routing: round_robin}
     ordering.on_command: {delivery: at_least_once, routing: round_robin}
-    ordering.on_shopping_completed: {delivery: at_least_once, routing: round_robin}
+    ordering.on_shopping_completed: {delivery: at_least_once, routing: round_robin, early_inputs: excluded}
     ordering.cancel: {routing: round_robin}

@@ -1,6 +1,6 @@
 topics:
   payment_commands:
-    fields: {command_id: {namespace: messages}, saga_id: string, payment_id: string}
+    fields: {command_id: {namespace: messages}, saga_id: string, step: string, payment_id: string}
     identity: command_id
   invoice_events:
     fields: {event_id: {namespace: messages}, order_id: string}
