@@ -85,6 +85,18 @@ class Condition:
     def admits_value(self, cell: Cell, value: Constant) -> bool:
         return self.admits_values({cell: value})
 
+    def is_implied(self, values: SubjectValues) -> bool:
+        """Tell whether it holds if the subjects have these values, whatever the others have."""
+        for part in self.parts:
+            holds = (
+                part.is_implied(values)
+                if isinstance(part, Condition)
+                else _decide_atom(part, values)
+            )
+            if bool(holds) != self.is_conjunction:
+                return bool(holds)
+        return self.is_conjunction
+
     def can_fail_after(self, cell: Cell, value: Constant | None) -> bool:
         """Tell whether a change of `cell` to `value`, or to any if `None`, can make it false."""
         if (

@@ -188,20 +188,20 @@ class _Race:
     def _changes(self) -> list[StageWrite]:
         return list(self._iter_changes())
 
-    def _iter_changes(self) -> Iterator[StageWrite]:
-        """Yield the writes by which inputs outside the chain can change the cell meanwhile."""
+    def _list_cell_values(self) -> list[Constant]:
+        """Return each value that the type of the cell admits, or none unless it lists them."""
         cell = self._cell
         owner = self._source.chains.relations.profiles[get_service_name(cell.table)]
         type_ = owner.service.tables[cell.table.partition(".")[2]].columns.get(cell.column)
         literals = (True, False) if type_ is None or type_.kind == "bool" else type_.literals
-        values = [
-            value
-            for value in [
-                *map(Constant, literals),
-                *[Constant(None)] * bool(type_ and type_.optional),
-            ]
-            if self._condition.admits_value(cell, value)
-        ]
+        nulls = [None] * bool(literals and type_ and type_.optional)
+        return list(map(Constant, (*literals, *nulls)))
+
+    def _iter_changes(self) -> Iterator[StageWrite]:
+        """Yield the writes by which inputs outside the chain can change the cell meanwhile."""
+        cell, literals = self._cell, self._list_cell_values()
+        owner = self._source.chains.relations.profiles[get_service_name(cell.table)]
+        values = [value for value in literals if self._condition.admits_value(cell, value)]
         skipped = {
             stage.name for stage in self._source.list_stages(self._handoff) if not stage.is_optional
         }
@@ -354,7 +354,7 @@ class _Race:
                     is_claimed
                     and change.value == self._stored_values.get(self._column, OTHER_VALUE)
                 )
-                or not (is_claimed or self._condition.can_fail_after(cell, change.value))
+                or not (is_claimed or self._can_end_test(change))
             ):
                 continue
             if not is_tested:
@@ -374,6 +374,25 @@ class _Race:
                     "conditional write, and do that work only if it matched."
                 )
         return None
+
+    def _can_end_test(self, change: StageWrite) -> bool:
+        """Tell whether, for one kind of input, `change` can follow the test and make it fail."""
+        cell, condition = self._cell, self._condition
+        if not condition.can_fail_after(cell, change.value):
+            return False
+        types = self._first.analysis.operation.input.fields
+        subjects = {each for items in condition.iter_comparisons() for each in items}
+        kinds = [s for s in subjects if isinstance(s, InputField) and types[s.name].kind == "list"]
+        values = self._list_cell_values()
+        if len(kinds) != 1 or types[kinds[0].name].optional or not values:
+            return True
+        return any(
+            condition.admits_values({kinds[0]: kind, cell: value})
+            and not condition.is_implied({kinds[0]: kind, cell: change.value})
+            and not self._is_excluded(change.stage, change.step, value)
+            for kind in map(Constant, types[kinds[0].name].literals)
+            for value in values
+        )
 
     def _can_compete(self, change: StageWrite, later: StageWrite) -> bool:
         """Tell whether both writes accept one value, so that `change` can make `later` miss."""
