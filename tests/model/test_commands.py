@@ -12,7 +12,8 @@ from retrycheck.model.facts import FACTS
 from retrycheck.model.json_schema import build_json_schema
 from retrycheck.model.presets import BROKERS
 from retrycheck.model.properties import PROPERTIES
-from retrycheck.report.codes import CAUSE_EXPLANATIONS, DEPENDENCY_CLAUSES
+from retrycheck.report.codes import CAUSE_EXPLANATIONS, DEPENDENCY_CLAUSES, LABEL_EXPLANATIONS
+from retrycheck.report.lint_codes import LINT_EXPLANATIONS
 from retrycheck.rules.catalog import EFFECT_RULE_EXPLANATIONS, RULE_EXPLANATIONS
 from retrycheck.slices.assumptions import ASSUMPTIONS
 from retrycheck.slices.questions import QUESTION_TEXTS
@@ -95,6 +96,9 @@ def test_explain_prints_every_code(capsys):
         *EFFECT_RULE_EXPLANATIONS,
         *QUESTION_TEXTS,
         "once_per",
+        "rollout",
+        *LINT_EXPLANATIONS,
+        *LABEL_EXPLANATIONS,
         *PROPERTIES,
         *ASSUMPTIONS,
         *DEPENDENCY_CLAUSES,

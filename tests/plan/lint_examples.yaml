@@ -82,4 +82,4 @@ unordered-write: {model: bugs/races/flag_from_two_topics/stop_bug, obligation: d
 unraised-version: {model: bugs/races/copies_diverge/writer_does_not_raise_version_bug, obligation: catalog.set_price/race_freedom}
 unrecorded-work: {model: bugs/races/cancel_before_payment_row/payment_row_instead_of_status_bug, obligation: orders.place/race_freedom}
 unwritten-row: {model: bugs/lost_work/event_without_row/publish_before_conflict_bug, obligation: app.signup/recoverability}
-version-guard: {model: bugs/lost_work/high_water_mark_drops_work/count_of_conversions_bug, obligation: app.h/recoverability}
+guarded-input: {model: bugs/lost_work/high_water_mark_drops_work/count_of_conversions_bug, obligation: app.h/recoverability}

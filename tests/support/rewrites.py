@@ -75,10 +75,13 @@ class Case:
         return f"local{next(self.numbers):03}value"
 
 
+def parse_document(text):
+    document = json.loads(json.dumps(yaml.load(text, _CoreSchemaLoader)))
+    return {name: value for name, value in document.items() if not name.startswith("x-")}
+
+
 def read_case(path):
-    document = json.loads(json.dumps(yaml.load(path.read_text(), _CoreSchemaLoader)))
-    document = {name: value for name, value in document.items() if not name.startswith("x-")}
-    return Case(document, read_expected_verdicts(path))
+    return Case(parse_document(path.read_text()), read_expected_verdicts(path))
 
 
 def _iter_blocks(owner):

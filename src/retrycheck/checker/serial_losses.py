@@ -46,4 +46,6 @@ def cover_serial_losses(slice_: Slice, result: LocalResult) -> LocalResult:
     admits = resolve_facts(slice_, "may")[slice_.operation.name].transitions
     if candidates.twin_steps and not (admits.can_retry or admits.can_redeliver_settled):
         return replace(result, consumed_facts=slice_.facts)
-    return create_unknown("unconfirmed", reason)
+    edits = {key.create_edit(slice_.operation.name) for key in candidates.coarse_keys}
+    advised = tuple(edit for edit in edits if reason.endswith(edit.text))
+    return replace(create_unknown("unconfirmed", reason), edits=advised)

@@ -7,7 +7,8 @@ import textwrap
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.model.error_catalog import ERROR_CATALOG
 from retrycheck.model.properties import PROPERTIES
-from retrycheck.report.codes import CAUSE_EXPLANATIONS, DEPENDENCY_CLAUSES
+from retrycheck.report.codes import CAUSE_EXPLANATIONS, DEPENDENCY_CLAUSES, LABEL_EXPLANATIONS
+from retrycheck.report.lint_codes import LINT_EXPLANATIONS
 from retrycheck.rules.catalog import EFFECT_RULE_EXPLANATIONS, RULE_EXPLANATIONS
 from retrycheck.schema.intent import EFFECT_REQUIREMENT
 from retrycheck.slices.assumptions import ASSUMPTIONS
@@ -16,9 +17,15 @@ from retrycheck.slices.violations import VIOLATION_KINDS
 
 _TEXT_WIDTH = 88
 _EFFECT_DESCRIPTION = "No two calls of an external with equal values for its names both do work."
+_ROLLOUT_DESCRIPTION = "An edit is safe while the release of its base still runs."
 _DEPENDENCY_REFERENCE = (
     "It is no obligation: a report shows it with those that it blocks, so `--select` one of them. "
     "See docs/dependencies.md."
+)
+_LINT_REFERENCE = (
+    "A lint gives unknown, never disproven, since a correct design can have the same steps. Its "
+    "reason names the repair, and the report has the `edit` or the `accept` for an intended case. "
+    "See docs/dependencies.md#lints."
 )
 _REQUIREMENT_REFERENCE = "See docs/cookbook.md for patterns, and docs/semantics.md for the rules."
 
@@ -30,23 +37,27 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    catalogs = _build_catalogs()
+    catalogs = build_catalogs()
     if arguments.code is None:
         for category, catalog in catalogs.items():
             print(f"{category.capitalize()}s:", *catalog, sep="\n  ")
         return 0
-    for category, catalog in catalogs.items():
-        for code, paragraphs in catalog.items():
-            if _normalize_code(code) == _normalize_code(arguments.code):
-                print(f"{code} ({category})", *map(_wrap_paragraph, paragraphs), sep="\n\n")
-                return 0
+    explanations = [
+        "\n\n".join((f"{code} ({category})", *map(_wrap_paragraph, paragraphs)))
+        for category, catalog in catalogs.items()
+        for code, paragraphs in catalog.items()
+        if _normalize_code(code) == _normalize_code(arguments.code)
+    ]
+    if explanations:
+        print(*explanations, sep="\n\n")
+        return 0
     codes = [code for catalog in catalogs.values() for code in catalog]
     matches = difflib.get_close_matches(_normalize_code(arguments.code), codes, n=1)
     hint = f"did you mean {matches[0]}?" if matches else "`retrycheck explain` lists all codes"
     raise CommandError(f"unknown code {arguments.code!r}\n  hint: {hint}", ExitCode.INVALID)
 
 
-def _build_catalogs() -> dict[str, dict[str, tuple[str, ...]]]:
+def build_catalogs() -> dict[str, dict[str, tuple[str, ...]]]:
     """Return the paragraphs of each code, by category."""
     return {
         "model error": {
@@ -63,7 +74,8 @@ def _build_catalogs() -> dict[str, dict[str, tuple[str, ...]]]:
             name: (definition.description, _REQUIREMENT_REFERENCE)
             for name, definition in PROPERTIES.items()
         }
-        | {EFFECT_REQUIREMENT: (_EFFECT_DESCRIPTION, "See docs/intent.md.")},
+        | {EFFECT_REQUIREMENT: (_EFFECT_DESCRIPTION, "See docs/intent.md.")}
+        | {"rollout": (_ROLLOUT_DESCRIPTION, "See docs/rollouts.md.")},
         "assumption": {
             code: (f"A proof that lists this is void unless {assumption.text}.",)
             for code, assumption in ASSUMPTIONS.items()
@@ -76,13 +88,15 @@ def _build_catalogs() -> dict[str, dict[str, tuple[str, ...]]]:
             name: (f"It holds if {clause}.", _DEPENDENCY_REFERENCE)
             for name, clause in DEPENDENCY_CLAUSES.items()
         },
+        "lint": {code: (text, _LINT_REFERENCE) for code, text in LINT_EXPLANATIONS.items()},
+        "label": {code: (text,) for code, text in LABEL_EXPLANATIONS.items()},
         "cause": {name: (text,) for name, text in CAUSE_EXPLANATIONS.items()},
     }
 
 
 def _normalize_code(code: str) -> str:
     """An obligation's identifier stands for its requirement."""
-    return code.rpartition("/")[2].lower().replace("_", "-")
+    return code.strip("[]").rpartition("/")[2].lower().replace("_", "-")
 
 
 def _wrap_paragraph(text: str) -> str:

@@ -16,6 +16,7 @@ from retrycheck.lints.handoffs import list_writers
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Call, Delete, Insert, PrefixRead, get_expressions
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.slices.edits import mark_step
 from retrycheck.slices.values import Hazard
 
 
@@ -105,12 +106,12 @@ def _iter_provider_copies(
                     reason = (
                         f"It stores in {write.cell.table} what {query.target} has answered. If "
                         f"{rival} handles a change in between, the old value stays. Let that "
-                        "operation set a column, such as a version, which this write tests. If "
-                        "its message does not mean that the answer has changed, mark the call "
-                        "`bookkeeping`."
+                        "operation set a column, such as a version, which this write tests."
                     )
                     section = CriticalSection(analysis, query, write.cell, step)
-                    yield check_section(chains.relations, section, rival, [change.write], reason)
+                    hazard = check_section(chains.relations, section, rival, [change.write], reason)
+                    condition = "its message does not mean that the answer has changed"
+                    yield hazard.advise_edit(mark_step(write.stage.name, query, condition))
 
 
 def _iter_recounts(

@@ -22,6 +22,7 @@ from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.views import derive_relation
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.edits import exclude_early_inputs
 from retrycheck.slices.facts import sort_facts
 from retrycheck.slices.values import Hazard
 
@@ -94,10 +95,11 @@ def iter_early_calls(relations: Relations, profile: ServiceProfile, name: str) -
                 target, other = call.step.target, creator.name
                 reason = (
                     f"It can call {target} before the call of {other}, and then settles its "
-                    f"input on {outcome}. List that in `transient_outcomes` and `fail` on it, "
-                    f"store a tombstone that {other} tests, or declare `early_inputs: excluded`."
+                    f"input on {outcome}. List that in `transient_outcomes` and `fail` on it, or "
+                    f"store a tombstone that {other} tests."
                 )
-                hazard = Hazard(name, "asks_in_order", target, reason)
+                edit = exclude_early_inputs(name, "its input cannot come first")
+                hazard = Hazard(name, "asks_in_order", target, reason).advise_edit(edit)
                 yield from _check_order(relations, call, creator, hazard)
 
 

@@ -9,6 +9,7 @@ from retrycheck.model.steps import Call, Lookup, get_expressions, get_step_targe
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.skipped_work import can_do_work
+from retrycheck.slices.edits import mark_step
 from retrycheck.slices.values import Hazard
 
 
@@ -70,11 +71,11 @@ def iter_external_reads(
                 reason = (
                     f"Its call of {work.target} depends on what {reader.target} answered for the "
                     f"same {', '.join(sorted(fields))}, and another input can act on that answer "
-                    f"too. Hold a `session` lock from the read to the call, or {remedy}. If "
-                    f"{work.target} repeats the test, or the call cannot change the answer, mark "
-                    "the read `bookkeeping`."
+                    f"too. Hold a `session` lock from the read to the call, or {remedy}."
                 )
-                yield Hazard(name, "repeats_test", work.target, reason)
+                condition = f"{work.target} repeats the test, or cannot change the answer"
+                edit = mark_step(name, reader, condition)
+                yield Hazard(name, "repeats_test", work.target, reason).advise_edit(edit)
 
 
 def _collect_first_calls(

@@ -30,6 +30,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.edits import mark_step
 from retrycheck.slices.values import Hazard
 
 
@@ -65,10 +66,10 @@ def iter_ignored_misses(chains: Chains, profile: ServiceProfile, name: str) -> I
                 )
                 reason = (
                     f"The update of {claim.cell.table}.{claim.cell.column} misses if another input "
-                    f"came first, and the work on {target} is done all the same. {remedy} If the "
-                    "work does not need it, bind the result with `as` and return it."
+                    f"came first, and the work on {target} is done all the same. {remedy}"
                 )
-                yield Hazard(name, "repeats_test", target, reason)
+                edit = mark_step(claim.stage.name, claim.step, "the work does not need it")
+                yield Hazard(name, "repeats_test", target, reason).advise_edit(edit)
     for step in steps:
         if isinstance(step, Delete) and not (step.bookkeeping or step.required or step.compensates):
             yield from _iter_ignored_deletes(chains, profile, name, step)
@@ -93,10 +94,10 @@ def _iter_ignored_rivals(
             target = get_step_target(work)
             reason = (
                 f"The update of {update.table} misses if {rival} came first, and the work on "
-                f"{target} is done all the same. Do that work only if the update matched. If the "
-                "work does not need it, bind the result with `as` and return it."
+                f"{target} is done all the same. Do that work only if the update matched."
             )
-            yield Hazard(name, "repeats_test", target, reason)
+            edit = mark_step(name, update, "the work does not need it")
+            yield Hazard(name, "repeats_test", target, reason).advise_edit(edit)
 
 
 def _find_rival(chains: Chains, profile: ServiceProfile, claim: StageWrite) -> str | None:
@@ -190,9 +191,10 @@ def _iter_ignored_deletes(
                 reason = (
                     f"The delete from {delete.table} misses if another input came first, and the "
                     f"work on {target} is done all the same. Do that work only after a delete that "
-                    "matched. If the work does not need that row, mark the delete `bookkeeping`."
+                    "matched."
                 )
-                yield Hazard(name, "repeats_test", target, reason)
+                edit = mark_step(name, delete, "the work does not need that row")
+                yield Hazard(name, "repeats_test", target, reason).advise_edit(edit)
 
 
 def _is_cache(profile: ServiceProfile, table: str) -> bool:

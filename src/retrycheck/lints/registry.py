@@ -189,7 +189,7 @@ ANALYSES: tuple[Analysis[Any], ...] = (
         Lint("unwritten-row", iter_unwritten_rows),
         Lint("repeated-transition", iter_repeated_transitions),
         Lint("recurring-payment", iter_recurring_payments),
-        Lint("version-guard", iter_version_guards),
+        Lint("guarded-input", iter_version_guards),
         Lint("guarded-amount", iter_guarded_amounts),
         Lint("blind-compensation", iter_blind_compensations),
         Lint("expiring-tombstone", iter_expiring_tombstones),

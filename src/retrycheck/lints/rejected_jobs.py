@@ -9,6 +9,7 @@ from retrycheck.model.steps import Call, Publish, Return, Step, TableStatement
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.routes import CalledStep, RouteFinder
+from retrycheck.slices.edits import mark_step
 from retrycheck.slices.values import Hazard
 
 
@@ -38,10 +39,10 @@ def iter_rejected_jobs(
             if isinstance(call := called.step, Call) and _is_unchecked(relations, finder, called):
                 reason = (
                     f"It can reject its input after it has published {send.topic}, for which "
-                    f"{called.operation} calls {call.target}. Publish after the last rejection, or "
-                    "mark that call `bookkeeping` if a rejected input may cause it."
+                    f"{called.operation} calls {call.target}. Publish after the last rejection."
                 )
-                yield Hazard(name, "publishes_late", send.topic, reason)
+                edit = mark_step(called.operation, call, "a rejected input may cause that call")
+                yield Hazard(name, "publishes_late", send.topic, reason).advise_edit(edit)
                 break
 
 

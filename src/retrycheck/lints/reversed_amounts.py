@@ -17,6 +17,7 @@ from retrycheck.model.expressions import Constant, Expression
 from retrycheck.model.steps import Call, Read, Step, get_expressions, get_step_target
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.edits import mark_step
 from retrycheck.slices.values import Hazard
 
 
@@ -25,6 +26,7 @@ class _Transfer(NamedTuple):
 
     stage: Stage
     step: Step
+    reader: Step
     source: Cell
     write: StageWrite | None
 
@@ -39,10 +41,10 @@ def iter_reversed_amounts(chains: Chains, profile: ServiceProfile, name: str) ->
                     reason = (
                         f"It reads {source.table}.{source.column} for its work on {target}, and "
                         f"{peer} reads that again, although {writer} can change it in between. "
-                        "Store the amount in the first of them, and read that row in the second. "
-                        "If each needs the current amount, mark one of the reads `bookkeeping`."
+                        "Store the amount in the first of them, and read that row in the second."
                     )
-                    yield Hazard(name, "repeats_test", target, reason)
+                    edit = mark_step(name, own.reader, "each needs the current amount")
+                    yield Hazard(name, "repeats_test", target, reason).advise_edit(edit)
 
 
 def _iter_transfers(chains: Chains, profile: ServiceProfile, name: str) -> Iterator[_Transfer]:
@@ -53,30 +55,33 @@ def _iter_transfers(chains: Chains, profile: ServiceProfile, name: str) -> Itera
     for write in chains.list_writes(name):
         if write.write.kind == "increment" and is_marked_as_work(write.step):
             value = get_assignments(write.step)[write.cell.column]
-            for source in _iter_amounts(chains, stage, [value]):
+            for reader, source in _iter_amounts(chains, stage, [value]):
                 if not can_overlap(source, write.cell):
-                    yield _Transfer(stage, write.step, source, write)
+                    yield _Transfer(stage, write.step, reader, source, write)
     for call in filter(is_marked_as_work, steps):
         if isinstance(call, Call) and (
             any(write.kind == "increment" for write in stage.preconditions.get_writes(call))
             or is_irreversible(chains.relations, stage, call)
         ):
-            for source in _iter_amounts(chains, stage, list(call.values.values())):
-                yield _Transfer(stage, call, source, None)
+            for reader, source in _iter_amounts(chains, stage, list(call.values.values())):
+                yield _Transfer(stage, call, reader, source, None)
 
 
-def _iter_amounts(chains: Chains, stage: Stage, values: list[Expression]) -> Iterator[Cell]:
+def _iter_amounts(
+    chains: Chains, stage: Stage, values: list[Expression]
+) -> Iterator[tuple[Step, Cell]]:
     """Yield the `int` cells and the answers of externals in `values`, unless `bookkeeping`."""
     flow = stage.analysis.flow
     for use in sorted(flow.collect_uses(values)):
         reader = flow.steps[use.step_index]
         if isinstance(reader, Read | Call) and not reader.bookkeeping:
-            yield from list_answers(stage.analysis, reader, use.member, chains.relations.externals)
+            answers = list_answers(stage.analysis, reader, use.member, chains.relations.externals)
+            yield from ((reader, answer) for answer in answers)
             for cell in sorted(stage.analysis.list_cells(use), key=repr):
                 service, _, table = cell.table.partition(".")
                 columns = chains.relations.profiles[service].service.tables[table].columns
                 if cell.column and columns[cell.column].kind == "int":
-                    yield cell
+                    yield reader, cell
 
 
 def _can_reverse(chains: Chains, own: _Transfer, other: _Transfer) -> bool:

@@ -35,6 +35,7 @@ from retrycheck.model.steps import (
 from retrycheck.relations.missed_writes import is_serializable
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.edits import mark_step
 from retrycheck.slices.values import Hazard
 
 
@@ -141,11 +142,11 @@ def _check_draw(chains: Chains, draw: _Draw, work: Step) -> Hazard:
         f"{stage.name} {race}, and reads the number for {target} while another input can change "
         f"it, so two inputs can get the same value. {remedy}"
     )
-    if not read.bookkeeping:
-        reason += " If the newest value is meant, mark that `read` `bookkeeping`."
     start, end = sorted((step, read), key=lambda each: each.index)
     section = CriticalSection(stage.analysis, start, cell, end)
-    return check_section(chains.relations, section, stage.name, [write], reason, target)
+    hazard = check_section(chains.relations, section, stage.name, [write], reason, target)
+    edit = mark_step(stage.name, read, "the newest value is meant")
+    return hazard if read.bookkeeping else hazard.advise_edit(edit)
 
 
 def _check_caller(chains: Chains, first: Stage, draw: _Draw) -> Iterator[Hazard]:

@@ -20,6 +20,7 @@ from retrycheck.model.steps import Read, Step, get_expressions, get_step_target
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.relays import list_relays
 from retrycheck.schema.requirements import get_service_name
+from retrycheck.slices.edits import mark_step
 from retrycheck.slices.values import Hazard
 
 
@@ -63,23 +64,33 @@ def _check_write(chains: Chains, first: Stage, step: Step, write: CellWrite) -> 
             is_later = is_amount if stage.is_deferred else handoff.index > step.index
             if not is_later or stage.is_optional or stage.name == first.name:
                 continue
-            for work in _iter_dependent_work(chains, stage, write):
+            for read, work in _iter_dependent_work(chains, stage, write):
                 reason = (
                     f"It stores {write.value.name} in {cell.table}.{cell.column}, where "
                     f"{stage.name} reads it for {get_step_target(work)} when it can hold the value "
                     "of another input. Send the field itself, or keep it in a row under the "
-                    "identity. If the newest value is meant, mark that `read` `bookkeeping`."
+                    "identity."
                 )
                 if stage.is_deferred:
-                    yield Hazard(first.name, "repeats_test", get_step_target(handoff), reason)
+                    hazard = Hazard(first.name, "repeats_test", get_step_target(handoff), reason)
                 else:
                     own = write._replace(locks=frozenset(analysis.collect_locks(step)))
                     section = CriticalSection(analysis, step, cell, handoff)
-                    yield check_section(relations, section, first.name, [own], reason)
+                    hazard = check_section(relations, section, first.name, [own], reason)
+                if isinstance(read, Read):
+                    hazard = hazard.advise_edit(
+                        mark_step(stage.name, read, "the newest value is meant")
+                    )
+                yield hazard
 
 
-def _iter_dependent_work(chains: Chains, stage: Stage, write: CellWrite) -> Iterator[Step]:
-    """Yield the increments by the cell of `write`, and the sends of it that each input makes."""
+def _iter_dependent_work(
+    chains: Chains, stage: Stage, write: CellWrite
+) -> Iterator[tuple[Step, Step]]:
+    """Yield the increments by the cell of `write`, and the sends of it that each input makes.
+
+    Each follows the step that reads the cell.
+    """
     analysis, flow, cell = stage.analysis, stage.analysis.flow, write.cell
     row_fields = {part.name for part in cell.key if isinstance(part, InputField)}
     for use in sorted(flow.collect_uses(e for step in flow.steps for e in get_expressions(step))):
@@ -89,8 +100,8 @@ def _iter_dependent_work(chains: Chains, stage: Stage, write: CellWrite) -> Iter
         for send in filter(stage.can_run, iter_sends(chains, flow, use)):
             key = get_deduplication_key(chains.relations, send)
             if not key or not stage.collect_origins(key) <= row_fields:
-                yield send
+                yield read, send
         for each in stage.iter_writes():
             if each.write.kind == "increment" and not each.step.bookkeeping:
                 sources = collect_sources(flow, [get_assignments(each.step)[each.cell.column]])
-                yield from [each.step] * (sources == {use})
+                yield from [(read, each.step)] * (sources == {use})

@@ -35,6 +35,7 @@ from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.schema.requirements import get_service_name
 from retrycheck.schema.values import Scalar
 from retrycheck.slices.doubts import Doubt
+from retrycheck.slices.edits import mark_step
 
 
 def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Iterator[Doubt]:
@@ -52,7 +53,9 @@ def iter_doubts(relations: Relations, profile: ServiceProfile, name: str) -> Ite
             for each, owner in owners.items()
             for step in owner.footprints[each].steps
         ):
-            yield Doubt(name, "does_no_work", callee)
+            calls = footprint.sends[Channel(callee, is_topic=False)]
+            edits = tuple(mark_step(name, s, "that stays so") for s in calls if not s.bookkeeping)
+            yield Doubt(name, "does_no_work", callee, edits=edits)
         writers = (w for each, owner in owners.items() for w in _iter_status_writers(owner, each))
         if writer := min(set(writers) - owners.keys(), default=None):
             yield Doubt(name, "changes_status", callee, writer)

@@ -7,13 +7,14 @@ from typing import Any
 from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
 from retrycheck.analysis.footprints import Channel
 from retrycheck.analysis.reachability import collect_reached_steps
-from retrycheck.model.declarations import Operation
+from retrycheck.model.declarations import FieldType, Operation
 from retrycheck.model.expressions import Constant, InputField
 from retrycheck.model.steps import Delete, Fail, PrefixRead, Read, Return, Update, Write
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
 from retrycheck.relations.send_summaries import SingleKeyFinder
 from retrycheck.relations.views import derive_relation
+from retrycheck.schema.edits import Edit
 from retrycheck.slices.doubts import Doubt
 
 _Literals = frozenset[tuple[str, Constant]]
@@ -24,7 +25,8 @@ def iter_input_doubts(relations: Relations, profile: ServiceProfile, name: str) 
     has_senders = operation.poll is None and _summarize_sent_messages(relations, channel)["exists"]
     if has_senders:
         for fields in _iter_single_keys(relations, operation, profile):
-            yield Doubt(name, "sends_once", channel.name, fields=fields)
+            edits = _list_unique_edits(operation, fields)
+            yield Doubt(name, "sends_once", channel.name, fields=fields, edits=edits)
         flow = profile.get_data_flow(name)
         tested = frozenset(flow.collect_fields(flow.tested_expressions))
         for index in _list_excluded_steps(
@@ -53,6 +55,17 @@ def _collect_literals(
     """Return what each send on `channel` has in `fields`."""
     sends = relations.send_summaries.get(channel, [])
     return {None: {frozenset(item for item in s.literals if item[0] in fields) for s in sends}}
+
+
+def _list_unique_edits(operation: Operation, fields: tuple[str, ...]) -> tuple[Edit, ...]:
+    """The senders are then checked for it. With types of message, a field has several positions."""
+    types = operation.input.fields
+    is_string = [types.get(field) for field in fields] == [FieldType("string")]
+    if not (is_string and operation.topic) or "message" in types:
+        return ()
+    (field,) = fields
+    text = f"With `{field}: unique` in the topic, its senders are checked for that."
+    return (Edit(text, ("topics", operation.topic, "fields", field), "unique"),)
 
 
 def _iter_single_keys(

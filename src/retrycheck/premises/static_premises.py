@@ -109,7 +109,8 @@ class StaticPremises:
         if premise.kind == "retries_within" and self._get_window(operation) is None:
             missing_facts = (("operations", operation, "retry_window"),)
         goal_id = f"{operation}/{premise.kind}"
-        return Blocker(goal_id, "unknown", cause, reason, missing_facts, (key,))
+        edits = hazard.edits if hazard else ()
+        return Blocker(goal_id, "unknown", cause, reason, missing_facts, (key,), edits=edits)
 
     def list_facts(self, premise: Premise, operation: str) -> tuple[Fact, ...]:
         """Return the facts that `operation` needs, as a member of `premise`."""

@@ -19,8 +19,12 @@ from retrycheck.model.steps import (
 )
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.schema.edits import Edit
+from retrycheck.schema.goals import StepReference
+from retrycheck.schema.requirements import get_service_name
 from retrycheck.semantics.properties.labels import create_work_label
 from retrycheck.slices.doubts import Doubt
+from retrycheck.slices.edits import mark_step
 
 
 class _Work:
@@ -121,7 +125,14 @@ def _iter_absorbed_messages(
         _absorbs_message(relations, each, generated)
         for each in _iter_subscribers(relations, publish.topic)
     ):
-        yield Doubt(name, "ignores_field", publish.topic, min(generated))
+        field = min(generated)
+        identity = (
+            relations.profiles[get_service_name(name)].service.operations[name].input.identity
+        )
+        value = f"derive({field}, {', '.join(f'input.{part}' for part in identity)})"
+        step = StepReference(name, publish.index)
+        edit = Edit("Derive that field from the input.", ("values", field), f'"{value}"', step=step)
+        yield Doubt(name, "ignores_field", publish.topic, field, edits=(edit,))
     calls = [s for s in _get_work(flow).steps if isinstance(s, Call)]
     sent = {InputField(field): value for field, value in values.items()}
     for call in (each for each in calls if _is_deduplicated(relations, each)):
@@ -130,7 +141,8 @@ def _iter_absorbed_messages(
             == [_describe_request(flow, call, {})]
             for each in _iter_subscribers(relations, publish.topic)
         ):
-            yield Doubt(name, "repeats_call", publish.topic, call.target)
+            edit = mark_step(name, publish, "the message has no other purpose")
+            yield Doubt(name, "repeats_call", publish.topic, call.target, edits=(edit,))
 
 
 def _describe_request(flow: DataFlow, step: Step, fields: dict[InputField, Expression]) -> object:

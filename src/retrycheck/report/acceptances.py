@@ -3,38 +3,11 @@
 from retrycheck.model.loader import LoadedModel
 from retrycheck.model.steps import iter_steps
 from retrycheck.model.targets import collect_namespaces
+from retrycheck.report.codes import ACCEPTING_REQUIREMENTS
 from retrycheck.schema.findings import CHAIN_KIND, AcceptEntry
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.requirements import get_service_name
 
-# An operation accepts the findings of what others need of it under this requirement.
-_ACCEPTING_REQUIREMENTS = {
-    "absorbs_duplicates": "idempotency",
-    "has_one_effect": "idempotency",
-    "keys_effects": "recoverability",
-    "handles_expiry": "recoverability",
-    "orders_writes": "race_freedom",
-    "finds_row": "race_freedom",
-    "orders_job": "ordering",
-    "keeps_identity": "idempotency",
-    "repeats_test": "race_freedom",
-    "ends_calls": "recoverability",
-    "publishes_late": "recoverability",
-    "asks_in_order": "recoverability",
-    "commits_first": "recoverability",
-    "reads_writes": "recoverability",
-    "keeps_values": "recoverability",
-    "records_result": "result_replay",
-    "owns_marks": "recoverability",
-    "undoes_own_work": "recoverability",
-    "keeps_tombstone": "recoverability",
-    "owns_keys": "idempotency",
-    "shares_job_key": "idempotency",
-    "joins_senders": "serialization",
-    "works_once": "idempotency",
-    "orders_locks": "recoverability",
-    "separates_keys": "recoverability",
-}
 _NAMESPACES_OF_KINDS = {
     **dict.fromkeys((CHAIN_KIND, "identity-reused"), "topic"),
     "abandoned-but-applied": "external",
@@ -70,7 +43,7 @@ class AcceptanceMatcher:
     def find_entry(self, goal_id: str, key: FindingKey) -> AcceptEntry | None:
         """Return the first entry that covers a finding of `<service>.<operation>/<property>`."""
         operation, _, name = goal_id.rpartition("/")
-        requirement = _ACCEPTING_REQUIREMENTS.get(name, name)
+        requirement = ACCEPTING_REQUIREMENTS.get(name, name)
         entries = list_accept_entries(self.loaded, operation)
         covering = [
             entry

@@ -44,7 +44,52 @@ DEPENDENCY_CLAUSES = {
     "orders_job": "the job of the target keeps the order",
     "finds_row": "the operation sends to the target only if its row exists",
     "is_analyzed": "the search for hazards in the steps of the operation ends without an error",
+    "resolves_keys": "the property also holds with the key of a row in place of a key read from it",
     "meets_intent": "the flow or the `once_per` that settles a hazard is proven",
+}
+
+# An operation accepts the findings of what others need of it under this requirement.
+ACCEPTING_REQUIREMENTS = {
+    "absorbs_duplicates": "idempotency",
+    "has_one_effect": "idempotency",
+    "keys_effects": "recoverability",
+    "handles_expiry": "recoverability",
+    "orders_writes": "race_freedom",
+    "finds_row": "race_freedom",
+    "orders_job": "ordering",
+    "keeps_identity": "idempotency",
+    "repeats_test": "race_freedom",
+    "ends_calls": "recoverability",
+    "publishes_late": "recoverability",
+    "asks_in_order": "recoverability",
+    "commits_first": "recoverability",
+    "reads_writes": "recoverability",
+    "keeps_values": "recoverability",
+    "records_result": "result_replay",
+    "owns_marks": "recoverability",
+    "undoes_own_work": "recoverability",
+    "keeps_tombstone": "recoverability",
+    "owns_keys": "idempotency",
+    "shares_job_key": "idempotency",
+    "joins_senders": "serialization",
+    "works_once": "idempotency",
+    "orders_locks": "recoverability",
+    "separates_keys": "recoverability",
+}
+
+LABEL_EXPLANATIONS = {
+    "blocker-set": "It stands for over 8 blockers, which `blocker_sets` in the JSON report lists.",
+    "proven": "No execution violates the requirement, given the listed facts and assumptions.",
+    "unknown": "A violation is neither excluded nor confirmed. The reason says what settles it.",
+    "disproven": "The report has an execution that violates the requirement under the facts.",
+    "accepted": "An entry of `accept` covers each finding, so it does not set the exit code.",
+    "removed": "The base has this obligation, and the model does not. That is a weakening.",
+    "weakened": "The model demands less, or trusts more, than its base. A reviewer approves that.",
+    "incomplete": "A check ended early, so it cannot be compared with the base. Run it again.",
+    "unmatched": "An entry of `accept` matches no finding, or has expired. Remove or correct it.",
+    "unreachable": "No execution performs the step, so no verdict says anything about it.",
+    "declared": "A first trusted declaration. It is no weakening, but check that it is true.",
+    "renamed": "The comparison has matched a declaration with its former name in the base.",
 }
 
 CAUSE_EXPLANATIONS = {
@@ -54,6 +99,8 @@ CAUSE_EXPLANATIONS = {
     "the edit that the reason names, or `accept` the finding.",
     "dependency": "The check itself passes, but rests on one of another operation that is not "
     "proven. Fix or accept that one.",
+    "unreached_step": "Earlier releases gave this if no execution reached a step. Check again.",
+    "unkeyed_peer": "Earlier releases gave this if a peer lacked the fields of a key. Check again.",
     "low_bounds": "The bounds are too low for the requirement to be violated. Raise them.",
     "no_return": "No execution returns a result that the requirement could compare.",
     "undeclared_intent": "The verdict depends on what must happen only once. Declare that.",

@@ -318,6 +318,7 @@ def iter_cited_operations(obligation: ObligationReport) -> Iterator[str]:
     for dependency in obligation.dependencies:
         if dependency.blocking_goal is not None:
             yield get_operation_name(dependency.blocking_goal)
+    yield from (edit.step.operation for edit in obligation.edits if edit.step)
     for finding in list_findings(obligation):
         yield from (segment.goal.operation for segment in finding.segments)
         yield from [finding.target] if finding.question else ()

@@ -7,8 +7,9 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from retrycheck.model.declarations import FieldType, Operation
+from retrycheck.model.expressions import InputField
 from retrycheck.model.loader import LoadedModel
-from retrycheck.model.steps import Call, iter_steps
+from retrycheck.model.steps import Call, Insert, Step, Update, iter_steps
 from retrycheck.planner.planner import ServicePlan
 from retrycheck.report.acceptances import list_accept_entries
 from retrycheck.report.digests import compute_short_digest
@@ -104,9 +105,17 @@ def _get_merging_key(operation: Operation, summary: OperationSummary) -> tuple[s
     requirement = operation.requirements.get("idempotency")
     if requirement is None or set(requirement.key) >= set(operation.input.identity):
         return None
-    has_keyed_call = any(isinstance(s, Call) and s.key for s in iter_steps(operation.steps))
-    can_lose_work = has_keyed_call or summary.required_steps
+    has_key = any(_can_merge_inputs(operation, step) for step in iter_steps(operation.steps))
+    can_lose_work = has_key or summary.required_steps
     return requirement.key if can_lose_work and "recoverability" in operation.requirements else None
+
+
+def _can_merge_inputs(operation: Operation, step: Step) -> bool:
+    """Tell whether the key of `step` can make an input pass for the duplicate of another."""
+    if isinstance(step, Insert | Update):
+        is_test = step.where or (isinstance(step, Insert) and step.on_conflict != "update")
+        return bool(is_test) and not {*map(InputField, operation.input.identity)} <= {*step.key}
+    return isinstance(step, Call) and bool(step.key)
 
 
 def _excludes_null(field_type: FieldType | None) -> bool:

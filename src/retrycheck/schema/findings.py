@@ -20,8 +20,11 @@ BLOCKER_SET_KEY = FindingKey("blocker-set", "")
 EffectiveVerdict = Literal["proven", "accepted", "unknown", "disproven"]
 
 
-class MissingFact(Record, frozen=True):
+class MissingFact(Record, frozen=True, omit_defaults=True):
+    """`ignored_by` is the construct under which the fact counts as absent, even if declared."""
+
     path: FactPath
+    ignored_by: str = ""
 
 
 class AcceptEntry(Record, frozen=True):

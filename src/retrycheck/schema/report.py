@@ -4,6 +4,7 @@ A member with a default is absent from the reports of some earlier release. `met
 are open sets, so that a client reads the reports of a later service.
 """
 
+from retrycheck.schema.edits import Edit
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.findings import (
     AcceptEntry,
@@ -14,6 +15,7 @@ from retrycheck.schema.findings import (
     MissingFact,
     RootCause,
 )
+from retrycheck.schema.goals import StepReference
 from retrycheck.schema.intent import IntentSummary
 from retrycheck.schema.locations import Location
 from retrycheck.schema.options import RunOptions
@@ -60,7 +62,8 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     input of that check, and is empty for a proof. If the check takes values for granted that a
     failed dependency puts in doubt, `assuming_steps` identifies the steps that rest on them.
     `named_digest` is `check_digest` in a form to which a comparison can apply its renames.
-    `intent` is set for the obligation of an external or a flow.
+    `intent` is set for the obligation of an external or a flow. `edits` has those that the reason
+    advises, and `blocked_step` is the first step on the target of a hazard of the own operation.
     """
 
     id: str
@@ -88,6 +91,8 @@ class ObligationReport(Record, frozen=True, omit_defaults=True):
     named_digest: NamedDigest | None = None
     assuming_steps: tuple[NamedDigest, ...] | None = None
     intent: IntentSummary | None = None
+    edits: tuple[Edit, ...] = ()
+    blocked_step: StepReference | None = None
 
     @property
     def effective_verdict(self) -> EffectiveVerdict:

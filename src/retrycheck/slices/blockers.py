@@ -1,5 +1,6 @@
 """What keeps a premise from holding."""
 
+from retrycheck.schema.edits import Edit
 from retrycheck.schema.facts import FactPath
 from retrycheck.schema.goals import FindingKey
 from retrycheck.schema.steps import NamedDigest
@@ -26,3 +27,4 @@ class Blocker(Value, frozen=True, cache_hash=True):
     check_digest: bytes = b""
     encoded_findings: bytes = b""
     named_digest: NamedDigest | None = None
+    edits: tuple[Edit, ...] = ()

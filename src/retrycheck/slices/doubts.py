@@ -10,6 +10,7 @@ from typing import Literal, assert_never
 
 from msgspec.structs import replace
 
+from retrycheck.schema.edits import Edit
 from retrycheck.schema.traces import Event, Segment
 from retrycheck.schema.values import Value
 
@@ -67,12 +68,17 @@ class Doubt(Value, frozen=True, order=True):
     target: str
     subject: str = ""
     fields: tuple[str, ...] = ()
+    edits: tuple[Edit, ...] = ()
 
 
-def explain_doubts(doubts: tuple[Doubt, ...], segment: Segment) -> str | None:
-    """Return why `segment` may be impossible or harmless, with the edit that settles it."""
-    causes = (_explain_doubt(doubt, segment) for doubt in doubts)
-    return next(filter(None, causes), None)
+def explain_doubts(
+    doubts: tuple[Doubt, ...], segment: Segment
+) -> tuple[str, tuple[Edit, ...]] | None:
+    """Return why `segment` may be impossible or harmless, with the edits that settle it."""
+    for doubt in doubts:
+        if cause := _explain_doubt(doubt, segment):
+            return " ".join(dict.fromkeys((cause, *(e.text for e in doubt.edits)))), doubt.edits
+    return None
 
 
 def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
@@ -89,7 +95,7 @@ def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
                 )
         case "does_no_work":
             if (code, blamed) == ("rejected-after-work", target):
-                return f"But {target} has no step that does work. Mark its call as `bookkeeping`."
+                return f"But {target} has no step that does work."
         case "changes_status":
             if code == "never-completes" and len(calls) > 1:
                 return (
@@ -155,14 +161,11 @@ def _explain_doubt(doubt: Doubt, segment: Segment) -> str | None:
             if (code, blamed) == ("duplicate-work", target):
                 return (
                     f"But its subscribers in the model ignore {subject}, and may absorb the second "
-                    "message. Derive that field from the input."
+                    "message."
                 )
         case "repeats_call":
             if code == "surplus-work" and {target, subject} <= {e.target for e in own_events}:
-                return (
-                    f"But the subscriber of {target} only repeats that request to {subject}. If "
-                    "the message has no other purpose, mark the publish `bookkeeping`."
-                )
+                return f"But the subscriber of {target} only repeats that request to {subject}."
         case "shares_work":
             if (code, blamed) == ("lost-work", target) and _has_shared_work(doubt, segment):
                 return (

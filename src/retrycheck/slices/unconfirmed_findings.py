@@ -25,8 +25,8 @@ def apply_doubts(result: LocalResult, doubts: tuple[Doubt, ...]) -> LocalResult:
 
 
 def _weaken_finding(finding: Finding, doubts: tuple[Doubt, ...]) -> Finding:
-    if finding.semantics == "must" and (cause := explain_doubts(doubts, finding.segment)):
-        return replace(
-            finding, semantics="may", reason=f"This may happen: {finding.reason} {cause}"
-        )
+    if finding.semantics == "must" and (explanation := explain_doubts(doubts, finding.segment)):
+        cause, edits = explanation
+        reason = f"This may happen: {finding.reason} {cause}"
+        return replace(finding, semantics="may", reason=reason, edits=edits)
     return finding

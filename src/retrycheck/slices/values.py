@@ -5,6 +5,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from retrycheck.schema.edits import Edit
 from retrycheck.schema.facts import Fact, FactPath
 from retrycheck.schema.values import Value
 from retrycheck.slices.facts import sort_facts
@@ -86,6 +87,13 @@ class Hazard(Value, frozen=True):
     consumed_facts: tuple[Fact, ...] = ()
     cause: Literal["dependency", "limit"] = "dependency"
     obligations: tuple[str, ...] = ()
+    edits: tuple[Edit, ...] = ()
+
+    def advise_edit(self, edit: Edit) -> "Hazard":
+        """A hazard that holds stays as it is."""
+        if not self.reason:
+            return self
+        return replace(self, reason=f"{self.reason} {edit.text}", edits=(*self.edits, edit))
 
     def concerns_property(self, name: str) -> bool:
         properties = _REQUIREMENTS[self.kind]

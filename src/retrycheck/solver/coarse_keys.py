@@ -41,11 +41,11 @@ def describe_coarse_key(slice_: Slice, key: CoarseKey) -> str | None:
         reason = (
             f"The key of {get_step_target(mark.step)} lacks {', '.join(key.omitted_fields)}, so a "
             f"second input passes for a duplicate, and its work on {get_step_target(work.step)} "
-            "is lost. Add that to the key, or declare a field of the key as `unique`. If only the "
-            "first input is meant to have that work, give `idempotency` that `key`, or store the "
-            "identity of the winner in a row, and compare it after reading that row back. A field "
-            "that only identifies its message needs the type `{namespace: messages}`."
-        )
+            "is lost. Add that to the key, or declare a field of the key as `unique`. A field "
+            "that only identifies its message needs the type `{namespace: messages}`. If only some "
+            "work is due once, store the identity of the winner in a row, and compare it after "
+            "reading that row back."
+        ) + f" {key.create_edit(request.name).text}" * bool(key.fields)
         is_skipped = terms.conjoin(work.is_work, -done.get(work.step.index, FALSE))
         if work.step.index in key.owed_indexes:
             runs.add_case(reason, is_skipped)

@@ -12,6 +12,7 @@ from retrycheck.model.intent import Count
 from retrycheck.model.steps import Call, Publish, Update, get_step_target
 from retrycheck.relations.index import Relations
 from retrycheck.relations.profiles import ServiceProfile
+from retrycheck.slices.edits import declare_in_table
 from retrycheck.slices.values import Hazard
 
 
@@ -36,10 +37,11 @@ def iter_ignored_rows(relations: Relations, profile: ServiceProfile, name: str) 
             if is_announcement and _can_miss_unnoticed(profile, name, update):
                 reason = (
                     f"It sends to {target} although its update of {update.table} may match no row. "
-                    "Test the result. If senders name only rows that exist, declare "
-                    "`initial: present`."
+                    "Test the result."
                 )
-                yield Hazard(name, "finds_row", target, reason)
+                service, condition = profile.service.name, "senders name only rows that exist"
+                edit = declare_in_table(service, update.table, "initial", "present", condition)
+                yield Hazard(name, "finds_row", target, reason).advise_edit(edit)
 
 
 def _counts_by_row(update: Update, counts: Sequence[Count]) -> bool:

@@ -26,7 +26,7 @@ _SMALL_REPORT_SIZE = 20
 _EXPLAINED_COUNT_PER_LABEL = 5
 _LISTED_COUNT_PER_LABEL = 50
 _COMMON_CAUSE_COUNT = 5
-_ADVICE_LABELS = ("why", "fix", "hint", "help")
+_ADVICE_LABELS = ("why", "fix", "hint", "help", "edit")
 _PLAIN_TERMINAL = Terminal()
 
 

@@ -1,17 +1,20 @@
 """The explanations that all formats share."""
 
 from collections.abc import Iterable, Iterator
+from itertools import takewhile
+from operator import attrgetter
 from typing import NamedTuple
 
 from msgspec.structs import asdict
 
+from retrycheck.report.codes import ACCEPTING_REQUIREMENTS
 from retrycheck.report.facts import format_fact, iter_declaration_lines, list_accept_lines
 from retrycheck.report.header import format_count
 from retrycheck.report.items import Item
 from retrycheck.report.reading import get_operation_name
 from retrycheck.report.view import ReportView
 from retrycheck.schema.changes import Change, FactChange
-from retrycheck.schema.facts import Fact
+from retrycheck.schema.facts import Fact, format_fact_path
 from retrycheck.schema.findings import BlockerReport, FindingReport, MissingFact, RootCause
 from retrycheck.schema.goals import StepReference
 from retrycheck.schema.locations import Location
@@ -25,7 +28,7 @@ _RUN_AGAIN = "Run the check again; this result is not cached."
 _CAUSE_ADVICE = {
     "dependency": "Fix the dependency that is not proven.",
     "unreached_step": "Remove the step, or declare the inputs and rows that reach it.",
-    "low_bounds": "Raise each bound to its default or above.",
+    "low_bounds": "Raise the bounds as the reason says. None may be below its default.",
     "no_return": "Look for a step that fails in every attempt, such as arithmetic with null.",
     "limit": "Simplify or split the operation, or lower any bound that is above its default.",
     "cancelled": _RUN_AGAIN,
@@ -86,7 +89,7 @@ def iter_notes(view: ReportView, item: Item) -> Iterator[Note]:
     elif obligation.verdict == "proven":
         yield from iter_proof_notes(view, obligation)
     else:
-        yield from _iter_unknown_notes(item, obligation)
+        yield from _iter_unknown_notes(view, item, obligation)
 
 
 def iter_proof_notes(view: ReportView, obligation: ObligationReport) -> Iterator[Note]:
@@ -235,9 +238,9 @@ def _iter_finding_notes(view: ReportView, item: Item, finding: FindingReport) ->
     if (question := finding.question) is not None:
         yield Note("help", question.advice, question.yaml_lines)
         return
-    if finding.missing_facts:
-        yield _create_declaration_note(finding.missing_facts)
-    elif (kind := VIOLATION_KINDS.get(item.code)) is not None:
+    yield from _iter_fact_notes(finding.missing_facts)
+    needs_repair = not finding.missing_facts or any(f.ignored_by for f in finding.missing_facts)
+    if needs_repair and (kind := VIOLATION_KINDS.get(item.code)) is not None:
         yield Note("why", kind.explanation)
         yield Note("fix", kind.fix)
     if len(finding.segments) > 1 and item.obligation is not None:
@@ -246,7 +249,9 @@ def _iter_finding_notes(view: ReportView, item: Item, finding: FindingReport) ->
             yield Note("blockers", _abridge_blockers(failing))
     yield from (Note("hint", hint) for segment in item.segments for hint in segment.violation.hints)
     can_accept = finding.target and not (item.obligation and item.obligation.intent)
-    if view.is_failure(item) and item.change is not None and can_accept:
+    yield from _iter_edit_notes(view, item)
+    is_unconfirmed = finding.semantics == "may" and needs_repair
+    if view.is_failure(item) and (item.change is not None or is_unconfirmed) and can_accept:
         lines = list_accept_lines(item.id.rpartition("/")[2], finding.key)
         yield Note("accept", _ACCEPT_ADVICE, tuple(lines))
 
@@ -258,7 +263,11 @@ def _iter_rollout_notes(item: Item, advice: tuple[str, ...]) -> Iterator[Note]:
     yield Note("help", _OPT_OUT_ADVICE, ("requires: {rollout: false}",))
 
 
-def _iter_unknown_notes(item: Item, obligation: ObligationReport) -> Iterator[Note]:
+def _iter_unknown_notes(
+    view: ReportView, item: Item, obligation: ObligationReport
+) -> Iterator[Note]:
+    if location := locate_step(item, obligation.blocked_step):
+        yield Note("step", view.settings.format_location(location))
     for dependency in obligation.dependencies:
         if not dependency.is_proven:
             yield Note("needs", f"{dependency.description} (blocked by {dependency.blocking_goal})")
@@ -270,11 +279,41 @@ def _iter_unknown_notes(item: Item, obligation: ObligationReport) -> Iterator[No
     if item.label == "accepted":
         yield Note("accepted", "Only accepted findings of other operations block it.")
     elif obligation.missing_facts and not obligation.findings:
-        yield _create_declaration_note(obligation.missing_facts)
+        yield from _iter_fact_notes(obligation.missing_facts)
     elif cause == "dependency" and _needs_only_replays(obligation):
         yield Note("help", _READ_ONLY_CALLEE_ADVICE)
-    elif cause in _CAUSE_ADVICE:
+    elif cause in _CAUSE_ADVICE and not (cause == "dependency" and obligation.blocked_step):
         yield Note("help", _CAUSE_ADVICE[cause])
+    if view.is_failure(item):
+        yield from _iter_edit_notes(view, item)
+        yield from _iter_blocker_notes(view, obligation)
+
+
+def _iter_edit_notes(view: ReportView, item: Item) -> Iterator[Note]:
+    edits = item.obligation.edits if item.obligation else ()
+    for edit in (each for each in edits if item.finding is None or each.text in item.message):
+        location, assignment = locate_step(item, edit.step), f"{'.'.join(edit.path)}: {edit.value}"
+        position = f" at {view.settings.format_location(location)}" if location else ""
+        suffix = ". Proofs trust it, so make it only if it is true." * edit.is_trusted
+        yield Note("edit", f"`{assignment}`{position}{suffix}")
+
+
+def _iter_blocker_notes(view: ReportView, obligation: ObligationReport) -> Iterator[Note]:
+    """Yield the position of a blocker in another operation, and how to accept an own hazard."""
+    name, entries = get_operation_name(obligation.id), list[str]()
+    goals = {dependency.blocking_goal for dependency in obligation.dependencies}
+    for cause in takewhile(attrgetter("location"), view.report.root_causes):
+        if cause.location and cause.goal in goals and get_operation_name(cause.goal) != name:
+            yield Note(
+                "blocker", f"{cause.goal} at {view.settings.format_location(cause.location)}"
+            )
+    for blocker in (b for b in obligation.blockers if get_operation_name(b.goal) == name):
+        if requirement := ACCEPTING_REQUIREMENTS.get(blocker.goal.rpartition("/")[2]):
+            entries += (
+                line for k in blocker.findings for line in list_accept_lines(requirement, k)
+            )
+    if entries:
+        yield Note("accept", _ACCEPT_ADVICE, tuple(dict.fromkeys(entries)))
 
 
 def _needs_only_replays(obligation: ObligationReport) -> bool:
@@ -295,6 +334,10 @@ def _describe_blocker(blocker: BlockerReport) -> str:
     return f"{blocker.goal} ({'; '.join(filter(None, (*reasons, blocker.cause)))})"
 
 
-def _create_declaration_note(facts: tuple[MissingFact, ...]) -> Note:
-    lines = iter_declaration_lines([fact.path for fact in facts])
-    return Note("help", _DECLARE_ADVICE, tuple(lines))
+def _iter_fact_notes(facts: tuple[MissingFact, ...]) -> Iterator[Note]:
+    for fact in (each for each in facts if each.ignored_by):
+        path = format_fact_path(fact.path)
+        text = f"Under `{fact.ignored_by}`, {path} excludes nothing, even if it is declared."
+        yield Note("help", text)
+    if paths := [fact.path for fact in facts if not fact.ignored_by]:
+        yield Note("help", _DECLARE_ADVICE, tuple(iter_declaration_lines(paths)))

@@ -1,0 +1,26 @@
+"""Creates the edits that reasons advise. Each `condition` completes "If"."""
+
+from retrycheck.model.steps import Step, get_step_target
+from retrycheck.schema.edits import Edit
+from retrycheck.schema.goals import StepReference
+
+
+def mark_step(operation: str, step: Step, condition: str) -> Edit:
+    subject = f"{type(step).__name__.lower()} on {get_step_target(step)}"
+    text = f"If {condition}, mark the {subject} `bookkeeping`."
+    return Edit(text, ("bookkeeping",), "true", True, StepReference(operation, step.index))
+
+
+def declare_in_table(service: str, table: str, key: str, value: str, condition: str) -> Edit:
+    text = f"If {condition}, declare `{key}: {value}` on the table {table}."
+    return Edit(text, ("services", service, "tables", table, key), value, True)
+
+
+def declare_in_operation(operation: str, path: tuple[str, ...], value: str, text: str) -> Edit:
+    service, _, name = operation.partition(".")
+    return Edit(text, ("services", service, "operations", name, *path), value, True)
+
+
+def exclude_early_inputs(operation: str, condition: str) -> Edit:
+    text = f"If {condition}, declare `early_inputs: excluded`."
+    return Edit(text, ("runtime", "operations", operation, "early_inputs"), "excluded", True)
