@@ -51,4 +51,23 @@ of that insert probably prevents the race; only two were read. They are now unkn
 
 With all parts, none of 1,132 faulty obligations is proven after `add_mapping_tables`, and on half of the correct models none of 405 proofs was lost.
 Two models that were then written on purpose were still proven, which no rewrite had shown. One gets its key from a `bookkeeping` call, whose sent fields now stand for it.
-The other has a mapping key of two parts beside a direct key, and its last part now stands for both. Not resolved, and not measured: the result of any other call, and a key that arithmetic computes.
+The other has a mapping key of two parts beside a direct key, and its last part now stands for both.
+
+## Keys that a call returns
+
+Leaving the results of other calls unresolved was a wrong guess about their weight. Two further rewrites take each key from a `by_key` provider, or from a `read_only`
+directory. They ran on the models whose fault only an unknown shows, sampled by name.
+
+| State | Faulty obligations proven, with the provider |
+|---|---|
+| Before | 50 of 157, on a sixth of the models. At least 30 with the directory, in a run that was stopped |
+| A result stands for the key of its call, or for the fields that it sends | 5 of 157; 12 of 443 on half of the models |
+| The resolved form also omits a call that only gives keys | none of those 12, and none of the 8 that the directory had left |
+
+In the 12, the call itself hid the fault: a query seemed to do work, or a missed update seemed to have a reaction.
+
+A call of a `none` external returns a new value each time, so resolving it is no case of the model: two shipments of one order would meet in one row of labels. A service's profile
+lacks its externals, and a dependency on them would repeat more work for an edit. So a keyless call stays unresolved if the operation inserts a row under its result.
+
+No labelled verdict changed, and half a generated company has 46 resolved operations before and after. Arithmetic on a stored value, such as `head.version + 1`, stays unresolved on purpose:
+it draws a new number, and resolving it would make each second append conflict.

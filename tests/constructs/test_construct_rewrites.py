@@ -33,6 +33,8 @@ PINNED_NAMES = {
         "status_twin echo_loop_bug key_read_from_row_bug capture_by_later_request_bug "
         "copy_in_callee_bug operator_resend_bug dirty_flag_bug early_unassign_bug"
     ),
+    "add_registering_calls": "withdraw_bug miss_beside_insert_bug pending_overwrites_webhook_bug",
+    "add_directory_calls": "shared_ledger_key_bug early_unassign_bug ignored_flag_bug",
     "derive_provider_keys": "",
     "derive_row_keys": "copy_twin key_read_from_row_bug",
     "add_dead_letters": "retry_topic_same_inbox_bug",

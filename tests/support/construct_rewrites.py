@@ -163,6 +163,36 @@ def add_mapping_tables(case):
     return bool(tables)
 
 
+def add_registering_calls(case):
+    """Each statement first gets its key from a provider, which has one reference for each key."""
+    return _add_key_calls(case, {"idempotency": "by_key", "once_per": "step"})
+
+
+def add_directory_calls(case):
+    """Each statement first gets its key from an external that changes nothing."""
+    return _add_key_calls(case, {"idempotency": "read_only"})
+
+
+def _add_key_calls(case, external):
+    """The key of a call cannot be only bare words."""
+    tables = [
+        (table, service, steps)
+        for table, service, steps in _iter_tables_with_unread_keys(case)
+        if all("." in str(step["key"]) for step in steps)
+    ]
+    for table, _, steps in tables:
+        name = case.create_name()
+        case.document.setdefault("externals", {})[name] = dict(external)
+        table["key"] = "surrogate_x"
+        for block in case.list_blocks():
+            for index, step in reversed(list(enumerate(block))):
+                if any(step is own for own in steps):
+                    result = case.create_name()
+                    block.insert(index, {"call": name, "key": step["key"], "as": result})
+                    step["key"] = f"{result}.row_id"
+    return bool(tables)
+
+
 def derive_row_keys(case):
     """Replace the key of each table by its hash."""
     is_changed = False

@@ -1,4 +1,4 @@
-"""Replaces each key that is read from a row by the key of that row.
+"""Replaces each key that comes from a row or a call by the key of that row or call.
 
 A lint relates two rows by the input fields in their keys, so it cannot relate keys that come from a
 mapping table. If the mapping is one-to-one, the service behaves as the resolved one does. That is
@@ -6,7 +6,7 @@ only one case, so lints read both forms. Step indexes stay.
 """
 
 from collections import defaultdict
-from collections.abc import Container, Iterable, Iterator, Mapping
+from collections.abc import Callable, Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
 from weakref import WeakKeyDictionary
 
@@ -26,6 +26,7 @@ from retrycheck.model.steps import (
     Call,
     Insert,
     Let,
+    Lookup,
     PrefixRead,
     Publish,
     Read,
@@ -76,8 +77,6 @@ def _iter_resolved_keys(
 ) -> Iterator[tuple[int, _Replacements]]:
     """Yield the index and the new key or prefix of each step that has a looked-up part.
 
-    The fields that a `bookkeeping` call sends count as the key of its result.
-
     A chain of look-ups ends at a row of `updated` tables, as lints follow the values in those.
     """
     reads: dict[str, tuple[str, _Key]] = {}
@@ -113,10 +112,29 @@ def _iter_resolved_keys(
         elif isinstance(step, Let):
             for name, value in step.bindings:
                 aliases[name] = resolve_alias(value)
-        elif isinstance(step, Call) and step.binding and step.bookkeeping:
-            sent = map(resolve_alias, (*step.key, *step.values.values()))
-            if fields := tuple(dict.fromkeys(v for v in sent if isinstance(v, InputField))):
-                reads[step.binding] = "", fields
+        elif isinstance(step, Call | Lookup) and step.binding:
+            sources = _list_result_sources(step, operation, resolve_alias)
+            if sources:
+                reads[step.binding] = "<call>", resolve_key("", sources)
+
+
+def _list_result_sources(
+    step: Call | Lookup, operation: Operation, resolve_alias: Callable[[Expression], Expression]
+) -> _Key:
+    """Return the expressions of which the result of `step` can be a one-to-one function.
+
+    An external without a key can also return a new value for each call. It is taken to, if that
+    value names a new row.
+    """
+    if isinstance(step, Lookup) or (step.key and not step.bookkeeping):
+        return step.key
+    inserts = (s for s in iter_steps(operation.steps) if isinstance(s, Insert))
+    parts = (resolve_alias(part) for insert in inserts for part in insert.key)
+    names_new_row = any(isinstance(p, BindingMember) and p.binding == step.binding for p in parts)
+    if names_new_row and not (step.bookkeeping or step.calls_operation):
+        return ()
+    sent = map(resolve_alias, (*step.key, *step.values.values()))
+    return tuple(dict.fromkeys(value for value in sent if isinstance(value, InputField)))
 
 
 def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Replacements]]) -> Service:
@@ -148,7 +166,9 @@ def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Replacem
                 return replace(step, prefix=short)
             return replace(step, key=key if len(key) == len(tables[step.table].key) else short)
 
-        return replace(operation, steps=map_steps(operation.steps, resolve_step))
+        return _remove_key_calls(
+            operation, replace(operation, steps=map_steps(operation.steps, resolve_step))
+        )
 
     operations = {
         n: resolve_operation(op) if keys[n] else op for n, op in service.operations.items()
@@ -165,6 +185,28 @@ def _resolve_service(service: Service, keys: Mapping[str, Mapping[int, _Replacem
     return replace(service, tables=tables, operations=operations)
 
 
+def _remove_key_calls(original: Operation, resolved: Operation) -> Operation:
+    """Remove each call of an external whose only role was to give keys.
+
+    It would look like work of a query, or like a reaction to an earlier step, to a lint.
+    """
+    unused = _collect_used_bindings(original) - _collect_used_bindings(resolved)
+    undone = {i for s in iter_steps(original.steps) for i in getattr(s, "compensates", ())}
+
+    def remove_call(step: Step) -> Step:
+        if not isinstance(step, Call) or step.binding not in unused or step.calls_operation:
+            return step
+        has_role = step.required or step.compensates or step.counts or step.index in undone
+        return step if has_role or step.on_timeout is not None else Let(step.index, ())
+
+    return replace(resolved, steps=map_steps(resolved.steps, remove_call))
+
+
+def _collect_used_bindings(operation: Operation) -> set[str]:
+    values = (value for step in iter_steps(operation.steps) for value in get_expressions(step))
+    return {name for node in iter_nodes(values) if (name := getattr(node, "binding", None))}
+
+
 def _collect_needed_tables(operations: Iterable[Operation]) -> set[str]:
     """Return all tables but those whose rows are only created and read, without a use of a result.
 
@@ -175,8 +217,7 @@ def _collect_needed_tables(operations: Iterable[Operation]) -> set[str]:
         steps = list(iter_steps(operation.steps))
         if not operation.poll and not any(isinstance(s, Write | Publish | Call) for s in steps):
             continue  # A query changes nothing, whatever it finds.
-        nodes = iter_nodes(value for step in steps for value in get_expressions(step))
-        used = {getattr(node, "binding", None) for node in nodes}
+        used = _collect_used_bindings(operation)
         needed.update([operation.poll.table] if operation.poll else ())
         for step in (s for s in steps if isinstance(s, TableStatement | PrefixRead)):
             if isinstance(step, Read) and not (step.binding in used or step.for_update):
