@@ -17,7 +17,7 @@ from retrycheck.cluster.messages import encode_raw
 from retrycheck.cluster.partitioned.driver import create_partitioned_search
 from retrycheck.cluster.partitioned.store import LocalStore
 from retrycheck.cluster.scheduling.settings import SchedulerSettings
-from retrycheck.pipeline.audit import run_single_check
+from retrycheck.pipeline.audit import CheckRunner
 from retrycheck.pipeline.entries import read_result
 from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
 from retrycheck.schema.values import compute_digest
@@ -123,7 +123,7 @@ async def test_the_local_executor_gives_the_results_of_one_process_and_leaves_no
     tasks = list_tasks(CORPUS_PATHS[1::3], use_rules=True)
     earlier_processes = set(psutil.Process().children())
     async with open_local_executor(2) as executor:
-        results = await asyncio.gather(*(run_single_check(executor, task) for task in tasks))
+        results = await asyncio.gather(*(CheckRunner(executor).run_check(task) for task in tasks))
         (supervisor,) = set(psutil.Process().children()) - earlier_processes
         await wait_until(lambda: len(supervisor.children()) == 2)
         processes = [supervisor, *supervisor.children(recursive=True)]
@@ -138,7 +138,7 @@ async def test_local_checks_are_unknown_if_the_supervisor_dies():
     task = list_tasks(CORPUS_PATHS[:1], use_rules=False)[0]
     earlier_processes = set(psutil.Process().children())
     async with open_local_executor(1) as executor:
-        check = asyncio.create_task(run_single_check(executor, task))
+        check = asyncio.create_task(CheckRunner(executor).run_check(task))
         (supervisor,) = await wait_until(
             lambda: set(psutil.Process().children()) - earlier_processes
         )
@@ -152,7 +152,7 @@ def start_local_run(use_rules, last_statement):
         import asyncio, psutil, sys
         from retrycheck.checker.local import check_by_rule
         from retrycheck.cluster.local import open_local_executor
-        from retrycheck.pipeline.audit import run_single_check
+        from retrycheck.pipeline.audit import CheckRunner
         from retrycheck.slices.results import CheckTask
         from retrycheck.premises.slicing import build_requirement_slice, iter_obligation_ids
         from tests.support.models import CORPUS_PATHS, load_path
@@ -162,7 +162,7 @@ def start_local_run(use_rules, last_statement):
             slices = [build_requirement_slice(m, i) for m in models for i in iter_obligation_ids(m)]
             slice_ = next(s for s in slices if check_by_rule(CheckTask(s, True, True)))
             async with open_local_executor(2) as executor:
-                result = await run_single_check(executor, CheckTask(slice_, {use_rules}, True))
+                result = await CheckRunner(executor).run_check(CheckTask(slice_, {use_rules}, True))
                 has_children = bool(psutil.Process().children())
                 print(result.method, "numpy" in sys.modules, has_children, flush=True)
                 {last_statement}

@@ -27,7 +27,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     async def run_audit() -> list[AuditFinding]:
         async with open_local_executor(arguments.jobs) as executor:
-            return await audit_proofs(loaded, report, proofs, tuple(arguments.select), executor)
+            return await audit_proofs(loaded, report, proofs, executor)
 
     findings = run_until_signal(run_audit())
     for proof, finding in zip(proofs, findings, strict=True):

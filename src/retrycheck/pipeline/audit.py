@@ -1,6 +1,7 @@
 """Recomputes the proofs of a report."""
 
 import asyncio
+import glob
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -16,7 +17,7 @@ from retrycheck.premises.slicing import build_requirement_slice
 from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import LazyReport
 from retrycheck.schema.intent import is_intent_id
-from retrycheck.schema.options import RunOptions, is_selected
+from retrycheck.schema.options import RunOptions
 from retrycheck.schema.report import ObligationReport, Report
 from retrycheck.schema.values import compute_digest
 from retrycheck.schema.verdicts import Coverage
@@ -31,29 +32,54 @@ class AuditFinding:
     text: str
 
 
+class CheckRunner:
+    """Runs checks in one stream, whose workers get them in batches of neighbors."""
+
+    def __init__(self, executor: StreamExecutor) -> None:
+        self._stream = executor.open_stream(self._deliver_results)
+        self._results: dict[bytes, asyncio.Future[bytes]] = {}
+
+    async def run_check(self, task: CheckTask) -> LocalResult:
+        """Equal tasks share one check, and its cancellation."""
+        if (task_key := compute_digest(task)) not in self._results:
+            self._results[task_key] = asyncio.get_running_loop().create_future()
+            self._stream.submit_checks({task_key: task})
+        try:
+            return read_result(await self._results[task_key])
+        except asyncio.CancelledError:
+            self._stream.cancel_checks([task_key])
+            raise
+
+    def _deliver_results(self, results: list[EncodedResult]) -> None:
+        for task_key, result in results:
+            if not self._results[task_key].done():
+                self._results[task_key].set_result(bytes(result))
+
+
 async def audit_proofs(
     loaded: LoadedModel,
     report: Report,
     proofs: Sequence[ObligationReport],
-    select: tuple[str, ...],
     executor: StreamExecutor,
 ) -> list[AuditFinding]:
-    """Audit each of `proofs`, which `select` matches, and check its dependencies again."""
-    index = ModelIndex(loaded.model)
-    findings = await asyncio.gather(*(audit_proof(index, report, p, executor) for p in proofs))
-    if not any(finding.is_confirmed for finding in findings):
-        return findings
-    # The model decides which dependencies a proof has, so the report's list is not used.
+    """Audit each of `proofs`, and check its dependencies again."""
+    if not proofs:
+        return []
+    index, runner = ModelIndex(loaded.model), CheckRunner(executor)
+    # The model decides which dependencies a proof has, so the report's list is not used. The
+    # obligations that no proof needs are the faulty ones, whose searches take longest.
     stored = report.options
-    is_covered = all(is_selected(proof.id, stored.select) for proof in proofs)
     options = RunOptions(
-        select=select or (stored.select if is_covered else ()),
+        select=tuple(glob.escape(proof.id) for proof in proofs),
         bounds=stored.bounds,
         use_rules=stored.use_rules,
         use_solver=stored.use_solver,
         use_reductions=stored.use_reductions,
     )
-    rendered = await Pipeline().run(loaded, options, MemoryCache(), executor)
+    findings, rendered = await asyncio.gather(
+        asyncio.gather(*(_audit_proof(index, report, proof, runner) for proof in proofs)),
+        Pipeline().run(loaded, options, MemoryCache(), executor),
+    )
     obligations = LazyReport(rendered.join_chunks()).obligations
     return [
         _compare_with_run(report, proof, obligations.get(proof.id)) or finding
@@ -78,8 +104,8 @@ def _compare_with_run(
     return None
 
 
-async def audit_proof(
-    index: ModelIndex, report: Report, obligation: ObligationReport, executor: StreamExecutor
+async def _audit_proof(
+    index: ModelIndex, report: Report, obligation: ObligationReport, runner: CheckRunner
 ) -> AuditFinding:
     """Check `obligation` again with only the facts that it consumed, and compare its coverage."""
     if is_intent_id(obligation.id):
@@ -96,7 +122,7 @@ async def audit_proof(
     options = report.options
     slice_ = keep_facts(reduce_slice(slice_), paths)
     task = CheckTask(slice_, is_rule, options.use_reductions, options.use_solver)
-    result = await run_single_check(executor, task)
+    result = await runner.run_check(task)
     if result.verdict != "proven":
         return AuditFinding(False, f"it is {result.verdict}: {result.reason}")
     is_same_checker = report.checker_version == get_checker_version()
@@ -110,18 +136,6 @@ async def audit_proof(
         # Without the facts that it does not need, a slice can be too large for the explicit trial.
         return AuditFinding(True, f"only the verdict is compared, as the {result.method} proved it")
     return _compare_coverage(report, obligation.coverage, result.coverage)
-
-
-async def run_single_check(executor: StreamExecutor, task: CheckTask) -> LocalResult:
-    results: asyncio.Future[list[EncodedResult]] = asyncio.get_running_loop().create_future()
-    stream, task_key = executor.open_stream(results.set_result), compute_digest(task)
-    stream.submit_checks({task_key: task})
-    try:
-        ((_, encoded_result),) = await results
-    except asyncio.CancelledError:
-        stream.cancel_checks([task_key])
-        raise
-    return read_result(bytes(encoded_result))
 
 
 def _compare_coverage(

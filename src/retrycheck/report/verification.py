@@ -1,7 +1,7 @@
 """Checks the evidence of a stored report against a model."""
 
 import glob
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Mapping
 from itertools import takewhile
 
 from msgspec.structs import replace
@@ -11,6 +11,7 @@ from retrycheck.checker.version import get_checker_version
 from retrycheck.model.declarations import Model
 from retrycheck.planner.intent.composition import restore_step_indexes
 from retrycheck.planner.intent.planner import IntentPlanner
+from retrycheck.planner.intent.verdicts import IntentVerdict
 from retrycheck.planner.planner import Planner
 from retrycheck.planner.segments import get_sent_literals
 from retrycheck.premises.premises import Premise, create_premise_goal, get_sending_step
@@ -57,17 +58,23 @@ def check_verdict(obligation: ObligationReport) -> None:
 
 
 def replay_finding(
-    index: ModelIndex, report: Report, obligation: ObligationReport, finding: FindingReport
+    index: ModelIndex,
+    report: Report,
+    obligation: ObligationReport,
+    finding: FindingReport,
+    intents: Mapping[str, IntentVerdict] | None = None,
 ) -> None:
     """Raise `ReplayError` unless the segments are an execution that has the finding.
 
     Goals come from the model and not from the report, and each segment must start where the
     previous one ends, so that no edit of a report can pass one violation off as another.
+    `intents` is a result of `plan_intents` that covers `obligation`.
     """
     if not finding.segments:
         raise ReplayError("the finding has no execution")
     if is_intent_id(obligation.id):
-        _replay_composed_finding(index.model, report, obligation.id, finding)
+        intents = plan_intents(index.model, report, [obligation]) if intents is None else intents
+        _replay_composed_finding(intents.get(obligation.id), report, obligation.id, finding)
         return
     bounds = report.options.operation_bounds
     try:
@@ -98,13 +105,25 @@ def replay_finding(
         raise ReplayError(f"its execution ends in {keys[0].kind} on {keys[0].target}")
 
 
-def _replay_composed_finding(
-    model: Model, report: Report, obligation_id: str, finding: FindingReport
-) -> None:
-    options = replace(report.options, select=(glob.escape(obligation_id),))
+def plan_intents(
+    model: Model, report: Report, obligations: Iterable[ObligationReport]
+) -> dict[str, IntentVerdict]:
+    """Plan the model once for the externals and flows among `obligations` that have executions."""
+    ids = [
+        each.id for each in obligations if is_intent_id(each.id) and list_executed_findings(each)
+    ]
+    if not ids:
+        return {}
+    options = replace(report.options, select=tuple(map(glob.escape, ids)))
     verdicts = IntentPlanner().decide_obligations(Planner("").plan_run(model, options))
+    return {verdict.goal.id: verdict for verdict in verdicts}
+
+
+def _replay_composed_finding(
+    verdict: IntentVerdict | None, report: Report, obligation_id: str, finding: FindingReport
+) -> None:
     if (
-        not (verdicts and (check := verdicts[0].check) and (cut := verdicts[0].cut))
+        not (verdict and (check := verdict.check) and (cut := verdict.cut))
         or len(finding.segments) != 1
     ):
         raise ReplayError("the model has no such search")
