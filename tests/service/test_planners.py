@@ -378,13 +378,13 @@ def test_wide_runs_leave_the_planners_to_small_runs_of_the_same_submitter(
     server.wait_for_forks()
     wide_ids = [
         client.submit_run(files | create_slow_files(i), base=base_id, deadline_seconds=3600).id
-        for i in range(PLANNER_COUNT + 2)
+        for i in range(2 * PLANNER_COUNT + 1)
     ]
     small_id = client.submit_run(create_large_files(), base=base_id).id
     assert_proven(client, small_id)
     wait_until(lambda: get_metric(server.node.url, "retrycheck_wide_runs") == len(wide_ids))
     assert find_ended_run(client, wide_ids) is None
-    # The last two wait for a planner of their own.
+    # The last waits for a planner of their own.
     for run_id in reversed(wide_ids):
         client.cancel_run(run_id)
     for run_id in wide_ids:

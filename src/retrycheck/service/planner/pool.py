@@ -41,6 +41,7 @@ _MEMORY_INTERVAL_SECONDS = 2.0
 # The template plans for at most one part in this many of the time.
 _TEMPLATE_PAUSE_FACTOR = 10
 _MIN_TEMPLATE_PAUSE_SECONDS = 5.0
+_WIDE_RUNS_PER_PLANNER = 2
 _POLL_SECONDS = 0.05
 _LOGGER = logging.getLogger(__name__)
 
@@ -55,7 +56,7 @@ class PlannerPool:
         # The model that the template has loaded last, and the earliest time for the next.
         self._base: StoredModel | None = None
         self._next_base_time = 0.0
-        self._wide_runs = WideRuns(planner_count)
+        self._wide_runs = WideRuns(_WIDE_RUNS_PER_PLANNER * planner_count)
         # The calls that wait for a planner, in the order of arrival.
         self._waiters: dict[asyncio.Future[Assignment | None], PlannerCall] = {}
         self._turns = itertools.count(1)
