@@ -119,7 +119,7 @@ class LoggedServer:
 
     def wait_for_forks(self):
         """Return the planner that loaded the model, and the template with its forks."""
-        wait_until(lambda: get_metric(self.node.url, "retrycheck_warm_planners") == PLANNER_COUNT)
+        wait_until(lambda: get_metric(self.node.url, "retrycheck_warm_planners") >= PLANNER_COUNT)
         source = psutil.Process(self.list_loads()[0][0])
         planners = wait_until(lambda: len(found := self.list_planners()) > PLANNER_COUNT and found)
         wait_until(lambda: psutil.Process(self.node.process.pid).children() == [source])
@@ -392,6 +392,23 @@ def test_wide_runs_leave_the_planners_to_small_runs_of_the_same_submitter(
     wait_until(lambda: get_metric(server.node.url, "retrycheck_wide_runs") == 0)
     assert server.count_cold_loads() == 1
     assert get_metric(server.node.url, "retrycheck_planner_failures_total") == 0
+
+
+def test_run_that_waits_for_checks_shares_its_planner_with_no_later_run(
+    sqlite_deployment, tmp_path
+):
+    server = LoggedServer(sqlite_deployment, tmp_path / "first").start()
+    client = server.client
+    client.wait_for_report(
+        base_id := client.submit_run(create_large_files(), deadline_seconds=2).id
+    )
+    server.wait_for_forks()
+    load_count = len(server.list_loads())
+    for count in range(1, PLANNER_COUNT + 2):
+        submit_and_wait_for_checks(client, create_large_files(), base=base_id)
+        wait_until(lambda count=count: len(server.list_planners()) > count + 1)
+    pids = [pid for pid, _ in server.list_loads()[load_count:]]
+    assert len(set(pids)) == len(pids) == PLANNER_COUNT + 1
 
 
 def test_model_of_few_large_files_is_loaded_once(sqlite_deployment, tmp_path):

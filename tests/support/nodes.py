@@ -35,8 +35,8 @@ def get_causes(report_json):
     return [item["cause"] or item["verdict"] for item in json.loads(report_json)["obligations"]]
 
 
-def submit_and_wait_for_checks(client, files=None):
-    run_id = client.submit_run(files or create_unique_files()).id
+def submit_and_wait_for_checks(client, files=None, **members):
+    run_id = client.submit_run(files or create_unique_files(), **members).id
     wait_until(lambda: (progress := client.get_status(run_id).progress) and progress.check_count)
     return run_id
 

@@ -42,6 +42,9 @@ _MEMORY_INTERVAL_SECONDS = 2.0
 _TEMPLATE_PAUSE_FACTOR = 10
 _MIN_TEMPLATE_PAUSE_SECONDS = 5.0
 _WIDE_RUNS_PER_PLANNER = 2
+# Further forks keep runs that wait for their checks from waiting for the planning of others too.
+_MAX_PROCESSES_PER_PLANNER = 3
+_MIN_FREE_FRACTION_TO_GROW = 0.4
 _POLL_SECONDS = 0.05
 _LOGGER = logging.getLogger(__name__)
 
@@ -73,6 +76,7 @@ class PlannerPool:
 
         await asyncio.gather(*(add_planner() for _ in range(self.planner_count)))
         self._tasks.start_loop(self._resume_stalled_planners, _POLL_SECONDS)
+        self._tasks.start_loop(self._add_spare_planner, _POLL_SECONDS)
         self._tasks.start_loop(self._free_memory, _MEMORY_INTERVAL_SECONDS)
 
     async def close(self) -> None:
@@ -190,6 +194,8 @@ class PlannerPool:
             if not suitable and is_cold(self._get_template_size(), call.size):
                 suitable = slots
             free = [slot for slot in suitable if slot.can_start_call(call)]
+            if self._count_planning_slots() >= self.planner_count:
+                free = [slot for slot in free if slot.planning]
             if free and not future.done():
                 # Planners take turns, so that none falls far behind the main branch.
                 slot = min(
@@ -203,6 +209,20 @@ class PlannerPool:
                 )
                 slot.last_turn = next(self._turns)
                 future.set_result(Assignment(slot, call, self._assign_planners))
+
+    def _count_planning_slots(self) -> int:
+        return sum(bool(slot.planning) for slot in self._slots)
+
+    async def _add_spare_planner(self) -> None:
+        if (
+            self._template
+            and all(slot.assignments for slot in self._slots)
+            and self._count_planning_slots() < len(self._slots)
+            and len(self._slots) < _MAX_PROCESSES_PER_PLANNER * self.planner_count
+            and measure_free_fraction() >= _MIN_FREE_FRACTION_TO_GROW
+            and (fork := await _fork_slot(self._template))
+        ):
+            self._add_slot(fork)
 
     def _separate_wide_runs(self) -> None:
         """Take each planner with a wide run out of the pool. Without room, that run must wait."""
@@ -316,9 +336,10 @@ class PlannerPool:
             await self._add_new_slot()
 
     async def _add_new_slot(self) -> None:
-        while True:
+        while len(self._slots) < self.planner_count:
             try:
-                return self._add_slot(await self._create_slot())
+                self._add_slot(await self._create_slot())
+                return
             except (CallError, OSError) as error:
                 _LOGGER.error("cannot start a planner: %s", error)
                 self._backoff.record_start()
