@@ -139,6 +139,17 @@ def find_violations(slice_):
     return results
 
 
+def has_subscriber_without_delivery(whole, cut):
+    """In must, its failed input is neither retried nor dropped, so no state is final."""
+    kept_names = {item.name for item in (cut.operation, *cut.peers)}
+    paths = {fact.path for fact in whole.facts}
+    return any(
+        item.topic and ("operations", item.name, "delivery") not in paths
+        for item in (whole.operation, *whole.peers)
+        if item.name not in kept_names
+    )
+
+
 @pytest.mark.parametrize("seeds", list_seed_batches(32), ids=str)
 def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
     cut_slices = dict(iter_composed_slices(seeds, has_side_steps=True))
@@ -150,8 +161,9 @@ def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
         has_other_stuck_inputs = whole.tables[whole.composition.table].final_state and len(
             whole.peers
         ) > len(cut_slices[seed].peers)
+        can_hang = has_subscriber_without_delivery(whole, cut_slices[seed])
         for (item, semantics), has_violation in expected.items():
-            if has_violation and has_other_stuck_inputs:
+            if has_other_stuck_inputs and (has_violation or (semantics == "must" and can_hang)):
                 continue
             roots = tuple(name for name in item.operations if name in cut_roots)
             results = [
