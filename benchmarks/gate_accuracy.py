@@ -56,7 +56,9 @@ class Gate:
         rollout = await check_rollout(
             self.run_model, self._base, loaded, OPTIONS, report, base_report
         )
-        old, new = (LazyReport(r.join_chunks()) for r in (base_report, add_rollout(report, rollout)))
+        old, new = (
+            LazyReport(r.join_chunks()) for r in (base_report, add_rollout(report, rollout))
+        )
         return compare_reports(old, new).regressions
 
 

@@ -18,17 +18,13 @@ CASES = {
     if not name.startswith("x-")
 }
 each_case = pytest.mark.parametrize("name", CASES, ids=lambda name: "/".join(name.split("/")[-2:]))
-# Its search takes over a minute.
-LARGE_PAIR = "82_payout_engine_fix"
 UNCONFIRMED_REPAIRS = (
     "26_announced_before_commit_fix",
     "64_cancel_during_capture_fix",
     "86_payment_intent_lifecycle_fix",
 )
 PAIR_PATHS = [
-    path
-    for path in sorted(DIRECTORY.glob("pairs/*.yaml"))
-    if path.stem not in (LARGE_PAIR, *UNCONFIRMED_REPAIRS)
+    path for path in sorted(DIRECTORY.glob("pairs/*.yaml")) if path.stem not in UNCONFIRMED_REPAIRS
 ]
 
 

@@ -23,14 +23,15 @@ def create_update(assignments, **options):
     return {"update": "accounts", "key": KEY, "set": assignments, **options}
 
 
-def build_slice(steps, requirement="idempotency", peer_steps=None):
-    request = {"fields": {"event_id": "string", "account_id": "string"}, "identity": "event_id"}
+def build_slice(steps, requirement="idempotency", peer_steps=None, balance_type="int"):
+    fields = {"event_id": "string", "account_id": "string", "amount": "int"}
+    request = {"fields": fields, "identity": "event_id"}
     requires = {"idempotency": True, "serialization": {"key": "account_id"}}
     operations = {"post": {"request": request, "steps": steps, "requires": requires}}
     if peer_steps:
         operations["peer"] = {"request": request, "steps": peer_steps}
     tables = {
-        "accounts": {"key": "account_id", "columns": {"balance": "int", "version": "int"}},
+        "accounts": {"key": "account_id", "columns": {"balance": balance_type, "version": "int"}},
         "inbox": {"key": "event_id", "bookkeeping": True, "initial": "absent"},
     }
     document = {"services": {"bank": {"tables": tables, "operations": operations}}}
@@ -47,8 +48,20 @@ def classify_columns(slice_):
 
 BOTH = {"balance", "version"}
 INCREMENT = {"version": "row.version + 1"}
+DEPOSIT = {"balance": "row.balance + input.amount"}
 CASES = {
     "increment": ([create_update({"balance": "row.balance + 1"})], BOTH, set()),
+    "amount": ([create_update(DEPOSIT)], BOTH, set()),
+    "amount_from_column": (
+        [create_update({"balance": "row.balance + row.version"})],
+        {"balance"},
+        set(),
+    ),
+    "unlocked_copy_with_amount": (
+        [READ, create_update({"balance": "account.balance + input.amount"})],
+        {"version"},
+        set(),
+    ),
     "locked_copy": (
         [{"transaction": [LOCKED_READ, create_update({"balance": "account.balance + 1"})]}],
         BOTH,
@@ -106,6 +119,37 @@ CASES = {
 def test_classification(name):
     steps, dead_columns, version_columns = CASES[name]
     assert classify_columns(build_slice(steps)) == (dead_columns, version_columns)
+
+
+ADDING_STEPS = {
+    "update": [create_update(DEPOSIT)],
+    "two_amounts": [create_update(DEPOSIT | {"version": "row.version - (input.amount - 1)"})],
+    "beside_assignment": [create_update(DEPOSIT | {"version": "input.amount"})],
+    "upsert": [
+        {"insert": "accounts", "key": KEY, "values": {"balance": "input.amount", "version": 0}}
+        | {"on_conflict": "update", "set": DEPOSIT}
+    ],
+    "mysql": [
+        {
+            "isolation": "mysql_repeatable_read",
+            "transaction": [
+                LOCKED_READ,
+                create_update({"balance": "account.balance + input.amount"}),
+            ],
+        }
+    ],
+}
+
+
+@pytest.mark.parametrize("name", ADDING_STEPS)
+@pytest.mark.parametrize("balance_type", ["int", {"optional": "int"}], ids=["int", "optional"])
+@pytest.mark.parametrize("condition", ["input.amount == 0", "input.amount != 0"])
+def test_dead_column_changes_only_by_a_nonzero_amount(name, balance_type, condition):
+    steps = [{"if": condition, "then": ADDING_STEPS[name]}]
+    slice_ = build_slice(steps, balance_type=balance_type)
+    assert "balance" in classify_columns(slice_)[0]
+    scenario_search = ScenarioSearch(slice_, "may", use_reductions=True)
+    assert compare_with_plain_search(scenario_search, REDUCTION_SETS, 12, 8 << 20) > 0
 
 
 def iter_versioned_handlers():

@@ -97,7 +97,7 @@ def test_cancelled_run_reports_the_counterexample_that_a_worker_has_found(
     server = sqlite_deployment.start_server(prelude=LOG_INTERIM_RESULT.format(path=str(log_path)))
     sqlite_deployment.start_workers(server, prelude=REMOVE_FINDING_LIMIT)
     client = sqlite_deployment.create_client(server)
-    path = BUG_DIRECTORY / "no_answer/job_table_with_counter/payout_bug.yaml"
+    path = BUG_DIRECTORY.with_name("checker") / "payout_with_tested_counter.yaml"
     options = RunOptions(select=("payouts.work/idempotency",))
     run_id = client.submit_run({"model.yaml": path.read_bytes()}, options, 600).id
     wait_until(log_path.exists)

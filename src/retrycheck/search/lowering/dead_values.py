@@ -53,6 +53,7 @@ class VersionCopy(NamedTuple):
 class Relevance(Value, frozen=True):
     """The default keeps every value. `changing_steps` are the writes that change every match.
 
+    `addends` has what any other write adds to each column, if it matters whether it changes a row.
     `constant_keys` has the publishes and calls that do no work for a class once they, or a step
     with the same target and the same digest of the key, were executed for it. `inert_writes.py`
     defines the last two members.
@@ -61,6 +62,7 @@ class Relevance(Value, frozen=True):
     dead_columns: frozenset[Column] = frozenset()
     version_columns: frozenset[Column] = frozenset()
     changing_steps: frozenset[StepReference] = frozenset()
+    addends: dict[StepReference, dict[str, Expression]] = {}
     constant_keys: dict[StepReference, bytes] = {}
     version_copies: tuple[tuple[str, VersionCopy], ...] = ()
     inert_steps: frozenset[StepReference] = frozenset()
@@ -83,6 +85,7 @@ class _ValueFlow:
         self._sources: defaultdict[_Location, set[_Location]] = defaultdict(set)
         self._observed: set[_Location] = set()
         self._changing_steps: set[StepReference] = set()
+        self._addends: dict[StepReference, dict[str, Expression]] = {}
         self._constant_keys: dict[StepReference, bytes] = {}
         self._version_copies: dict[tuple[str, BindingMember], VersionCopy] = {}
         self._non_growing_columns: set[Column] = set()
@@ -180,6 +183,7 @@ class _ValueFlow:
             dead_columns=frozenset(columns - observed),
             version_columns=frozenset(versions),
             changing_steps=frozenset(self._changing_steps),
+            addends=self._addends,
             constant_keys=self._constant_keys,
             version_copies=tuple(copies),
             inert_steps=find_inert_steps(self._slice),
@@ -309,7 +313,10 @@ class _ValueFlow:
             self._changing_steps.add(StepReference(self._operation.name, step.index))
         elif step.index in self._versioned_steps or self._is_counted(step):
             # The write is work, or gives the row a new version, only if it changes a value.
-            self._observed |= {Column(step.table, name) for name in updates}
+            addends = {n: a for n in updates if (a := self._counters.find_addend(step, n))}
+            self._addends[StepReference(self._operation.name, step.index)] = addends
+            self._observe(addends.values(), step)
+            self._observed |= {Column(step.table, name) for name in updates.keys() - addends}
 
     def _is_counted(self, step: syntax.Write) -> bool:
         checks = self._checks

@@ -3,7 +3,7 @@
 from typing import assert_never
 
 from retrycheck.model import steps as syntax
-from retrycheck.model.expressions import Binding, Constant, Exists, Expression
+from retrycheck.model.expressions import Binary, Binding, Constant, Exists, Expression
 from retrycheck.schema.goals import StepReference
 from retrycheck.search.kernel.points import Conflict, Lifetime, Output, PointKind, ReplyKind
 from retrycheck.search.kernel.tables import NONE
@@ -196,6 +196,14 @@ class PointLowering:
         members["is_inert"] = reference in context.relevance.inert_steps
         members["is_relaxed_inert"] = step.table in context.relevance.unobserved_tables
         members["always_changes"] = reference in context.relevance.changing_steps
+        members["dead_changes"] = self.expressions.lower_list(
+            [
+                Binary("!=", addend, Constant(0))
+                for name, addend in context.relevance.addends.get(reference, {}).items()
+                if Column(step.table, name) in context.relevance.dead_columns
+            ],
+            step,
+        )
         if isinstance(step, syntax.Update):
             members["assignments"] = self._lower_columns(step, step.assignments)
         elif isinstance(step, syntax.Insert):

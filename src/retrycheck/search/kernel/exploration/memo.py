@@ -132,7 +132,8 @@ def _append_move(machine: Machine, first_move: int) -> None:
         cell_index = transition.writes.words[index]
         code = encode_value(machine.dictionary, cell_index, transition.writes.words[index + 1])
         is_change = not _is_unchanged(machine, cell_index, code)
-        record_cell_access(machine, cell_index, is_change)
+        # A write of the initial code is a change only after another write that is one.
+        record_cell_access(machine, cell_index, is_change and code != 0)
         if is_change:
             push_word(memo.words, cell_index)
             push_word(memo.words, code)

@@ -12,7 +12,7 @@ from retrycheck.search.kernel.cells import KEY_ELEMENT, CellKind
 from retrycheck.search.kernel.enums import ActionKind, Claim, EventKind, Precision, Status
 from retrycheck.search.kernel.initial_rows import create_initial_row
 from retrycheck.search.kernel.machine import Machine, OverwriteFlag, StepMark
-from retrycheck.search.kernel.points import Conflict, Output, Point, PointKind
+from retrycheck.search.kernel.points import Conflict, NodeKind, Output, Point, PointKind
 from retrycheck.search.kernel.races.monitor import (
     is_claim_judged,
     is_late_claim,
@@ -128,6 +128,27 @@ def _buffer_row(machine: Machine, point: Point, row: int, is_append: bool) -> No
 
 
 @compiled
+def _changes_row(machine: Machine, point: Point, row: int) -> bool:
+    """A dead column has no value to compare, and changes if its addend is not 0."""
+    old_row, conditions = machine.transition.row, get_list(machine.model, point.dead_changes)
+    if len(conditions) == 0 or old_row == NULL:
+        return not are_equal(machine, row, old_row)
+    for index in range(len(conditions)):
+        if evaluate_condition(machine, conditions[index]):
+            return True
+    store, nodes = machine.terms, get_list(machine.model, point.assignments)
+    for column in range(len(nodes)):
+        is_live = (
+            nodes[column] != NONE and machine.model.nodes[nodes[column]].kind != NodeKind.ERASE
+        )
+        if is_live and not are_equal(
+            machine, get_element(store, row, column), get_element(store, old_row, column)
+        ):
+            return True
+    return False
+
+
+@compiled
 def _write_row(machine: Machine, point: Point, row: int, is_append: bool) -> bool:
     """Buffer a matched write, unless the step has failed or waits. Return whether it matched."""
     transition, step = machine.transition, machine.model.steps[point.step]
@@ -139,7 +160,7 @@ def _write_row(machine: Machine, point: Point, row: int, is_append: bool) -> boo
     is_change = True
     needs_change = counts_change or point.skips_unchanged or step.counts != 0
     if needs_change and not is_append and not point.always_changes:
-        is_change = not are_equal(machine, row, transition.row)
+        is_change = _changes_row(machine, point, row)
     if (is_change or not point.skips_unchanged) and not transition.is_hidden:
         _buffer_row(machine, point, row, is_append)
     if counts_change:
