@@ -72,6 +72,7 @@ class ReplicatedStore:
         self.processes = {}
         self.command = COMMAND
         self.command_prefixes = {}
+        self.directory_names = {index: f"node{index}" for index in INDEXES}
         self.secret = generate_secret()
         self._is_started = is_started
         # They stay until `_stop_nodes`, so that a restart finds them as after a real crash.
@@ -100,7 +101,7 @@ class ReplicatedStore:
         """All nodes share the loopback device, unless a subclass overrides this."""
 
     def get_path(self, index):
-        return self.path / f"node{index}"
+        return self.path / self.directory_names[index]
 
     def get_nodes_option(self):
         return f"--nodes={format_members(self.members)}"
@@ -112,7 +113,7 @@ class ReplicatedStore:
         for index in indexes:
             options = [f"--index={index}", f"--data-dir={self.get_path(index)}"]
             options += [self.get_nodes_option(), f"--parent-pid={os.getpid()}"]
-            with (self.path / f"node{index}.log").open("ab") as log_file:
+            with self.get_path(index).with_suffix(".log").open("ab") as log_file:
                 self.processes[index] = subprocess.Popen(
                     [
                         *self.command_prefixes.get(index, ()),
@@ -166,7 +167,7 @@ class ReplicatedStore:
         shutil.rmtree(self.get_path(index))
 
     def read_log(self, index):
-        return (self.path / f"node{index}.log").read_text(errors="replace")
+        return self.get_path(index).with_suffix(".log").read_text(errors="replace")
 
     def wait_for_statuses(self, is_expected, timeout_seconds=120):
         """Return the statuses of the nodes that reply, by index, once `is_expected(statuses)`."""

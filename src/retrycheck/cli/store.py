@@ -9,24 +9,23 @@ from pathlib import Path
 
 from retrycheck.cli.exits import CommandError, ExitCode
 from retrycheck.cli.operating import convert_errors
+from retrycheck.cli.store_changes import list_serving_nodes, move_leader, replace_node
 from retrycheck.service.logs import configure_logging
 from retrycheck.service.replicated.directory import NodeDirectory
 from retrycheck.service.replicated.disk import declare_sole_copy, initialize_store
-from retrycheck.service.replicated.gate import MAJORITY, NodeStatus, is_following
+from retrycheck.service.replicated.gate import MAJORITY, NodeStatus
 from retrycheck.service.replicated.identity import (
     STORE_SECRET_VARIABLE,
     build_store_url,
     read_store_secret,
 )
-from retrycheck.service.replicated.members import NODE_COUNT, Member, Members, parse_members
+from retrycheck.service.replicated.members import NODE_COUNT, Members, format_members, parse_members
 from retrycheck.service.replicated.node import run_node
 from retrycheck.service.replicated.peers import connect_to_nodes
 from retrycheck.service.replicated.processes import fork_supervisor
 from retrycheck.service.replicated.settings import NodeSettings
 
 _DEFAULT_NODES = "127.0.0.1:8670,127.0.0.1:8680,127.0.0.1:8690"
-_SWITCHOVER_TIMEOUT_SECONDS = 120.0
-_POLL_SECONDS = 0.2
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -48,12 +47,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     switchover = add_action(
         "switchover", _switch_over, "move the leadership to a standby, and wait for all nodes"
     )
+    replace = add_action(
+        "replace", _replace_node, "give an index to a waiting node at another address"
+    )
     recover = add_action(
         "recover", _recover_store, "let a stopped node restart the store after two disks are lost"
     )
     for action in (init, run, recover):
         action.add_argument("--data-dir", type=Path, required=True, metavar="DIR")
-    for action in (run, url, status, switchover):
+    for action in (run, url, status, switchover, replace):
         action.add_argument(
             "--nodes",
             type=_parse_members,
@@ -68,9 +70,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             metavar="FILE",
             help=f"the secret of the store's nodes (default: ${STORE_SECRET_VARIABLE})",
         )
-    run.add_argument(
-        "--index", type=int, choices=range(NODE_COUNT), required=True, help="this node in --nodes"
-    )
+    for action, text in ((run, "this node in --nodes"), (replace, "the node to replace")):
+        action.add_argument(
+            "--index", type=int, choices=range(NODE_COUNT), required=True, help=text
+        )
+    replace.add_argument("--address", required=True, metavar="HOST:PORT", help="the new node")
     run.add_argument("--bind", metavar="HOST", help="listen here (default: this node's host)")
     run.add_argument("--parent-pid", type=int, metavar="PID", help="exit when this parent exits")
 
@@ -119,9 +123,9 @@ def _print_url(arguments: argparse.Namespace) -> int:
 
 def _print_status(arguments: argparse.Namespace) -> int:
     """Exit with 0 if all nodes are caught up, 3 if one is not, and 4 if the store is down."""
-    members: Members = arguments.nodes
-    statuses = asyncio.run(_fetch_statuses(members, read_store_secret(arguments.secret_file)))
-    serving = _list_serving_nodes(members, statuses)
+    secret = read_store_secret(arguments.secret_file)
+    members, statuses = asyncio.run(_fetch_statuses(arguments.nodes, secret))
+    serving = list_serving_nodes(members, statuses)
     has_leader = any(status.is_primary for status in statuses)
     descriptions = {
         status.index: _describe_status(status, has_leader and members[status.index] not in serving)
@@ -135,54 +139,25 @@ def _print_status(arguments: argparse.Namespace) -> int:
 
 
 def _switch_over(arguments: argparse.Namespace) -> int:
-    try:
-        leader = asyncio.run(
-            _move_leader(arguments.nodes, read_store_secret(arguments.secret_file))
-        )
-    except TimeoutError:
-        message = (
-            f"the nodes have not all caught up with a new leader in {_SWITCHOVER_TIMEOUT_SECONDS:g}"
-            " s; see `retrycheck store status`"
-        )
-        raise CommandError(message, ExitCode.SERVICE_FAILED) from None
+    leader = asyncio.run(move_leader(arguments.nodes, read_store_secret(arguments.secret_file)))
     print(f"Node {leader.index} at {leader.get_address()} leads, and all nodes have caught up.")
     return 0
 
 
-async def _move_leader(members: Members, secret: str) -> Member:
-    async with (
-        connect_to_nodes(members, secret) as client,
-        asyncio.timeout(_SWITCHOVER_TIMEOUT_SECONDS),
-    ):
-        previous = _find_healthy_leader(members, await client.fetch_statuses(members))
-        if previous is None or not await client.request_switchover(previous):
-            message = "a switchover needs a leader and two standbys; see `retrycheck store status`"
-            raise CommandError(message, ExitCode.SERVICE_FAILED)
-        while True:
-            await asyncio.sleep(_POLL_SECONDS)
-            leader = _find_healthy_leader(members, await client.fetch_statuses(members))
-            if leader is not None and leader != previous:
-                return leader
+def _replace_node(arguments: argparse.Namespace) -> int:
+    secret = read_store_secret(arguments.secret_file)
+    members = asyncio.run(replace_node(arguments.nodes, secret, arguments.index, arguments.address))
+    print(
+        f"All nodes have caught up. Stop the replaced one. Use --nodes {format_members(members)} "
+        "and its `store url` for later starts."
+    )
+    return 0
 
 
-def _find_healthy_leader(members: Members, statuses: list[NodeStatus]) -> Member | None:
-    serving = _list_serving_nodes(members, statuses)
-    return serving[0] if len(serving) == NODE_COUNT else None
-
-
-def _list_serving_nodes(members: Members, statuses: list[NodeStatus]) -> list[Member]:
-    """Return the only primary and then the standbys that follow it, or no node."""
-    match [status for status in statuses if status.is_primary]:
-        case [leader]:
-            address = members[leader.index].get_address()
-            standbys = [status for status in statuses if is_following(status, leader, address)]
-            return [members[status.index] for status in (leader, *standbys)]
-    return []
-
-
-async def _fetch_statuses(members: Members, secret: str) -> list[NodeStatus]:
+async def _fetch_statuses(members: Members, secret: str) -> tuple[Members, list[NodeStatus]]:
     async with connect_to_nodes(members, secret) as client:
-        return await client.fetch_statuses(members)
+        statuses = await client.fetch_all_statuses()
+        return client.book.members, statuses
 
 
 def _describe_status(status: NodeStatus, is_detached: bool) -> str:

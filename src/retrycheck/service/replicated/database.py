@@ -170,6 +170,15 @@ class DatabaseMonitor(_ThreadedConnection):
         """Create the servers' role and database if they are absent, and set the password."""
         return await self._run_in_thread(lambda connection: _set_up(connection, password))
 
+    async def end_wal_streams(self, standby_name: str) -> bool | None:
+        """Return True once no WAL sender serves `standby_name`."""
+        return await self._run_in_thread(lambda each: _end_wal_streams(each, standby_name))
+
+    async def set_comment(self, comment: str | None) -> bool | None:
+        """Set the comment of the servers' database."""
+        statement = sql.SQL(f"COMMENT ON DATABASE {APPLICATION_DATABASE} IS {{}}").format(comment)
+        return await self._run_in_thread(lambda connection: bool(connection.execute(statement)))
+
     async def verify_data(self) -> bool | None:
         """Return whether the data is intact. This has its own thread and connections."""
         is_intact, tables, is_partial = await asyncio.to_thread(
@@ -248,6 +257,12 @@ def _set_up(connection: Connection, password: str) -> bool:
     if not connection.execute(f"SELECT 1 FROM pg_database WHERE datname = '{database}'").rowcount:
         connection.execute(f"CREATE DATABASE {database} OWNER {role}")
     return True
+
+
+def _end_wal_streams(connection: Connection, standby_name: str) -> bool:
+    senders = f"FROM pg_stat_replication WHERE application_name = '{standby_name}'"
+    connection.execute(f"SELECT pg_terminate_backend(pid, 1000) {senders}")
+    return bool(_fetch_row(connection, f"SELECT count(*) = 0 {senders}")[0])
 
 
 def _fetch_row(connection: Connection, query: str) -> tuple[Any, ...]:

@@ -16,7 +16,9 @@ import msgspec
 
 from retrycheck.service.durable_files import replace_file
 from retrycheck.service.errors import ConfigurationError
+from retrycheck.service.replicated.address_book import History
 from retrycheck.service.replicated.gate import Lineage
+from retrycheck.service.replicated.members import NODE_COUNT
 from retrycheck.service.replicated.programs import Programs
 
 # The supervisor of a killed node holds the lock until it has killed the other processes.
@@ -42,6 +44,7 @@ class NodeDirectory:
         # A pass has found damage or a difference, so a start reads all data until one finds none.
         self.suspect_marker = self.path / "suspect"
         self.lineage_path = self.path / "lineage.json"
+        self.addresses_path = self.path / "addresses.json"
         self.epoch_path = self.path / "epoch"
         self.history_path = self.path / "history"
         self.run_path = self.path / "run"
@@ -88,6 +91,17 @@ class NodeDirectory:
     def write_lineage(self, lineage: Lineage) -> None:
         with replace_file(self.lineage_path) as file:
             file.write(msgspec.json.encode(lineage))
+
+    def read_addresses(self) -> History:
+        """The file exists once a node has been replaced. The other nodes supply a damaged one."""
+        with contextlib.suppress(FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            history: History = msgspec.json.decode(self.addresses_path.read_bytes(), type=History)
+            return history if len(history) == NODE_COUNT else ()
+        return ()
+
+    def write_addresses(self, history: History) -> None:
+        with replace_file(self.addresses_path) as file:
+            file.write(msgspec.json.encode(history))
 
     def read_epoch(self) -> int:
         with contextlib.suppress(FileNotFoundError, ValueError):

@@ -78,6 +78,7 @@ def declare_sole_copy(directory: NodeDirectory) -> None:
         if not directory.has_data():
             raise ConfigurationError(f"{directory.path} holds no store")
         directory.damage_marker.unlink(missing_ok=True)
+        directory.addresses_path.unlink(missing_ok=True)
         create_marker(directory.sole_copy_marker)
 
 

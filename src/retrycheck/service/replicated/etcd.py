@@ -4,7 +4,7 @@ import base64
 import json
 import re
 import subprocess
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple
 
 import aiohttp
@@ -145,14 +145,18 @@ class EtcdClient:
         condition = _build_entry("leader", leader_name) | {"target": "VALUE"}
         return await self._run_transaction([condition], operation)
 
-    async def replace_member(self, member: Member) -> None:
-        """Remove the previous member at the address of `member`, and add a new one there."""
-        await self.remove_member(member)
+    async def replace_member(self, member: Member, peers: Members) -> None:
+        """Remove every member but `peers`, and add a new one at the address of `member`."""
+        kept_urls = [[peer.get_url(Port.ETCD_PEER)] for peer in peers]
+        await self._remove_members(lambda urls: urls not in kept_urls)
         await self._post("cluster/member/add", {"peerURLs": [member.get_url(Port.ETCD_PEER)]})
 
     async def remove_member(self, member: Member) -> None:
+        await self._remove_members(lambda urls: urls == [member.get_url(Port.ETCD_PEER)])
+
+    async def _remove_members(self, is_selected: Callable[[list[str]], bool]) -> None:
         for entry in (await self._post("cluster/member/list", {}))["members"]:
-            if entry["peerURLs"] == [member.get_url(Port.ETCD_PEER)]:
+            if is_selected(entry["peerURLs"]):
                 await self._post("cluster/member/remove", {"ID": entry["ID"]})
 
     async def transfer_leadership(self, member: Member) -> None:

@@ -21,6 +21,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from retrycheck.service.replicated.address_book import History
 from retrycheck.service.replicated.members import NODE_COUNT
 
 MAJORITY = NODE_COUNT // 2 + 1
@@ -107,6 +108,7 @@ class NodeStatus(msgspec.Struct):
     refused_end_lsn: int = 0
     is_partly_verified: bool = False
     can_skip_timeline: bool = False
+    address_history: History = ()
 
     @property
     def is_primary(self) -> bool:

@@ -31,6 +31,7 @@ from retrycheck.service.replicated.patroni import (
 from retrycheck.service.replicated.peers import REQUEST_TIMEOUT_SECONDS, StatusClient
 from retrycheck.service.replicated.postgres_log import PostgresLog
 from retrycheck.service.replicated.processes import is_busy, is_stalled
+from retrycheck.service.replicated.replacement import NodeReplacer
 from retrycheck.service.replicated.settings import NodeSettings
 from retrycheck.service.replicated.wal_relay import WalRelay
 
@@ -121,9 +122,10 @@ class Membership:
         self._assessment = LeaderAssessment()
         self._is_switching_over = False
         self._stall_timeout_seconds = stall_timeout_seconds
-        self._peers = StatusClient(session, settings.members)
+        self._peers = StatusClient(session, settings)
         self._etcd = EtcdClient(session, settings.member)
         self._relay = WalRelay(settings, self._etcd)
+        self._replacer = NodeReplacer(settings, self._etcd, monitor)
         self._status = NodeStatus(
             index=settings.member.index,
             members=format_members(settings.members),
@@ -286,6 +288,8 @@ class Membership:
         directory = self._settings.directory
         self._latest_status = msgspec.structs.replace(
             self._status,
+            members=format_members(self._settings.get_expected_members()),
+            address_history=self._settings.history,
             database=database,
             sync_seconds=self._probe.get_sync_seconds(),
             can_skip_timeline=database is not None
@@ -309,6 +313,10 @@ class Membership:
         peers = await self._peers.fetch_statuses(self._settings.peers)
         self._is_switching_over |= gate.can_resign(await self.read_status(), peers)
         return self._is_switching_over
+
+    async def replace_node(self, successor: Member) -> bool:
+        peers = await self._peers.fetch_statuses(self._settings.peers)
+        return await self._replacer.replace_node(successor, await self.read_status(), peers)
 
     async def authorize_promotion(self) -> bool:
         """Return whether this node, which has just taken the leader key, may become the primary."""
@@ -408,13 +416,22 @@ class Membership:
             except gate.GateClosedError as error:
                 if joined := await self._try_to_join(peers):
                     return await self._start_etcd(joined, peers, is_joining=True)
-                self._report_waiting(str(error))
+                self._report_waiting(self._describe_replacement() or str(error))
                 await asyncio.sleep(_POLL_SECONDS)
             else:
                 _LOGGER.info("node %d has the newest disk", generation.bootstrap_index)
                 status.is_bootstrapping = generation.bootstrap_index == status.index
                 return await self._start_etcd(generation, peers, is_joining=False)
         raise RestartNeededError("the data was unusable, which may have changed")
+
+    def _describe_replacement(self) -> str | None:
+        member = self._settings.member
+        if (listed := self._settings.members[member.index]) == member:
+            return None
+        return (
+            f"node {member.index} is at {listed.get_address()}; stop this node, or admit it with "
+            "`retrycheck store replace`"
+        )
 
     def _report_waiting(self, reason: str) -> None:
         if reason != self._waiting_reason:
@@ -440,7 +457,7 @@ class Membership:
                 # This node's PostgreSQL is down, so the others need not wait for the key to expire.
                 await etcd.release_leader_key(member.name)
                 if peer.is_primary:
-                    await etcd.replace_member(member)
+                    await etcd.replace_member(member, self._settings.peers)
                     _LOGGER.info("joining the leader, node %d", peer.index)
                     return peer.generation
         return None
@@ -474,6 +491,7 @@ class Membership:
         if own.is_sole_copy and any(peer.is_caught_up for peer in peers):
             self._settings.directory.sole_copy_marker.unlink(missing_ok=True)
             self._status.is_sole_copy = False
+        await self._replacer.publish_history(own)
         self._detect_failed_bootstrap(own)
         self._collect_repair_requests(own, peers)
         self._record_positions(own, leader, peers)

@@ -25,7 +25,7 @@ from retrycheck.service.replicated.disk import (
     wait_for_free_space,
 )
 from retrycheck.service.replicated.identity import create_tls_context, issue_identity
-from retrycheck.service.replicated.members import Port
+from retrycheck.service.replicated.members import Member, Port
 from retrycheck.service.replicated.membership import (
     Membership,
     ReplicationStalledError,
@@ -33,7 +33,12 @@ from retrycheck.service.replicated.membership import (
     StartFailedError,
     SwitchoverError,
 )
-from retrycheck.service.replicated.peers import STATUS_ROUTE, SWITCHOVER_ROUTE, create_session
+from retrycheck.service.replicated.peers import (
+    REPLACEMENT_ROUTE,
+    STATUS_ROUTE,
+    SWITCHOVER_ROUTE,
+    create_session,
+)
 from retrycheck.service.replicated.postgres_log import PostgresLog
 from retrycheck.service.replicated.processes import (
     WATCHDOG_DEATH_SIGNAL,
@@ -69,6 +74,7 @@ async def run_node(settings: NodeSettings, watchdog_pid: int) -> None:
         kill_abandoned_postgres(directory)
         _check_ports(settings)
         authority, identity = issue_identity(settings.members, settings.secret)
+        settings.load_history()
         directory.write_run_file(directory.authority_path.name, authority)
         directory.write_run_file(directory.identity_path.name, identity)
         async with create_session(directory.authority_path, directory.identity_path) as session:
@@ -165,6 +171,7 @@ class _Supervisor:
         application.router.add_post(PROMOTION_ROUTE, self._handle_promotion)
         application.router.add_post(REWIND_ROUTE, self._handle_rewind)
         application.router.add_post(SWITCHOVER_ROUTE, self._handle_switchover)
+        application.router.add_post(REPLACEMENT_ROUTE, self._handle_replacement)
         runner = web.AppRunner(
             application, access_log=None, handler_cancellation=True, shutdown_timeout=0.1
         )
@@ -190,6 +197,11 @@ class _Supervisor:
             return web.Response(status=HTTPStatus.CONFLICT)
         await self._membership.discardable_event.wait()
         return web.Response()
+
+    async def _handle_replacement(self, request: web.Request) -> web.Response:
+        successor = msgspec.json.decode(await request.read(), type=Member)
+        is_done = self._membership is not None and await self._membership.replace_node(successor)
+        return web.Response(status=HTTPStatus.OK if is_done else HTTPStatus.CONFLICT)
 
     async def _handle_switchover(self, _: web.Request) -> web.Response:
         is_started = self._membership is not None and await self._membership.start_switchover()

@@ -47,7 +47,7 @@ async def wait_for_resignation(
 
     Unlike the supervisor's loop, this needs neither a reply of the local PostgreSQL nor fast links.
     """
-    client = StatusClient(session, settings.members, _SLOW_REQUEST_TIMEOUT_SECONDS)
+    client = StatusClient(session, settings, _SLOW_REQUEST_TIMEOUT_SECONDS)
     poll_count = 0
     while poll_count < _DEMOTION_POLL_COUNT:
         await asyncio.sleep(_POLL_SECONDS)

@@ -140,7 +140,7 @@ class WalRelay:
         with contextlib.ExitStack() as servers:
             for peer in self._settings.peers:
                 server = await asyncio.start_unix_server(
-                    functools.partial(self._accept_connection, peer),
+                    functools.partial(self._accept_connection, peer.index),
                     f"\0{self._host[1:]}/.s.PGSQL.{peer.index + 1}",
                 )
                 servers.callback(server.close)
@@ -167,9 +167,9 @@ class WalRelay:
         return msgspec.structs.replace(state, upstreams=upstreams | senders)
 
     def _accept_connection(
-        self, peer: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self, index: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        """An abstract socket has no permissions, and `peer` admits this relay as the superuser."""
+        """An abstract socket has no permissions, and a peer admits this relay as the superuser."""
         credentials = writer.get_extra_info("socket").getsockopt(
             socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER_CREDENTIALS.size
         )
@@ -178,6 +178,7 @@ class WalRelay:
         if user_id != (account.pw_uid if account else os.geteuid()):
             writer.close()
             return
+        peer = self._settings.members[index]
         task = asyncio.create_task(self._relay_connection(peer, reader, writer))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)

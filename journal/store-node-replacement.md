@@ -1,0 +1,33 @@
+# Replacing a node of the store while it runs
+
+## The problem
+
+Each node compared its `--nodes` with that of every status, and servers had the three hosts in their URL. A machine at a new address therefore needed a restart of all nodes and servers.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Host names that are pointed elsewhere | Works already, but needs control of DNS, and nothing stops the old machine from confirming commits |
+| A fourth node that catches up first | Keeps three copies throughout. But each rule of the gate says "the third node", and joint quorums would need all of them proven again. Not built |
+| The list in etcd | etcd starts empty in each generation, and a cold start needs the list before it |
+| **Three fixed indexes, each with a history of addresses** | Chosen. A replacement is then a lost disk, which the gate and its tests cover |
+
+Only the leader appends to a history, and everyone adopts the longer one from any status. That needs no agreement, and a command with an earlier list finds the store.
+A single version for the whole list would not tell a start script that is merely outdated from a list that the operator has changed on purpose. The history does: an unknown address discards it.
+
+## The danger
+
+PostgreSQL counts standbys by name. If the old and the new machine both stream as `node1`, the old one can confirm a commit, and the new one can vote without it. So the leader first removes the old
+member of etcd, without which the relay starts no stream, then ends its WAL sender, and only then appends the address. The new node reads its target for catching up after that.
+The old node restarts, learns that it is replaced, and waits. A joining node removes every member of etcd that is not listed, in case the old one has added itself again.
+
+A gap remains: an old node that is paused between its check of the leader key and the first message of its stream, and resumed within PostgreSQL's 60 s for a login, can stream until its supervisor sees etcd exit.
+A loss would need the third node to lag and the leader to die in that moment.
+
+## Servers
+
+The leader writes the histories into the comment of the database. Unlike a table, that needs no schema, is in no backup, and can be read on a standby in the probe that each connection sends anyway.
+A setting of the database would reach only new sessions. A process repeats the probe once a second, if its URL has several hosts. It drops a replaced address, since a dead host costs 2 s in each round of connections.
+
+`tests/store/test_replacement.py` moves all three nodes under one server, so that no host of its URL remains, and then kills the leader.
