@@ -8,7 +8,7 @@ import psutil
 import pytest
 
 from retrycheck.service.storage.sqlite import get_lock_path
-from retrycheck.service.storage.sqlite_lock_holders import resume_stopped_servers
+from retrycheck.service.storage.sqlite_lock_holders import release_stopped_writers
 from tests.support.cluster import wait_until
 from tests.support.stores import Store
 
@@ -45,10 +45,19 @@ def test_stopped_server_is_resumed_and_both_transactions_commit(tmp_path):
         assert store.query("SELECT number FROM numbers") == [(1,)]
 
 
+def test_stopped_admin_command_is_ended_without_its_commit(tmp_path):
+    path = tmp_path / "store"
+    with (
+        start_stopped_writer("admin", "create-token", "server", path),
+        contextlib.closing(Store(f"sqlite:{path}", timeout_seconds=60)) as store,
+    ):
+        assert store.query("SELECT name FROM sqlite_master") == []
+
+
 @pytest.mark.parametrize(
-    ("command", "file_name"), [("admin create-token server", "store"), ("server", "other")]
+    ("command", "file_name"), [("check", "store"), ("admin", "other"), ("server", "other")]
 )
 def test_other_command_and_server_of_another_store_stay_stopped(tmp_path, command, file_name):
     with start_stopped_writer(*command.split(), tmp_path / file_name) as process:
-        resume_stopped_servers(get_lock_path(tmp_path / "store"))
+        release_stopped_writers(get_lock_path(tmp_path / "store"))
         assert process.status() == psutil.STATUS_STOPPED

@@ -142,6 +142,31 @@ def test_record_of_the_largest_files_fits_its_length(store, monkeypatch):
     assert count_backup_rows(store) == len(contents)
 
 
+@pytest.mark.parametrize("common_count", [0, 2, 100])
+def test_listing_does_not_depend_on_how_common_a_label_is(store, monkeypatch, common_count):
+    monkeypatch.setattr(runs, "_COMMON_LABEL_RUN_COUNT", common_count)
+    new_runs = [
+        create_run(
+            project="shop",
+            component="ab"[index % 2],
+            details=runs.RunDetails({"branch": "main", "third": str(index % 3)}),
+        )
+        for index in range(6)
+    ]
+    for run in new_runs:
+        store.admit_run(run)
+
+    def list_indexes(*members):
+        statuses = store.read(runs.list_runs, runs.RunFilter(*members), 3)
+        return [[run.id for run in new_runs].index(status.id) for status in statuses]
+
+    assert list_indexes("shop", None, [("branch", "main")]) == [5, 4, 3]
+    assert list_indexes(None, None, [("branch", "main"), ("third", "1")]) == [4, 1]
+    assert list_indexes("shop", "a", [("third", "1"), ("branch", "main")]) == [4]
+    assert list_indexes("shop", "b", [("branch", "main")], new_runs[5].id) == [3, 1]
+    assert list_indexes("other", "b", [("third", "1")]) == []
+
+
 def test_backup_keeps_projects_and_labels(store, tmp_path):
     run = create_run(project="freight", details=runs.RunDetails({"branch": "main"}))
     request = projects.PublicationRequest("alice", "key", b"digest", "freight", "orders", run.files)

@@ -13,15 +13,19 @@ import zstandard
 
 from retrycheck.service.storage.acknowledgements import counts
 from retrycheck.service.storage.acknowledgements.recording import Columns
-from retrycheck.service.storage.blobs import get_intact_frames
+from retrycheck.service.storage.blobs import get_intact_frames, is_intact_frame
 from retrycheck.service.storage.migrations import MIGRATIONS, get_schema_version, migrate_schema
-from retrycheck.service.storage.reports import get_intact_pages
+from retrycheck.service.storage.reports import get_intact_pages, is_intact_page
 from retrycheck.service.storage.reservations import reserve_versions
 from retrycheck.service.storage.run_index import index_all_runs
 from retrycheck.service.storage.transactions import Row, StoreError, Transaction
 
 # This many rows with the largest file must fit the length of a record.
 _BATCH_ROW_COUNT = 50
+_SMALL_ROW_BATCH_COUNT = 1000
+_LARGE_ROW_TABLES = ("blobs", "cached_results")
+# Keys are digests, so a restore changes pages all over each index.
+_RESTORE_CACHE_KIBIBYTES = 2**20
 _LENGTH_BYTES = 4
 # A restore that is paused or cut off loses its locks after this time.
 _RESTORE_IDLE_TIMEOUT_SECONDS = 30
@@ -49,6 +53,10 @@ _TABLE_KEYS = {
     "approvals": ("project", "content_id", "approver", "run_id"),
 }
 _EARLIER_TABLE_KEYS = {1: _INITIAL_TABLE_KEYS, 2: _PROJECT_TABLE_KEYS, 3: _PROJECT_TABLE_KEYS}
+_CONTENT_CHECKS = {
+    "blobs": (is_intact_frame, get_intact_frames),
+    "report_pages": (is_intact_page, get_intact_pages),
+}
 _RESERVATION_SCHEMA_VERSION = 3
 _RUN_INDEX_SCHEMA_VERSION = 5
 
@@ -112,6 +120,8 @@ def restore_backup(transaction: Transaction, file: IO[bytes], is_reset: bool = F
     _verify_frame(file)
     transaction.set_idle_timeout(_RESTORE_IDLE_TIMEOUT_SECONDS)
     migrate_schema(transaction)
+    if transaction.dialect == "sqlite":
+        transaction.query(f"PRAGMA cache_size = -{_RESTORE_CACHE_KIBIBYTES}")
     # A server must not confirm a publication that a row of the backup then replaces.
     tables = _EARLIER_TABLE_KEYS.get(get_schema_version(transaction), _TABLE_KEYS)
     transaction.lock_tables(tables)
@@ -122,7 +132,7 @@ def restore_backup(transaction: Transaction, file: IO[bytes], is_reset: bool = F
     for batch in _iter_row_batches(file):
         has_identity |= batch.table == "store_identities"
         if batch.table == "log_segments":
-            counts.raise_counts(transaction, map(convert_segment, _name_columns(batch)))
+            counts.merge_counts(transaction, map(convert_segment, _name_columns(batch)))
         elif batch.table != "blob_copies":
             _insert_rows(transaction, batch)
         row_count += len(batch.rows)
@@ -191,7 +201,8 @@ def _iter_batches(transaction: Transaction, table: str) -> Iterator[_Rows]:
     # Paging by the primary key would skip or repeat the rows after a damaged key.
     sql = f"SELECT {', '.join(columns)} FROM {table}"
     row_count = 0
-    for rows in transaction.iter_row_batches(sql, _BATCH_ROW_COUNT):
+    batch_size = _BATCH_ROW_COUNT if table in _LARGE_ROW_TABLES else _SMALL_ROW_BATCH_COUNT
+    for rows in transaction.iter_row_batches(sql, batch_size):
         row_count += len(rows)
         yield _Rows(table, columns, _replace_damaged_contents(transaction, table, rows))
     # A damaged page can hide rows without an error.
@@ -207,10 +218,12 @@ def _replace_damaged_contents(transaction: Transaction, table: str, rows: list[R
     if table == "cached_results":
         # It has no copy, and PostgreSQL refuses a value whose type a flipped bit has changed.
         return [row for row in rows if tuple(map(type, row)) == (bytes, bytes, int, bytes)]
-    read_contents = {"blobs": get_intact_frames, "report_pages": get_intact_pages}.get(table)
-    if read_contents is None:
+    if table not in _CONTENT_CHECKS:
         return rows
-    contents = read_contents(transaction, [row[0] for row in rows])
+    is_intact, read_contents = _CONTENT_CHECKS[table]
+    contents = read_contents(
+        transaction, [row[0] for row in rows if not is_intact(row[0], row[-1])]
+    )
     return [(*row[:-1], contents.get(row[0], row[-1])) for row in rows]
 
 

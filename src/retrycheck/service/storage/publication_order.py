@@ -43,15 +43,16 @@ def sum_missing_versions(
 ) -> int:
     """Return the sum of the versions up to `head_version` that have no row in `publications`.
 
-    The rows of `component` are found as `check_order` finds them, and none in an index alone.
+    The rows of `component` are found as `check_order` finds them, and not in an index alone.
+    Those of other components only explain the gaps, for which the index suffices.
     """
     sql = (
-        "SELECT coalesce(sum(version), 0) FROM publications WHERE project = ? AND component {} ? "
-        "AND version <= ? AND length(request_digest) > 0"
+        "SELECT coalesce(sum(version), 0) FROM publications WHERE project = ? AND {} "
+        "AND version <= ?"
     )
     stored_sum = sum(
-        int(transaction.query(sql.format(operator), project, component, head_version)[0][0])
-        for operator in ("=", "<>")
+        int(transaction.query(sql.format(condition), project, component, head_version)[0][0])
+        for condition in ("component = ? AND length(request_digest) > 0", "component <> ?")
     )
     return head_version * (head_version + 1) // 2 - stored_sum
 

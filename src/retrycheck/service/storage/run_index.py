@@ -84,12 +84,17 @@ def list_positions(
     transaction: Transaction,
     project: str | None,
     component: str | None,
-    labels: Collection[tuple[str, str]],
+    rare_labels: Collection[tuple[str, str]],
+    common_labels: Collection[tuple[str, str]],
     before_id: str | None,
     limit: int,
 ) -> list[tuple[float, str]]:
     """Return the submission time and the identifier of each run that a listing must have."""
-    *other_terms, term = _list_filter_terms(project, component, labels) or [_ALL_TERM]
+    terms = [
+        *_list_filter_terms(project, None, common_labels),
+        *_list_filter_terms(None, component, rare_labels),
+    ]
+    *other_terms, term = terms or [_ALL_TERM]
     conditions = [
         "EXISTS (SELECT 1 FROM run_index AS other WHERE other.term = ? "
         "AND other.submitted_at = entry.submitted_at AND other.run_id = entry.run_id)"

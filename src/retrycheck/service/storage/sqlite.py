@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Literal, TypeVar
 
 from retrycheck.batching import iter_batches
-from retrycheck.service.storage.sqlite_lock_holders import resume_stopped_servers
+from retrycheck.service.storage.sqlite_lock_holders import release_stopped_writers
 from retrycheck.service.storage.transactions import (
     DialectStatement,
     MalformedFileError,
@@ -141,7 +141,7 @@ class SqliteSession:
             try:
                 return self._attempt_transaction(mode, function)
             except OSError as error:
-                self._blocked_time = self._resume_lock_holder(blocked_time)
+                self._blocked_time = self._release_lock_holder(blocked_time)
                 if self._is_interrupted or not isinstance(error, BlockingIOError):
                     raise StoreUnavailableError(f"SQLite file {self._path}: {error}") from error
             except sqlite3.OperationalError as error:
@@ -178,12 +178,12 @@ class SqliteSession:
             self._connection.close()
             self._connection = None
 
-    def _resume_lock_holder(self, blocked_time: float | None) -> float:
+    def _release_lock_holder(self, blocked_time: float | None) -> float:
         """Act once in `_STOPPED_WRITER_SECONDS`, and return the start of the current interval."""
         if blocked_time is not None and not self._is_cache:
             if time.monotonic() - blocked_time < _STOPPED_WRITER_SECONDS:
                 return blocked_time
-            resume_stopped_servers(get_lock_path(self._path))
+            release_stopped_writers(get_lock_path(self._path))
         return time.monotonic()
 
     def _attempt_transaction(

@@ -1,6 +1,6 @@
-"""Resumes a server that a signal has stopped while it writes to a SQLite file.
+"""Frees the writers' lock of a SQLite file from a process that a signal has stopped.
 
-Only its process can release that lock, and every other server needs it.
+Only its process can release that lock, and every server needs it.
 """
 
 import contextlib
@@ -12,26 +12,27 @@ import psutil
 _LOGGER = logging.getLogger(__name__)
 
 
-def resume_stopped_servers(lock_path: Path) -> None:
+def release_stopped_writers(lock_path: Path) -> None:
     """A process has `lock_path` open only while it takes or holds the lock.
 
-    Any other command stays stopped, since its operator may intend to end it before its commit.
+    A server is resumed. The operator of `admin` may have stopped it to prevent its commit, so it is
+    killed, which rolls its transaction back as PostgreSQL would.
     """
     for process in psutil.process_iter():
         with contextlib.suppress(psutil.Error):
-            if (
-                process.status() == psutil.STATUS_STOPPED
-                and _is_server(process.cmdline())
-                and str(lock_path) in (file.path for file in process.open_files())
+            if process.status() != psutil.STATUS_STOPPED or str(lock_path) not in (
+                file.path for file in process.open_files()
             ):
+                continue
+            # The name of a token or a project can be either word.
+            command = next((w for w in process.cmdline() if w in ("server", "admin")), None)
+            if command == "admin":
+                _LOGGER.warning("killing admin process %d, which holds %s", process.pid, lock_path)
+                process.kill()
+            elif command == "server":
                 _LOGGER.warning(
                     "resuming server process %d, which holds %s", process.pid, lock_path
                 )
                 for member in (*process.children(recursive=True), process):
                     with contextlib.suppress(psutil.NoSuchProcess):
                         member.resume()
-
-
-def _is_server(arguments: list[str]) -> bool:
-    """Only `server` and `admin` write, and the name of a token or a project can be either."""
-    return next((each for each in arguments if each in ("server", "admin")), None) == "server"

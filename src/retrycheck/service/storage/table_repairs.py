@@ -36,6 +36,7 @@ DELETE_UNREADABLE_ROWS = """
 """
 _INTERNAL_ERROR_CLASS = "XX"
 _UNIQUE_VIOLATION = "23505"
+_LARGE_FILE_BYTES = 2**27
 
 
 def is_damaged_read(error: StoreError) -> bool:
@@ -73,6 +74,12 @@ def rebuild_table(transaction: Transaction, table: str) -> None:
 def verify_file(transaction: Transaction) -> None:
     """SQLite has no checksums, and reads some damaged pages without an error."""
     transaction.verify_structure(None)
+
+
+def is_large_file(transaction: Transaction) -> bool:
+    """Return whether `verify_file` takes longer than a start waits for it."""
+    sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"
+    return transaction.dialect == "sqlite" and transaction.query(sql)[0][0] > _LARGE_FILE_BYTES
 
 
 def drop_earlier_copies(transaction: Transaction) -> None:

@@ -1,5 +1,8 @@
 """The tables in which the store describes the logs: its identity, the segments and the servers."""
 
+import itertools
+import math
+import re
 import secrets
 from collections.abc import Collection, Iterable
 from typing import NamedTuple
@@ -9,7 +12,13 @@ from retrycheck.service.storage.transactions import Transaction
 
 # Stands in `directory_id` for rows that no segment has: those of an earlier release or its backup.
 UNLOGGED_DIRECTORY = ""
+# The `record_count` of this row is a Unix time. All earlier segments are *retired*: a backup covers
+# them, they have no row, and no process expects one. Rows would slow each transaction as they grow.
+RETIREMENT_ID = "retired"
 
+_KEPT_SEGMENT_COUNT = 50
+_KEPT_SECONDS = 7 * 86_400
+_SEGMENT_ID_PATTERN = re.compile(r"\w+-(\d{11})\d{9}-\w+")
 # A client that has seen the version of a lost publication must not see it again with other files.
 _ACCEPTED_LOSS_VERSION_GAP = 1000
 _TIMELINES = {
@@ -93,6 +102,13 @@ class StoreState(NamedTuple):
     def accepted_loss_count(self) -> int:
         return max((identity.accepted_loss_count for identity in self.identities), default=0)
 
+    @property
+    def retirement_time(self) -> int:
+        return self.segments[RETIREMENT_ID].record_count if RETIREMENT_ID in self.segments else 0
+
+    def is_retired(self, segment_id: str) -> bool:
+        return _get_creation_time(segment_id) < self.retirement_time
+
     def list_unchecked_keepers(self) -> list[Keeper]:
         """Return the servers whose later commits an old copy of the store would lack."""
         return [k for k in self.keepers.values() if k.store_instance not in ("", self.instance)]
@@ -127,6 +143,12 @@ def describe_keeper(keeper: Keeper) -> str:
         f"what the server {keeper.name} confirmed last, if the store was set back while no server "
         "ran"
     )
+
+
+def _get_creation_time(segment_id: str) -> float:
+    """A row without a file has none, and is never retired."""
+    match = _SEGMENT_ID_PATTERN.fullmatch(str(segment_id))
+    return int(match[1]) if match else math.inf
 
 
 def get_origin(instance: str) -> str:
@@ -229,7 +251,16 @@ def raise_counts(transaction: Transaction, segments: Iterable[Segment]) -> None:
 def expect_records(transaction: Transaction, segments: Iterable[Segment]) -> None:
     """The counts of `segments` may only be hidden by a damaged page."""
     rebuild_table(transaction, "log_segments")
+    merge_counts(transaction, segments)
+
+
+def merge_counts(transaction: Transaction, segments: Iterable[Segment]) -> None:
+    """Like `raise_counts`, for segments that may be retired, or that include `RETIREMENT_ID`."""
     raise_counts(transaction, segments)
+    counts = dict(transaction.query("SELECT id, record_count FROM log_segments"))
+    if isinstance(retirement_time := counts.get(RETIREMENT_ID), int):
+        retired_ids = sorted(i for i in counts if _get_creation_time(i) < retirement_time)
+        transaction.query_keys("DELETE FROM log_segments WHERE id IN {keys}", retired_ids)
 
 
 def count_record(transaction: Transaction, segment: Segment) -> bool:
@@ -275,6 +306,7 @@ def mark_backup(
     transaction.lock_tables(["store_identities"])
     if list_identities(transaction) != snapshot.identities:
         return False
+    _retire_segments(transaction, snapshot)
     transaction.execute_many(
         "UPDATE log_segments SET backed_up_count = ?, backed_up_at = ?, backup_path = ? "
         "WHERE id = ? AND backed_up_count <= ?",
@@ -284,6 +316,30 @@ def mark_backup(
         ],
     )
     return True
+
+
+def _retire_segments(transaction: Transaction, snapshot: StoreState) -> None:
+    """Retire the oldest segments, which the previous backup covered and which have not changed.
+
+    The latest of those stay. Their files are deleted, so a store without the backup stays
+    incomplete.
+    """
+    current = read_state(transaction).segments.values()
+    ordered = sorted(current, key=lambda segment: _get_creation_time(segment.id))
+    covered_times = [
+        _get_creation_time(segment.id)
+        for segment in itertools.takewhile(
+            lambda s: (
+                s.backed_up_count >= max(s.record_count, s.expected_count)
+                and s.id in snapshot.segments
+            ),
+            ordered,
+        )
+        if segment.is_required
+    ]
+    if len(covered_times) > _KEPT_SEGMENT_COUNT:
+        end_time = min(covered_times[-_KEPT_SEGMENT_COUNT], transaction.get_time() - _KEPT_SECONDS)
+        merge_counts(transaction, [Segment(RETIREMENT_ID, RETIREMENT_ID, "", 0, int(end_time))])
 
 
 def revoke_backups(transaction: Transaction) -> None:

@@ -99,10 +99,11 @@ class LogDirectory:
             with contextlib.suppress(FileNotFoundError):
                 path.rename(target / path.name)
 
-    def create_segment(self, identity: str) -> segments.SegmentWriter:
+    def create_segment(self, identity: str, earliest_time: int) -> segments.SegmentWriter:
         """The identifiers of segments sort by the time of their creation."""
         self._create_directory()
-        segment_id = f"{identity}-{time.time_ns():020}-{secrets.token_hex(4)}"
+        nanoseconds = max(time.time_ns(), earliest_time * 10**9)
+        segment_id = f"{identity}-{nanoseconds:020}-{secrets.token_hex(4)}"
         return segments.SegmentWriter(self.get_segment_path(segment_id))
 
     def get_segment_path(self, segment_id: str) -> Path:

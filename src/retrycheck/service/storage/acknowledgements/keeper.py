@@ -23,7 +23,7 @@ from retrycheck.service.storage.blobs import get_intact_frames, split_digests
 from retrycheck.service.storage.database import Database
 from retrycheck.service.storage.manifests import decode_page
 from retrycheck.service.storage.servers import ServerIdentity
-from retrycheck.service.storage.table_repairs import drop_earlier_copies, verify_file
+from retrycheck.service.storage.table_repairs import drop_earlier_copies, is_large_file, verify_file
 from retrycheck.service.storage.transactions import (
     Mode,
     RepairNeededError,
@@ -64,6 +64,7 @@ class LogKeeper(AcknowledgementLog):
         self, database: Database, scrub_database: Database, path: Path, server: ServerIdentity
     ) -> None:
         super().__init__(database, path, f"the server {server.name}", is_required=True)
+        # A start waits for it: the first scrub has ended, or has only a large file left to verify.
         self.scrub_event = asyncio.Event()
         # Whether this log is verified, and has all that it should.
         self.is_complete = False
@@ -207,7 +208,7 @@ class LogKeeper(AcknowledgementLog):
         # A server of an earlier release writes rows without a record.
         has_earlier_release = not state.server_ids <= state.keepers.keys()
         is_pending = is_copy_needed or has_earlier_release or not self._has_dropped_copies
-        self.is_complete = self.scrub_event.is_set() and not is_pending
+        self.is_complete = self._next_scrub_time > 0 and not is_pending
         if not has_earlier_release:
             self._last_uniform_time = time.monotonic()
             if is_copy_needed:
@@ -234,6 +235,8 @@ class LogKeeper(AcknowledgementLog):
             self.repaired_row_count += await merging.merge_recorded_backups(
                 database, state, state.segments.values(), rebuilt_tables
             )
+        if await database.run_unguarded(Mode.READ, is_large_file):
+            self.scrub_event.set()
         await database.run_unguarded(Mode.READ, verify_file)
 
     async def _scrub_segment(
@@ -258,8 +261,9 @@ class LogKeeper(AcknowledgementLog):
     async def _delete_covered_segments(self, state: StoreState, logged_counts: Counts) -> None:
         """A backup lacks what the store had lost, so the store is compared with each one first."""
         backed_up = {i: s.backed_up_count for i, s in state.segments.items() if s.backed_up_at}
+        retired = {i: count for i, count in logged_counts.items() if state.is_retired(i)}
         await asyncio.to_thread(
-            self.recorder.close_obsolete_segment, backed_up.keys() | self._damaged_ids
+            self.recorder.close_obsolete_segment, {*backed_up, *retired, *self._damaged_ids}
         )
         covered_ids = [
             segment_id
@@ -267,6 +271,9 @@ class LogKeeper(AcknowledgementLog):
             if max(logged_counts[segment_id], state.segments[segment_id].record_count)
             <= backed_up[segment_id]
         ]
+        if backed_up:
+            covered_ids += retired
+            backed_up |= retired
         for segment_id in set(covered_ids) - self._examined_ids:
             if await self._scrub_segment(state, segment_id, logged_counts, set()):
                 return
@@ -308,7 +315,8 @@ class LogKeeper(AcknowledgementLog):
             if segment.id in logged_counts and segment.id not in self._damaged_ids:
                 # The last record can be in doubt.
                 count = max(count, logged_counts[segment.id] + 1)
-            if segment.record_count > count and (is_own or not copy.finished_at):
+            has_rows = segment.record_count > count and segment.id != counts.RETIREMENT_ID
+            if has_rows and (is_own or not copy.finished_at):
                 return True
         if not copy.finished_at:
             self._set_copy(StoreCopy(time.time()))

@@ -204,9 +204,11 @@ class AcknowledgementLog:
         await self._compare_memory(
             ["tokens"] if state.list_losses() else [*COMPLETE_TABLES, "runs"]
         )
+        known_segments = _combine_segments(self.checkpoint.segments, state.segments)
+        self.recorder.earliest_segment_time = state.retirement_time
         self.checkpoint = msgspec.structs.replace(
             self.checkpoint,
-            segments=_combine_segments(self.checkpoint.segments, state.segments),
+            segments={i: s for i, s in known_segments.items() if not state.is_retired(i)},
             rows=self.recorder.memory.list_complete_tables(),
             accepted_loss_count=max(state.accepted_loss_count, self.checkpoint.accepted_loss_count),
         )
@@ -320,7 +322,8 @@ class AcknowledgementLog:
                 segment.record_count * segment.is_required, logged_counts.get(segment_id, 0)
             )
             stored = state.segments.get(segment_id, self._own_segment)
-            if count > max(stored.record_count, stored.expected_count):
+            is_missing = count > max(stored.record_count, stored.expected_count)
+            if is_missing and not state.is_retired(segment_id):
                 missing.append(segment._replace(record_count=0, expected_count=count))
         return missing
 

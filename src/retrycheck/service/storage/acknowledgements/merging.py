@@ -64,7 +64,8 @@ async def merge_missing_records(
                 row_count += await _write_batch(database, rows.merge_rows, batch, rebuilt_tables)
             await raise_count(segment, min(absent, default=numbers.stop) - 1)
         empty = Segment("", "", "", 0)
-        if all(segments_by_id.get(i, empty).record_count >= n for i, n in copy.required.items()):
+        required = {i: count for i, count in copy.required.items() if not state.is_retired(i)}
+        if all(segments_by_id.get(i, empty).record_count >= n for i, n in required.items()):
             for segment in list_incomplete_segments():
                 await raise_count(segment, copy.covered.get(segment.id, 0))
 
@@ -190,7 +191,7 @@ def _repair_batch(transaction: Transaction, batch: TableRows) -> int:
 def _raise_count(transaction: Transaction, timeline: str, *merged: Segment) -> None:
     if counts.read_summary(transaction).timeline != timeline:
         raise StoreUnavailableError("the store has failed over during its repair")
-    counts.raise_counts(transaction, merged)
+    counts.merge_counts(transaction, merged)
 
 
 def _iter_batches(logged: TableRows) -> Iterator[dict[str, list[Columns]]]:

@@ -43,6 +43,8 @@ class Recorder:
         self.memory = RowMemory()
         # What the store had at its last confirmed transaction.
         self.summary: Summary | None = None
+        # A slow clock must not create a segment that counts as retired.
+        self.earliest_segment_time = 0
         self._directory = directory
         self._own_segment = own_segment
         self._writer: segments.SegmentWriter | None = None
@@ -118,7 +120,9 @@ class Recorder:
         try:
             if self._writer is not None and self._writer.get_byte_count() >= _SEGMENT_BYTES:
                 self._close_segment()
-            writer = self._writer = self._writer or self._directory.create_segment(self.identity)
+            writer = self._writer = self._writer or self._directory.create_segment(
+                self.identity, self.earliest_segment_time
+            )
             segment = self._own_segment._replace(
                 id=writer.path.stem, record_count=writer.record_count
             )

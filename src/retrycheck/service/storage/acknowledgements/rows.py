@@ -1,10 +1,10 @@
 """Reads the logged tables, and merges rows into them without ever moving a row backwards."""
 
-import hashlib
 from collections.abc import Collection, Iterable, Sequence
 
 from retrycheck.service.storage.acknowledgements.recording import Columns, TableRows
 from retrycheck.service.storage.blobs import is_intact_frame
+from retrycheck.service.storage.reports import is_intact_page
 from retrycheck.service.storage.reservations import reserve_versions
 from retrycheck.service.storage.runs import index_runs
 from retrycheck.service.storage.table_repairs import bypass_index
@@ -148,8 +148,7 @@ def _is_intact(table: str, row: Columns) -> bool:
         case "blobs":
             return row["is_pinned"] == 1 and is_intact_frame(row["digest"], row["frame"])
         case "report_pages":
-            listing = row["chunk_digests"]
-            return isinstance(listing, bytes) and hashlib.sha256(listing).digest() == row["digest"]
+            return is_intact_page(row["digest"], row["chunk_digests"])
     return True
 
 

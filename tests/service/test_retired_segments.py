@@ -1,0 +1,102 @@
+"""The store forgets old segments that backups cover, and the logs still detect every loss."""
+
+import asyncio
+import contextlib
+import shutil
+import time
+
+import pytest
+
+from retrycheck.service.storage.acknowledgements import counts
+from retrycheck.service.storage.backup import write_backup
+from retrycheck.service.storage.migrations import migrate_schema
+from retrycheck.service.storage.transactions import Mode, StoreUnavailableError
+from tests.support.stores import LoggedStore, Store
+
+DAY_COUNT = 8
+
+
+class History:
+    """Each day has a run, a segment and a backup. `old` is a copy of the log of the first day."""
+
+    def __init__(self, path):
+        self.path, self.url, self.reports = path, f"sqlite:{path / 'store'}", {}
+        with contextlib.closing(Store(self.url)) as store:
+            store.write(migrate_schema)
+        for day in range(DAY_COUNT):
+            with self.open_store() as store:
+                self.add_run(store)
+                store.run_maintenance()
+                if day == 0:
+                    shutil.copytree(path / "log", path / "old")
+                self.write_backup(store)
+
+    def open_store(self, log_name="log"):
+        return contextlib.closing(LoggedStore(self.url, self.path / log_name))
+
+    def add_run(self, store):
+        report = b"report %d" % len(self.reports)
+        self.reports[store.finish_run([report])] = report
+
+    def write_backup(self, store):
+        state, path = store.read(counts.read_state), self.path / "backup"
+        with path.open("wb") as file:
+            asyncio.run(store.database.run(Mode.SNAPSHOT, write_backup, file))
+        assert store.write(counts.mark_backup, state, time.time(), str(path))
+        store.run_maintenance()
+
+    def delete_store(self):
+        for path in self.path.glob("store*"):
+            path.unlink()
+
+    def verify_reports(self, store):
+        assert {run_id: store.read_report(run_id) for run_id in self.reports} == self.reports
+
+
+@pytest.fixture
+def history(tmp_path, monkeypatch):
+    clock, read_time = iter(range(-30 * 86_400, 0, 3600)), time.time_ns
+    monkeypatch.setattr(counts, "_KEPT_SEGMENT_COUNT", 2)
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "time_ns", lambda: read_time() + next(clock) * 10**9)
+        return History(tmp_path)
+
+
+def test_rows_and_checkpoint_do_not_grow_with_the_segments(history):
+    with history.open_store() as store:
+        assert store.count_rows("log_segments") == 4
+        assert len(store.log.checkpoint.segments) == 4
+
+
+def test_log_from_before_the_retirement_finds_no_loss_and_is_deleted(history):
+    (segment_path,) = (history.path / "old").glob("*.segment")
+    with history.open_store("old") as store:
+        history.verify_reports(store.run_maintenance())
+        assert store.log.repaired_row_count == 0
+    assert not segment_path.exists()
+
+
+def test_deleted_store_needs_the_backup_for_retired_segments(history):
+    with history.open_store() as store:
+        history.add_run(store)
+    history.delete_store()
+    (history.path / "backup").rename(history.path / "moved")
+    for log_name in ("old", "log"):
+        with history.open_store(log_name) as store, contextlib.suppress(StoreUnavailableError):
+            asyncio.run(store.log.synchronize())
+    with contextlib.closing(Store(history.url)) as store:
+        assert "a backup has some" in " ".join(store.read(counts.read_state).list_losses())
+    (history.path / "moved").rename(history.path / "backup")
+    for log_name in ("log", "old"):
+        with history.open_store(log_name) as store:
+            history.verify_reports(store.run_maintenance())
+
+
+def test_segment_of_a_slow_clock_is_not_retired(history, monkeypatch):
+    monkeypatch.setattr(time, "time_ns", lambda: 1)
+    with history.open_store() as store:
+        history.add_run(store)
+        store.run_maintenance()
+    history.delete_store()
+    with history.open_store() as store:
+        history.verify_reports(store.run_maintenance())
