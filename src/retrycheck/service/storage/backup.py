@@ -257,11 +257,29 @@ def _insert_rows(transaction: Transaction, batch: _Rows) -> None:
     assignments = ", ".join(f"{column} = excluded.{column}" for column in columns)
     # A token that the store has revoked stays revoked.
     assignments += " WHERE tokens.revoked_at IS NULL" * (table == "tokens")
-    transaction.execute_many(
-        f"INSERT INTO {table} ({', '.join(columns)}) VALUES ({', '.join('?' * len(columns))}) "
-        f"ON CONFLICT ({', '.join(_TABLE_KEYS[table])}) DO UPDATE SET {assignments}",
-        (tuple(map(_replace_null_characters, row)) for row in batch.rows),
+    conflict = f"ON CONFLICT ({', '.join(_TABLE_KEYS[table])}) DO UPDATE SET {assignments}"
+    if arrays := _convert_to_arrays(batch):
+        sql = f"INSERT INTO {table} ({', '.join(arrays)}) {{rows}} {conflict}"
+        transaction.insert_rows(sql, list(zip(*arrays.values(), strict=True)))
+    else:
+        placeholders = ", ".join("?" * len(columns))
+        transaction.execute_many(
+            f"INSERT INTO {table} ({', '.join(columns)}) VALUES ({placeholders}) {conflict}",
+            (tuple(map(_replace_null_characters, row)) for row in batch.rows),
+        )
+
+
+def _convert_to_arrays(batch: _Rows) -> dict[str, Row] | None:
+    """Return the columns that have a value, unless damage keeps one statement from taking them."""
+    arrays = dict(zip(batch.columns, zip(*batch.rows, strict=True), strict=False))
+    keys = set(zip(*(arrays.get(name, ()) for name in _TABLE_KEYS[batch.table]), strict=False))
+    types = {name: set(map(type, values)) - {type(None)} for name, values in arrays.items()}
+    has_null_character = any(
+        "\0" in "".join(filter(None, arrays[name])) for name in arrays if types[name] == {str}
     )
+    if len(keys) < len(batch.rows) or has_null_character or any(len(t) > 1 for t in types.values()):
+        return None
+    return {name: values for name, values in arrays.items() if types[name]}
 
 
 def _replace_null_characters(value: object) -> object:
