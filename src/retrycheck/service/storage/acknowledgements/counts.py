@@ -257,7 +257,7 @@ def expect_records(transaction: Transaction, segments: Iterable[Segment]) -> Non
 def merge_counts(transaction: Transaction, segments: Iterable[Segment]) -> None:
     """Like `raise_counts`, for segments that may be retired, or that include `RETIREMENT_ID`."""
     raise_counts(transaction, segments)
-    counts = dict(transaction.query("SELECT id, record_count FROM log_segments"))
+    counts: Counts = dict(transaction.query("SELECT id, record_count FROM log_segments"))
     if isinstance(retirement_time := counts.get(RETIREMENT_ID), int):
         retired_ids = sorted(i for i in counts if _get_creation_time(i) < retirement_time)
         transaction.query_keys("DELETE FROM log_segments WHERE id IN {keys}", retired_ids)
