@@ -245,6 +245,9 @@ class AccessAnalysis:
             self._writes[step.index, first_index] = writes
         return iter(writes)
 
+    def collect_written_cells(self, step: Write) -> set[Cell]:
+        return {self.create_cell(step, column) for column in self._map_assignments(step)}
+
     def _compute_writes(self, step: Step, first_index: int) -> Iterator[CellWrite]:
         if isinstance(step, Write):
             tested, compared = map(frozenset, self.collect_tests(step))

@@ -18,6 +18,7 @@ from retrycheck.model.expressions import (
     Expression,
     Fresh,
     InputField,
+    iter_nodes,
     iter_subexpressions,
 )
 from retrycheck.model.steps import (
@@ -32,6 +33,7 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
+from retrycheck.schema.identity_memo import memoize_by_identity
 
 # The member of a use that reads only whether a row exists.
 EXISTENCE = ""
@@ -49,6 +51,16 @@ class Use(NamedTuple):
 
 def is_marked_as_work(step: Step) -> bool:
     return isinstance(step, _Work) and not step.bookkeeping
+
+
+@memoize_by_identity(256)
+def collect_members(steps: tuple[Step, ...]) -> dict[str | None, dict[str, BindingMember]]:
+    """Return, by binding, the members that some expression of `steps` reads."""
+    members: dict[str | None, dict[str, BindingMember]] = {}
+    for node in iter_nodes(each for step in iter_steps(steps) for each in get_expressions(step)):
+        if isinstance(node, BindingMember):
+            members.setdefault(node.binding, {})[node.member] = node
+    return members
 
 
 class DataFlow:
@@ -233,6 +245,12 @@ class DataFlow:
         """Return the step whose `as` is `binding`, unless several are."""
         indexes = self._definitions[binding]
         return self.steps[indexes[0]] if len(indexes) == 1 else None
+
+
+@memoize_by_identity(128, lambda operation: (operation.steps,))
+def get_data_flow(operation: Operation) -> DataFlow:
+    """Return a flow that the analyses of one check, and of the other goals, share."""
+    return DataFlow(operation)
 
 
 def memoize_by_step(compute: Callable[[DataFlow, Step], _T]) -> Callable[[DataFlow, Step], _T]:

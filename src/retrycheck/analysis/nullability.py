@@ -26,6 +26,7 @@ from retrycheck.model.steps import (
     get_expressions,
     iter_steps,
 )
+from retrycheck.schema.identity_memo import memoize_by_identity
 
 _NULL = Constant(None)
 _ENCODED_NULL = msgspec.msgpack.encode(_NULL)
@@ -33,14 +34,23 @@ _ENCODED_NULL = msgspec.msgpack.encode(_NULL)
 
 def iter_null_tests(operation: Operation) -> Iterator[tuple[Step, Expression]]:
     """Yield each operand that a step compares with `null`. `let` may rename either side."""
-    if not _mentions_null(operation):
-        return
+    return iter(_list_null_tests(operation.steps))
+
+
+@memoize_by_identity(256)
+def _list_null_tests(steps: tuple[Step, ...]) -> list[tuple[Step, Expression]]:
+    # Most steps mention no `null`, and encoding them is much faster than walking them.
+    if _ENCODED_NULL not in msgspec.msgpack.encode(steps):
+        return []
     sources: dict[Expression, set[Expression]] = {}
-    for step in iter_steps(operation.steps):
+    for step in iter_steps(steps):
         for name, value in step.bindings if isinstance(step, Let) else ():
             sources.setdefault(Binding(name), set()).update(sources.get(value, (value,)))
-    for step in iter_steps(operation.steps):
-        yield from ((step, each) for each in _iter_tested_operands(get_expressions(step), sources))
+    return [
+        (step, operand)
+        for step in iter_steps(steps)
+        for operand in _iter_tested_operands(get_expressions(step), sources)
+    ]
 
 
 def _iter_tested_operands(
@@ -51,11 +61,6 @@ def _iter_tested_operands(
             for side, other in ((node.left, node.right), (node.right, node.left)):
                 if other == _NULL or (type(other) is Binding and _NULL in sources.get(other, ())):
                     yield from sources.get(side, (side,))
-
-
-def _mentions_null(operation: Operation) -> bool:
-    """Most operations do not, and encoding their steps is much faster than walking them."""
-    return _ENCODED_NULL in msgspec.msgpack.encode(operation.steps)
 
 
 def collect_nullable_fields(
@@ -95,7 +100,7 @@ def collect_null_tested_columns(operations: Iterable[Operation]) -> set[Column]:
     """Return the columns that a step or a `poll` compares with `null`."""
     columns: set[Column] = set()
     for operation in operations:
-        if operation.poll is None and not _mentions_null(operation):
+        if operation.poll is None and not _list_null_tests(operation.steps):
             continue
         reads = [step for step in iter_steps(operation.steps) if isinstance(step, Read)]
         if (poll := operation.poll) is not None:

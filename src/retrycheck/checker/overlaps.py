@@ -5,7 +5,7 @@ One such execution needs two attempts at once, so a second one can need three (d
 
 from msgspec.structs import replace
 
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.checker.layers import LayeredSearch
 from retrycheck.checker.slice_variants import check_variant
@@ -53,7 +53,7 @@ def _list_rereading_steps(slice_: Slice) -> list[Executable]:
     """Return the work that depends on two statements, between which a peer can commit."""
     written_tables = set[str]().union(*(compute_footprint(p).written_tables for p in slice_.peers))
     written_tables |= compute_footprint(slice_.operation).written_tables
-    flow, steps = DataFlow(slice_.operation), []
+    flow, steps = get_data_flow(slice_.operation), []
     for step in list_working_steps(slice_, slice_.operation):
         statements = (
             s for s in flow.list_dependencies(step) if isinstance(s, TableStatement | PrefixRead)

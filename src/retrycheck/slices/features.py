@@ -18,7 +18,9 @@ from collections.abc import Iterable
 import msgspec
 from msgspec import inspect
 
+from retrycheck.model.declarations import Operation
 from retrycheck.schema.facts import Fact
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.schema.values import Value
 from retrycheck.slices.facts import list_absent_facts
 from retrycheck.slices.slices import Slice
@@ -108,9 +110,14 @@ def collect_features(slice_: Slice) -> Features:
     features = {f"{path[2]}=absent" for path in list_absent_facts(slice_)}
     features.update(map(get_fact_feature, slice_.facts))
     for operation in (slice_.operation, *slice_.peers):
-        features |= _collect_memoized(_Encoded(operation))
+        features |= _collect_operation_features(operation)
     application = msgspec.structs.replace(slice_, operation=None, peers=(), facts=())
     return frozenset(features | _collect_memoized(_Encoded(application)))
+
+
+@memoize_by_identity(256)
+def _collect_operation_features(operation: Operation) -> Features:
+    return _collect_memoized(_Encoded(operation))
 
 
 def list_missing_features(slice_: Slice, supported: Features) -> list[str]:

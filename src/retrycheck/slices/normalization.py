@@ -3,11 +3,14 @@
 No step is added, moved or removed, so indexes and traces hold for the model as it is written.
 """
 
+import threading
 from collections.abc import Callable, Iterator, Mapping
 
+import msgspec
+from cachetools import LRUCache, cached
 from msgspec.structs import replace
 
-from retrycheck.analysis.footprints import can_reach_end, compute_footprint, intern_steps
+from retrycheck.analysis.footprints import Footprint, can_reach_end, compute_footprint, intern_steps
 from retrycheck.analysis.preconditions import MAX_NODE_COUNT
 from retrycheck.model.declarations import Operation, Poll, Service, Table
 from retrycheck.model.expressions import (
@@ -48,6 +51,7 @@ _MIRRORED_OPERATORS: dict[str, BinaryOperator] = {"<": ">", "<=": ">=", ">": "<"
 _RANKS: dict[type, int] = {RowColumn: 0, BindingMember: 1, Constant: 3}
 _DEFAULT_RANK = 2
 _NULL = Constant(None)
+_MAX_INTERNED_COUNT = 256
 
 # The value of each binding that every path has defined. The Boolean of a write maps to itself.
 # A result of `_format_flag` maps to the condition under which the binding has that literal.
@@ -75,9 +79,25 @@ def normalize_slice(slice_: Slice) -> Slice:
     if slice_.goal.property == "race_freedom":
         # A race is judged within one attempt, and a history spreads one run over several.
         slice_ = convert_operations(slice_, remove_history)
-    normalized = map(_normalize_operation, (slice_.operation, *slice_.peers))
-    operation, *peers = (intern_steps(each, compute_footprint(each)) for each in normalized)
-    return replace(slice_, operation=operation, peers=tuple(peers))
+    operation, *peers = (_intern_operation(each)[0] for each in (slice_.operation, *slice_.peers))
+    tables = _intern_tables(slice_.tables)
+    return replace(slice_, operation=operation, peers=tuple(peers), tables=tables)
+
+
+@cached(LRUCache(_MAX_INTERNED_COUNT), msgspec.msgpack.encode, threading.Lock())
+def _intern_tables(tables: dict[str, Table]) -> dict[str, Table]:
+    return tables
+
+
+@cached(LRUCache(_MAX_INTERNED_COUNT), msgspec.msgpack.encode, threading.Lock())
+def _intern_operation(operation: Operation) -> tuple[Operation, Footprint]:
+    """Equal operations of different checks become one object, which the memos by identity find.
+
+    The entry holds the footprint, so that operations with other types also share their steps.
+    """
+    normalized = _normalize_operation(operation)
+    footprint = compute_footprint(normalized)
+    return intern_steps(normalized, footprint), footprint
 
 
 @memoize_by_identity(256)

@@ -87,7 +87,7 @@ def may_have_early_input(slice_: Slice, ignored_steps: frozenset[int]) -> bool:
     search = ScenarioSearch(slice_, "may", use_reductions=False)
     budget = Budget(search.limits.solver_resource_count)
     try:
-        return any(_iter_early_inputs(search, budget, ignored_steps))
+        return any(_iter_early_inputs(search, budget, ignored_steps, prefers_declared_rows=False))
     except UndecidedError:
         return True
 
@@ -109,7 +109,10 @@ def _find_failing_input(search: ScenarioSearch, budget: Budget) -> Trace | None:
 
 
 def _iter_early_inputs(
-    search: ScenarioSearch, budget: Budget, ignored_steps: frozenset[int] = frozenset()
+    search: ScenarioSearch,
+    budget: Budget,
+    ignored_steps: frozenset[int] = frozenset(),
+    prefers_declared_rows: bool = True,
 ) -> Iterator[Trace]:
     slice_ = search.slice
     if not resolve_environment(slice_, search.semantics).has_early_inputs:
@@ -126,19 +129,28 @@ def _iter_early_inputs(
             f"early inputs are not searched with {', '.join(missing)}; if an input cannot overtake "
             "that of a peer, declare `early_inputs: excluded`"
         )
-    searches = [search]
-    if search.semantics == "may" and (later := admit_later_rows(slice_)).tables != slice_.tables:
-        searches.append(replace(search, slice=later))
-    pairs = [inputs for inputs in list_input_lists(slice_) if len(inputs.operations) == 2]
-    for each in searches:
-        domains = SliceDomains(each.slice, each.semantics)
-        for inputs in pairs:
-            own = int(inputs.operations[1] == slice_.operation.name)
-            if awaited := tables[inputs.operations[1 - own]]:
-                problem = Problem(each, domains.create_scenario_domain(inputs))
-                sample = _find_early_scenario(problem, own, awaited, budget, ignored_steps)
-                if sample is not None:
-                    yield from filter(None, [_build_trace(search, sample, own, returns=True)])
+
+    def find_sample(variant: Slice, inputs: InputList, own: int) -> Scenario | None:
+        if not (awaited := tables[inputs.operations[1 - own]]):
+            return None
+        domain = SliceDomains(variant, search.semantics).create_scenario_domain(inputs)
+        problem = Problem(replace(search, slice=variant), domain)
+        return _find_early_scenario(problem, own, awaited, budget, ignored_steps)
+
+    later = admit_later_rows(slice_) if search.semantics == "may" else slice_
+    later_traces = []
+    for inputs in (each for each in list_input_lists(slice_) if len(each.operations) == 2):
+        own = int(inputs.operations[1] == slice_.operation.name)
+        # The later rows include the declared ones, so most lists need only their formula.
+        if (sample := find_sample(later, inputs, own)) is None:
+            continue
+        trace = _build_trace(search, sample, own, returns=True)
+        if later.tables != slice_.tables and (trace is None or prefers_declared_rows):
+            later_traces.append(trace)
+            sample = find_sample(slice_, inputs, own)
+            trace = None if sample is None else _build_trace(search, sample, own, returns=True)
+        yield from filter(None, [trace])
+    yield from filter(None, later_traces)
 
 
 class _Loss(NamedTuple):

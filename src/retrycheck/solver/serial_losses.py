@@ -1,10 +1,11 @@
 """Finds lost and surplus work that totals hide, by comparing serial runs (docs/serial-runs.md)."""
 
 from collections.abc import Iterator
+from functools import cache
 from itertools import chain, product
 from typing import Literal, NamedTuple
 
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.footprints import get_key
 from retrycheck.lints.losses.candidates import Candidates, Sweeper, has_arithmetic
 from retrycheck.lints.losses.serial_slices import create_serial_slice
@@ -106,7 +107,7 @@ def _iter_reasons(slice_: Slice, candidates: Candidates) -> Iterator[str | None]
 
 def _list_work_with_queries(activity: Activity) -> list[Output]:
     """The answer of a query stands for the values of its request, as each run has its own."""
-    run, flow = activity.run, DataFlow(activity.run.operation)
+    run, flow = activity.run, get_data_flow(activity.run.operation)
     queries = [each for each in run.sends if is_read_only(each) or each.step.bookkeeping]
     outputs = []
     for work in list_work(activity):
@@ -245,7 +246,7 @@ def _describe_shared_mark(slice_: Slice, rival: Rival) -> str | None:
     terms, second_work, outputs = runs.terms, list_work(second), list_work(peer, second)
     is_idle = -terms.disjoin(*[each.is_work for each in second_work])
     is_same_kind = rival.relation == "same key" and rival.operation == slice_.operation.name
-    flow = DataFlow(slice_.operation)
+    flow = get_data_flow(slice_.operation)
     meetings = list(_iter_meetings(runs, rival, single, peer, second))
     for work in list_work(single):
         is_missing = is_work_missing(runs, work, outputs)
@@ -386,6 +387,12 @@ def _describe_twin_work(
     terms = runs.terms
     orders = ((repeated, between), own_first, peer_first[::-1])
     work = [[{e.step.index: e for e in list_work(one)} for one in order] for order in orders]
+
+    @cache
+    def is_done_in_orders(input_index: int, step_index: int) -> list[Term]:
+        output = work[0][input_index][step_index]
+        return [_has_equal_work(runs, output, [*a.values(), *b.values()]) for a, b in work[1:]]
+
     for own, twin in pairs:
         in_repeat, *in_orders = (
             terms.conjoin(own_work[own].is_work, peer_work[twin].is_work)
@@ -410,9 +417,7 @@ def _describe_twin_work(
                 "without the repeat. Claim that work in one row."
             )
             # One input can do the work on both targets.
-            in_orders = [
-                terms.conjoin(*[_has_equal_work(runs, each, order) for each in outputs])
-                for order in ([*first.values(), *second.values()] for first, second in work[1:])
-            ]
+            done = is_done_in_orders(_OWN, own), is_done_in_orders(_OTHER, twin)
+            in_orders = list(map(terms.conjoin, *done))
         runs.add_case(reason, in_repeat, -terms.disjoin(*in_orders))
     return runs.find_case(*[each.run.is_returned for each in (*own_first, *peer_first)])

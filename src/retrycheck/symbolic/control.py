@@ -3,15 +3,14 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from retrycheck.analysis.data_flows import collect_members
 from retrycheck.model.expressions import (
     Binding,
     BindingMember,
     Exists,
     Expression,
-    iter_nodes,
 )
-from retrycheck.model.steps import Step, get_expressions, iter_steps
-from retrycheck.schema.identity_memo import memoize_by_identity
+from retrycheck.model.steps import Step
 from retrycheck.semantics.races.analysis import get_binding_name
 from retrycheck.slices.slices import Slice
 from retrycheck.symbolic.environment import Environment
@@ -45,15 +44,6 @@ class ErrorScope:
     is_caught: Term = FALSE
 
 
-@memoize_by_identity(256)
-def _collect_members(steps: tuple[Step, ...]) -> dict[str | None, dict[str, BindingMember]]:
-    members: dict[str | None, dict[str, BindingMember]] = {}
-    for node in iter_nodes(each for step in iter_steps(steps) for each in get_expressions(step)):
-        if isinstance(node, BindingMember):
-            members.setdefault(node.binding, {})[node.member] = node
-    return members
-
-
 class Control:
     """A step is reached if `path`, `is_flowing` and `is_up` all hold.
 
@@ -74,7 +64,7 @@ class Control:
         self.transaction: Transaction | None = None
         self.held_locks: list[Acquisition] = []
         self.scope: ErrorScope | None = None
-        self._members = _collect_members(run.operation.steps)
+        self._members = collect_members(run.operation.steps)
 
     def get_members(self, binding: str | None) -> dict[str, BindingMember]:
         """Return the members of `binding` that some expression of the operation reads."""

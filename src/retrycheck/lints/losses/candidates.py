@@ -2,12 +2,12 @@
 
 from collections import Counter
 from collections.abc import Iterator
-from itertools import combinations, product, starmap
+from itertools import combinations, product
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell, can_overlap
 from retrycheck.analysis.continuations import map_effect_times
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.lints.losses.coarse_keys import CoarseKey, iter_coarse_keys
 from retrycheck.lints.losses.paths import simplify_expression
@@ -109,7 +109,9 @@ def _iter_insert_pairs(slice_: Slice) -> Iterator[tuple[int, int]]:
     for first, second in combinations(inserts, 2):
         if first.table == second.table and second.on_conflict == "fail":
             keys = ([simplify_expression(operation, e, {}) for e in s.key] for s in (first, second))
-            if all(map(_can_be_equal, *keys)) and DataFlow(operation).can_both_run(first, second):
+            if all(map(_can_be_equal, *keys)) and get_data_flow(operation).can_both_run(
+                first, second
+            ):
                 yield first.index, second.index
 
 
@@ -234,24 +236,26 @@ def _iter_twin_steps(slice_: Slice) -> Iterator[tuple[str, tuple[tuple[int, int]
     ]
     earlier_cells = list(_iter_earlier_cells(slice_)) if peers else []
     for peer in (convert_poller(slice_, each) for each in peers if earlier_cells):
-        analysis = AccessAnalysis(peer, DataFlow(peer), slice_.tables, {})
+        analysis = AccessAnalysis(peer, get_data_flow(peer), slice_.tables, {})
         peer_cells = set[Cell]().union(*_map_written_cells(analysis).values())
+        observing = {s.index for s, own, _ in earlier_cells if _have_common_cell(own, peer_cells)}
         pairs: list[tuple[int, int]] = []
         for twin in _list_additive_steps(slice_, peer):
-            twin_tested = _collect_tested_cells(analysis, twin)
+            twin_tested, target = _collect_tested_cells(analysis, twin), get_qualified_target(twin)
             pairs += (
                 (step.index, twin.index)
-                for step, tested, written in earlier_cells
+                for step, _, written in earlier_cells
+                if step.index in observing or get_qualified_target(step) == target
                 if _have_common_cell(twin_tested, written)
-                if get_qualified_target(step) == get_qualified_target(twin)
-                or _have_common_cell(tested, peer_cells)
             )
         if pairs:
             yield peer.name, tuple(pairs)
 
 
 def _have_common_cell(first: set[Cell], second: set[Cell]) -> bool:
-    return any(starmap(can_overlap, product(first, second)))
+    return not first.isdisjoint(second) or any(
+        can_overlap(one, other) for one in first for other in second if one.column == other.column
+    )
 
 
 def _collect_tested_cells(analysis: AccessAnalysis, step: Step) -> set[Cell]:
@@ -260,7 +264,7 @@ def _collect_tested_cells(analysis: AccessAnalysis, step: Step) -> set[Cell]:
 
 def _map_written_cells(analysis: AccessAnalysis) -> dict[int, set[Cell]]:
     return {
-        step.index: {each.cell for each in analysis.iter_writes(step)}
+        step.index: analysis.collect_written_cells(step)
         for step in analysis.flow.steps
         if isinstance(step, Write)
     }
@@ -269,7 +273,7 @@ def _map_written_cells(analysis: AccessAnalysis) -> dict[int, set[Cell]]:
 def _iter_earlier_cells(slice_: Slice) -> Iterator[tuple[Executable, set[Cell], set[Cell]]]:
     """Yield a step, the cells that it tests, and those that an attempt can write without it."""
     operation = convert_poller(slice_, slice_.operation)
-    flow, times = DataFlow(operation), map_effect_times(operation)
+    flow, times = get_data_flow(operation), map_effect_times(operation)
     analysis = AccessAnalysis(operation, flow, slice_.tables, {})
     writes = _map_written_cells(analysis)
     for step in _list_additive_steps(slice_, operation):

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.nullability import collect_nullable_fields
 from retrycheck.lints.losses.paths import simplify_expression
 from retrycheck.lints.losses.shared_work import skips_only_shared_work
@@ -66,7 +66,7 @@ def _is_fixed(slice_: Slice, step: Step) -> bool:
 
 def _is_permanent_row(slice_: Slice, insert: Insert) -> bool:
     """Tell whether `insert` only ensures the row of its input, which no other step writes."""
-    table, flow = slice_.tables[insert.table], DataFlow(slice_.operation)
+    table, flow = slice_.tables[insert.table], get_data_flow(slice_.operation)
     steps = (step for each in (slice_.operation, *slice_.peers) for step in iter_steps(each.steps))
     return (
         (insert.on_conflict, insert.binding, table.retention) == ("ignore", None, None)
@@ -96,7 +96,7 @@ def _has_fixed_effect(slice_: Slice, update: Insert | Update) -> bool:
 
     The only update of an operation may also miss a row that is inserted later.
     """
-    table, flow = slice_.tables[update.table], DataFlow(slice_.operation)
+    table, flow = slice_.tables[update.table], get_data_flow(slice_.operation)
     assignments = get_updates(update)
     values = assignments.values()
     if (

@@ -2,10 +2,11 @@
 
 from collections import Counter
 from collections.abc import Iterable, Iterator
+from functools import cache
 from itertools import combinations
 
 from retrycheck.analysis.continuations import map_effect_times
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.lints.losses.paths import (
     NULL,
     TRUE,
@@ -162,7 +163,7 @@ def _iter_merged_elements(slice_: Slice) -> Iterator[str]:
         iteration = iterations[call.index][-1]
         field = message.lists[iteration.field]
         members = field.elements[iteration.position]
-        used = DataFlow(operation).collect_fields(call.key)
+        used = get_data_flow(operation).collect_fields(call.key)
         is_distinct = used.issuperset(members[position] for position in field.key) or any(
             message.fields[name].kind == "unique" for name in used.intersection(members)
         )
@@ -189,7 +190,7 @@ def _iter_repeated_queries(slice_: Slice) -> Iterator[str]:
     }
     if len(requests) < 2:
         return
-    flow, iterations = DataFlow(operation), map_iterations(operation.steps)
+    flow, iterations = get_data_flow(operation), map_iterations(operation.steps)
     uses = [
         (step, use)
         for step in list_working_steps(slice_, operation)
@@ -303,7 +304,7 @@ def _iter_work_after_rejection(
 
 def _precedes_decision(operation: Operation, write: Write) -> bool:
     """Tell whether the condition of a rejection uses what a step after `write` has bound."""
-    flow = DataFlow(operation)
+    flow = get_data_flow(operation)
     return any(
         use.step_index > write.index
         for step in flow.steps
@@ -370,18 +371,24 @@ def _iter_uninformed_work(slice_: Slice, poller: Operation, row: Valuation) -> I
 
 def _iter_null_operands(slice_: Slice) -> Iterator[str]:
     """A step computes with a column that can stay `null` in an existing row."""
-    operation = slice_.operation
-    for statement in iter_steps(operation.steps):
+    operation, list_null_rows = slice_.operation, cache(lambda t: list(_iter_null_rows(slice_, t)))
+    computing = [
+        step
+        for step in iter_steps(operation.steps)
+        if _collect_summands(_simplify_all(operation, get_expressions(step), {}))
+    ]
+    for statement in iter_steps(operation.steps) if computing else ():
         if not isinstance(statement, TableStatement):
             continue
-        for name, cells in _iter_null_rows(slice_, statement.table):
+        for name, cells in list_null_rows(statement.table):
             known = _assume_existence(operation, statement, True)
             for read in _list_row_statements(operation, statement):
                 if isinstance(read, Read) and read.binding:
                     known.update((BindingMember(read.binding, n), v) for n, v in cells.items())
-            for step in list_reached_steps(operation, known):
+            for step in computing:
                 row: Valuation = {RowColumn(n): v for n, v in cells.items() if step is statement}
-                if _computes_with_null(operation, step, {**known, **row}):
+                is_failing = _computes_with_null(operation, step, {**known, **row})
+                if is_failing and step in list_reached_steps(operation, known):
                     yield (
                         f"A step computes with {statement.table}.{name}, which is `optional`. On a "
                         "row with `null` there, every attempt fails, and no step sets that column. "
@@ -427,24 +434,28 @@ def _iter_null_rows(slice_: Slice, table_name: str) -> Iterator[tuple[str, dict[
                     yield name, lasting | {name: NULL}
 
 
+def _collect_summands(expressions: Iterable[Expression]) -> set[Expression]:
+    return {
+        operand
+        for node in iter_nodes(expressions)
+        if isinstance(node, Binary | Unary) and node.operator in ("+", "-")
+        for operand in ((node.left, node.right) if isinstance(node, Binary) else (node.operand,))
+    }
+
+
 def _computes_with_null(operation: Operation, step: Step, known: Valuation) -> bool:
     """A binding that several branches define is `null` if one of those that `known` admits is."""
     if decide_condition(operation, getattr(step, "where", None), known) is False:
         return False
-    nodes = iter_nodes(_simplify_all(operation, get_expressions(step), known))
-    operands = {
-        operand
-        for node in nodes
-        if isinstance(node, Binary | Unary) and node.operator in ("+", "-")
-        for operand in ((node.left, node.right) if isinstance(node, Binary) else (node.operand,))
-    }
+    operands = _collect_summands(_simplify_all(operation, get_expressions(step), known))
     if NULL in operands or Binding not in map(type, operands):
         return NULL in operands
     return any(
         Binding(name) in operands
         and simplify_expression(operation, value, known) == NULL
+        and let in list_reached_steps(operation, known)
         and step in list_reached_steps(operation, {**known, Binding(name): NULL})
-        for let in list_reached_steps(operation, known)
+        for let in iter_steps(operation.steps)
         if isinstance(let, Let)
         for name, value in let.bindings
     )

@@ -12,7 +12,7 @@ from retrycheck.analysis.cell_accesses import (
     locate_lock,
 )
 from retrycheck.analysis.continuations import map_effect_times
-from retrycheck.analysis.data_flows import DataFlow, is_marked_as_work
+from retrycheck.analysis.data_flows import DataFlow, get_data_flow, is_marked_as_work
 from retrycheck.analysis.locks import describe_lock
 from retrycheck.lints.losses.serial_slices import convert_poller
 from retrycheck.model.steps import Step, Transaction, Write, iter_steps
@@ -45,7 +45,7 @@ def iter_repeated_reads(slice_: Slice) -> Iterator[tuple[str, tuple[RepeatedRead
     if not slice_.peers:
         return
     operation = convert_poller(slice_, slice_.operation)
-    analysis = AccessAnalysis(operation, DataFlow(operation), slice_.tables, {})
+    analysis = AccessAnalysis(operation, get_data_flow(operation), slice_.tables, {})
     sources = sorted(_iter_sources(analysis), key=lambda each: each.statement.index)
     pairs = [
         (first, second)
@@ -55,7 +55,7 @@ def iter_repeated_reads(slice_: Slice) -> Iterator[tuple[str, tuple[RepeatedRead
     ]
     times = map_effect_times(operation)
     for peer in (convert_poller(slice_, each) for each in slice_.peers if pairs):
-        other = AccessAnalysis(peer, DataFlow(peer), slice_.tables, {})
+        other = AccessAnalysis(peer, get_data_flow(peer), slice_.tables, {})
         writes = [write for step in other.flow.steps for write in other.iter_writes(step)]
         reads = {
             RepeatedRead(

@@ -27,6 +27,7 @@ from retrycheck.model.steps import (
 )
 from retrycheck.relations.skipped_work import can_do_work
 from retrycheck.schema.goals import Goal
+from retrycheck.schema.identity_memo import memoize_by_identity
 from retrycheck.semantics.bounds.relaxation import admit_later_rows
 from retrycheck.slices.slices import Slice
 
@@ -87,6 +88,7 @@ def _shift_step(step: Step) -> Step:
     return step
 
 
+@memoize_by_identity(64, lambda slice_, *arguments: (slice_.externals, *arguments))
 def _simplify_steps(slice_: Slice, operation: Operation, keeps_lag: bool) -> Operation:
     """Remove lag, and stop the `bookkeeping` counters, from which a retry may draw a new number."""
 
@@ -110,4 +112,6 @@ def _simplify_steps(slice_: Slice, operation: Operation, keeps_lag: bool) -> Ope
             return replace(step, assignments=values)
         return step
 
-    return replace(operation, steps=map_steps(operation.steps, simplify_step))
+    steps = map_steps(operation.steps, simplify_step)
+    # Unchanged steps keep their identity, and with it their memos.
+    return operation if steps == operation.steps else replace(operation, steps=steps)

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from itertools import product
 from typing import Literal, NamedTuple
 
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.analysis.footprints import compute_footprint, get_input_channel, get_key
 from retrycheck.analysis.key_patterns import can_hold_one_value
 from retrycheck.lints.losses.paths import list_conditions, simplify_expression
@@ -100,7 +100,7 @@ def _iter_foreign_tests(operation: Operation, peer: Operation) -> Iterator[tuple
         get_qualified_target(s) for s in steps if isinstance(s, Insert | Call) and s.bookkeeping
     }
     tests = [s for s in steps if isinstance(s, Read | PrefixRead | Lookup | Call) and s.binding]
-    conditions = set(DataFlow(operation).iter_nodes(list_conditions(operation)))
+    conditions = set(get_data_flow(operation).iter_nodes(list_conditions(operation)))
     for test, other in product(tests, iter_steps(peer.steps)):
         target = test.target if isinstance(test, Lookup | Call) else test.table
         is_mark = (
@@ -140,7 +140,7 @@ def erases_read(operation: Operation, read: Step, write: Step) -> bool:
         for name, value in write.assignments.items()
         if isinstance(value, Constant) and value.value is not False and not value.value
     }
-    flow = DataFlow(operation) if cleared else None
+    flow = get_data_flow(operation) if cleared else None
     return flow is not None and any(
         not cleared.isdisjoint(flow.iter_nodes(step.values.values()))
         for step in flow.steps
@@ -181,7 +181,7 @@ def _list_marks(operation: Operation) -> list[_Mark]:
 def _list_tested_marks(slice_: Slice) -> list[_Mark]:
     """Return the writes whose effect the operation tests, an update with only those columns."""
     operation = convert_poller(slice_, slice_.operation)
-    flow = DataFlow(operation)
+    flow = get_data_flow(operation)
     conditions = (
         s.condition if isinstance(s, If) else getattr(s, "where", None) for s in flow.steps
     )
@@ -259,7 +259,7 @@ def _are_opposite_entries(operation: Operation, own: _Mark, peer: Operation, oth
 
 def _adds_only_after_test(operation: Operation, columns: set[str]) -> bool:
     """Tell whether each increment depends on one of `columns`, as a release does on its hold."""
-    flow = DataFlow(operation)
+    flow = get_data_flow(operation)
     tests = [
         any(is_column(*pair) for pair in product(flow.iter_nodes(list_guards(flow, step)), columns))
         for step in flow.steps

@@ -5,7 +5,7 @@ from itertools import product, takewhile
 from typing import NamedTuple
 
 from retrycheck.analysis.continuations import map_effect_times
-from retrycheck.analysis.data_flows import EXISTENCE, DataFlow, Use
+from retrycheck.analysis.data_flows import EXISTENCE, Use, get_data_flow
 from retrycheck.analysis.footprints import get_key, get_output_channel, is_send
 from retrycheck.lints.losses.paths import (
     FALSE,
@@ -109,7 +109,7 @@ def _iter_writes(slice_: Slice, table: str) -> Iterator[_Access]:
 
 def _only_selects_work(slice_: Slice, read: Read, writes: list[_Access]) -> bool:
     """Tell whether `read` is the only varying read, and decides no refusal and no such value."""
-    flow = DataFlow(slice_.operation)
+    flow = get_data_flow(slice_.operation)
     changed = {name for _, step in writes for name in get_updates(step)}
     inserted = {name for _, s in writes if isinstance(s, Insert) for name in (EXISTENCE, *s.values)}
     for step in flow.steps:
@@ -133,7 +133,7 @@ def _can_change(slice_: Slice, step: Step) -> bool:
 
 def _is_equal_in_each_input(write: _Access, read: Read) -> bool:
     """Tell whether `write` assigns only literals to the tested columns of `read`."""
-    flow = DataFlow(write.operation)
+    flow = get_data_flow(write.operation)
     uses = flow.collect_uses(list_conditions(write.operation))
     return all(
         isinstance(flow.resolve_binding(value), Constant)
@@ -197,7 +197,7 @@ def _describe_value(access: _Access, step: Step, value: Expression) -> object:
         return value
     if not isinstance(step, Write):
         return None
-    operation, flow = access.operation, DataFlow(access.operation)
+    operation, flow = access.operation, get_data_flow(access.operation)
     row = [simplify_expression(operation, part, {}) for part in access.step.key]
     if value in row:
         return row.index(value)
@@ -232,7 +232,7 @@ def _follows_work(slice_: Slice, write: _Access, read: _Access, work: Step) -> b
     undone = {
         index
         for step in list_working_steps(slice_, write.operation)
-        if DataFlow(write.operation).can_both_run(step, write.step)
+        if get_data_flow(write.operation).can_both_run(step, write.step)
         for index in step.compensates
     }
     certain = (s for s in steps if getattr(s, "where", None) is None and s.index not in undone)
@@ -242,7 +242,7 @@ def _follows_work(slice_: Slice, write: _Access, read: _Access, work: Step) -> b
 
 def _describe_joined_work(slice_: Slice, read: _Access) -> object:
     """Describe the work that depends on `read`, if all other writes commit before `read`."""
-    flow, times = DataFlow(read.operation), map_effect_times(read.operation)
+    flow, times = get_data_flow(read.operation), map_effect_times(read.operation)
     work = [s for s in list_working_steps(slice_, read.operation) if flow.depends_on(s, read.step)]
     writes = (step for step in flow.steps if isinstance(step, Write) and step not in work)
     if not work or any(times[each.index] > read.step.index for each in writes):
@@ -277,7 +277,7 @@ def _is_join(slice_: Slice, read: _Access, write: _Access) -> bool:
     It must reach that work on every path from `write`, once the operation has committed.
     """
     peer, expected = write.operation, _describe_joined_work(slice_, read)
-    flow = DataFlow(peer)
+    flow = get_data_flow(peer)
     if "recoverability" in peer.opt_outs:
         return False
     for other in (s for s in flow.steps if isinstance(s, Read) and peer is not read.operation):

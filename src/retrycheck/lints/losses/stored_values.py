@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from retrycheck.analysis.data_flows import DataFlow, Use
+from retrycheck.analysis.data_flows import DataFlow, Use, get_data_flow
 from retrycheck.model.expressions import Binding
 from retrycheck.model.steps import Call, Insert, Read, Step, Write, get_expressions, iter_steps
 from retrycheck.semantics.bounds.counters import get_updates
@@ -19,7 +19,7 @@ def iter_bypassed_copies(slice_: Slice) -> Iterator[str]:
             continue
         if slice_.tables[insert.table].role:
             continue  # The patterns read the plain form of a history or an index.
-        flow = DataFlow(operation)
+        flow = get_data_flow(operation)
         if flow.collect_fields(insert.key).issuperset(operation.input.identity):
             for column in (name for name in insert.values if name not in get_updates(insert)):
                 for step in _iter_bypassing_steps(slice_, flow, insert, column):

@@ -4,7 +4,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from retrycheck.analysis.cell_accesses import AccessAnalysis, Cell
-from retrycheck.analysis.data_flows import EXISTENCE, DataFlow
+from retrycheck.analysis.data_flows import EXISTENCE, get_data_flow
 from retrycheck.analysis.footprints import compute_footprint
 from retrycheck.lints.losses.paths import NULL, simplify_expression
 from retrycheck.model.expressions import Constant, RowColumn, iter_nodes
@@ -41,7 +41,7 @@ def map_unset_columns(slice_: Slice) -> dict[str, list[UnsetColumn]]:
     ]
     if not writes:
         return {}
-    analysis = AccessAnalysis(slice_.operation, DataFlow(slice_.operation), slice_.tables, {})
+    analysis = AccessAnalysis(slice_.operation, get_data_flow(slice_.operation), slice_.tables, {})
     candidates: dict[str, list[UnsetColumn]] = {}
     for work_index, cells in _iter_used_cells(slice_, analysis):
         sent = analysis.collect_cells(get_expressions(analysis.flow.steps[work_index]))

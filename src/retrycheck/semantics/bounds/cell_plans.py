@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator
 from functools import cached_property
 from typing import NamedTuple
 
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import (
     BindingMember,
@@ -83,7 +83,7 @@ class _CellUses:
         conditions = (
             s.condition if isinstance(s, If) else getattr(s, "where", None) for s in self.steps
         )
-        return set(DataFlow(self.operation).iter_nodes(filter(None, conditions)))
+        return set(get_data_flow(self.operation).iter_nodes(filter(None, conditions)))
 
     @cached_property
     def sent_cells(self) -> list[Cell]:

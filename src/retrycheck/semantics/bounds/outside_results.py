@@ -13,6 +13,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from retrycheck.analysis.data_flows import collect_members
 from retrycheck.analysis.footprints import Column, iter_assignments
 from retrycheck.analysis.nullability import collect_null_tested_columns, iter_null_tests
 from retrycheck.model.declarations import MESSAGE_NAMESPACE, FieldType, Message, Operation, Table
@@ -102,7 +103,8 @@ def _map_member_values(slice_: Slice) -> dict[str, dict[str, list[Expression]]]:
     """Return, by target and member, the values that the steps can tell from a new string."""
     values: dict[str, dict[str, list[Expression]]] = {}
     for operation in (slice_.operation, *slice_.peers):
-        if not (calls := _list_bound_calls(operation)):
+        calls, members = _list_bound_calls(operation), collect_members(operation.steps)
+        if not any(members.get(call.binding, {}).keys() - {OUTCOME_MEMBER} for call in calls):
             continue
         for operand, constant in (
             *((operand, _NULL) for _, operand in iter_null_tests(operation)),

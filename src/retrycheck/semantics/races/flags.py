@@ -5,7 +5,7 @@ from itertools import permutations, product
 from typing import NamedTuple
 
 from retrycheck.analysis.continuations import map_effect_times
-from retrycheck.analysis.data_flows import DataFlow
+from retrycheck.analysis.data_flows import get_data_flow
 from retrycheck.model.declarations import Operation
 from retrycheck.model.expressions import Constant, RowColumn, iter_nodes
 from retrycheck.model.steps import Write, get_expressions, iter_steps
@@ -41,7 +41,7 @@ def _iter_later_writes(operation: Operation) -> Iterator[tuple[Write, Write]]:
         if (first.table, first.key) == (later.table, later.key) and get_updates(later)
     ]
     if pairs:
-        flow, times = DataFlow(operation), map_effect_times(operation)
+        flow, times = get_data_flow(operation), map_effect_times(operation)
         yield from (
             p for p in pairs if times[p[0].index] < times[p[1].index] and flow.can_both_run(*p)
         )
