@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Iterable, Mapping, Set
 
+from retrycheck.analysis.commutation import can_commute, collect_accesses
 from retrycheck.model.declarations import Operation, Table
 from retrycheck.model.expressions import Constant, RowColumn, iter_subexpressions
 from retrycheck.model.steps import (
@@ -29,7 +30,20 @@ def find_continuations(
             if other.name not in found and _is_continued_by(source, other, final_tables):
                 found.add(other.name)
                 pending.append(other)
-    return sorted(found - {operation.name})
+    found.remove(operation.name)
+    consumers = [other for other in service_operations if other.name in found]
+    return sorted(found) if found and _can_order_matter(operation, consumers, tables) else []
+
+
+def _can_order_matter(
+    source: Operation, consumers: Collection[Operation], tables: Mapping[str, Table]
+) -> bool:
+    """Subscribers that commute with each statement of `source` cannot notice an overtaking."""
+    written_tables = {step.table for step in iter_steps(source.steps) if isinstance(step, Write)}
+    if any(other.poll for other in consumers) or any(tables[n].final_state for n in written_tables):
+        return True
+    accesses = collect_accesses(source, tables)
+    return not all(can_commute(accesses, collect_accesses(other, tables)) for other in consumers)
 
 
 def _is_continued_by(source: Operation, consumer: Operation, final_tables: Set[str]) -> bool:

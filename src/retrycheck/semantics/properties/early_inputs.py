@@ -125,7 +125,8 @@ def map_awaited_tables(slice_: Slice, other: Operation) -> dict[str, AwaitedTabl
 
 def _can_overtake(slice_: Slice, other: Operation) -> bool:
     # A subscriber that only finishes a `final_state` can get an early input of another sender.
-    continuations = find_continuations(other, (slice_.operation, *slice_.peers), {})
+    tables = {name: replace(table, final_state=()) for name, table in slice_.tables.items()}
+    continuations = find_continuations(other, (slice_.operation, *slice_.peers), tables)
     is_independent = other.poll is None and slice_.operation.name not in continuations
     return is_independent and not is_joined_with(slice_, other)
 

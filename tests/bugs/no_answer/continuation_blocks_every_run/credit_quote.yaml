@@ -1,5 +1,5 @@
-# From a generated company: a direct publish before the commit, to two subscribers of the same rows.
-# expect hazmat_workflow.credit_quote/idempotency: not_disproven
+# From a generated company: a direct publish before the commit, to two subscribers of other columns of its rows.
+# expect hazmat_workflow.credit_quote/idempotency: proven
 topics:
   quote_exceptions:
     fields:

@@ -1,6 +1,5 @@
 # expect insurance_scheduler.submit_credit/idempotency: not_disproven
-# expected failure: a search with a continuation reaches the limit on states, and has no verdict
-# Narrow handlers of a generated company, one of which continues the checked one. Release 0.1.0 proves this in 1 s.
+# Narrow handlers of a generated company, which add to one balance, so their order does not matter.
 topics:
   booking_created:
     fields: {event_id: string, booking_id: string, amount: int, is_express: bool}
