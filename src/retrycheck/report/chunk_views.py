@@ -45,8 +45,6 @@ class ChunkView:
         return self._select_obligations([i.startswith(prefix) for i in self.outline.obligations])
 
     def decode_services(self) -> dict[str, ServiceSummary]:
-        if self.outline.obligations:
-            return {}
         return msgspec.json.decode(b"{%b}" % self._read_items(), type=dict[str, ServiceSummary])
 
     def _select_obligations(self, flags: list[bool]) -> list[msgspec.Raw]:

@@ -46,7 +46,8 @@ class _StoredReport(LazyReport):
     def get_service(self, name: str) -> ServiceSummary | None:
         if name not in self._services and name not in self.encoded_services:
             for chunk in self._iter_chunks({name}):
-                self._services |= _decode_services(chunk)
+                if not _get_view(chunk).outline.obligations:
+                    self._services |= _decode_services(chunk)
         return super().get_service(name)
 
     def find_obligations(self, operation_name: str) -> dict[str, ObligationReport]:
