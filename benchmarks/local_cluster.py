@@ -41,13 +41,18 @@ class LocalCluster:
 
     def list_processes(self) -> list[tuple[str, psutil.Process]]:
         """Return each process of each node, with its role."""
-        children = defaultdict(list)
+        children, processes = defaultdict(list), []
         for process in psutil.process_iter(["ppid"]):
             children[process.info["ppid"]].append(process)
-        processes = []
         for node in self.read_description()["nodes"]:
             with suppress(psutil.NoSuchProcess):
                 processes.append((node["role"], psutil.Process(node["pid"])))
+        # A planner outlives the one that forked it, and keeps the session of its server.
+        with suppress(ProcessLookupError):
+            sessions = {os.getsid(process.pid) for role, process in processes if role == "server"}
+            for process in children[1]:
+                with suppress(ProcessLookupError):
+                    processes += [("planner", process)] * (os.getsid(process.pid) in sessions)
         # The loop also visits the items that it appends.
         for role, parent in processes:
             for child in children[parent.pid]:
@@ -59,7 +64,10 @@ class LocalCluster:
         return processes
 
     def get_cpu_seconds(self) -> dict[str, float]:
-        """Return the CPU time of each role, with that of the children that its processes reaped."""
+        """Return the CPU time of each role, with that of the children that its processes reaped.
+
+        That of a planner that has outlived its parent and ended is lost. Samples have it.
+        """
         seconds = dict.fromkeys(("server", "planner", "renderer", "worker", "store"), 0.0)
         for role, process in self.list_processes():
             with suppress(psutil.NoSuchProcess):

@@ -62,7 +62,7 @@ def iter_machine_lines(phase: Phase) -> Iterator[str]:
     samples, start_time = phase.samples, phase.samples[0].time
     change = Counter(samples[-1].counters)
     change.subtract(samples[0].counters)
-    cpu = {role: round(seconds) for role, seconds in phase.service_cpu_seconds.items() if seconds}
+    cpu = {role: round(get_cpu_seconds(states)) for role, states in sum_states(samples).items()}
     yield (
         f"{samples[-1].time - start_time:.1f} s; CPU-seconds: {cpu}, "
         f"clients {phase.client_cpu_seconds:.0f}, idle {change['idle_seconds']:.0f}, "
