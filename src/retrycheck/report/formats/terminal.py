@@ -1,5 +1,6 @@
 """Styles and wraps text for a terminal."""
 
+import functools
 import textwrap
 import unicodedata
 from typing import NamedTuple
@@ -25,6 +26,8 @@ _SGR_CODES = {
     "frame": "34",
 }
 _MIN_WIDTH = 20
+# A table lays out each cell twice, and findings share their events and their advice.
+_WRAPPED_TEXT_COUNT = 1024
 
 
 class Terminal(NamedTuple):
@@ -51,8 +54,11 @@ class Terminal(NamedTuple):
 def wrap_text(text: str, width: int, indent: str = "") -> list[str]:
     """Return at least one line. Names are never split, so that they can be searched and copied."""
     text, width = escape_controls(text), max(width, _MIN_WIDTH)
-    if measure_text(text) <= width:
-        return [text]
+    return [text] if measure_text(text) <= width else list(_wrap_long_text(text, width, indent))
+
+
+@functools.lru_cache(_WRAPPED_TEXT_COUNT)
+def _wrap_long_text(text: str, width: int, indent: str) -> tuple[str, ...]:
     # `textwrap` counts characters, and a wide character occupies two cells.
     for length in range(width, width // 2 - 1, -1):
         lines = textwrap.wrap(
@@ -60,7 +66,7 @@ def wrap_text(text: str, width: int, indent: str = "") -> list[str]:
         )
         if all(measure_text(line) <= width or " " not in line.lstrip() for line in lines):
             break
-    return lines or [""]
+    return tuple(lines) or ("",)
 
 
 def measure_text(text: str) -> int:
