@@ -116,7 +116,8 @@ def time_service_commands(directory: Path, seed: int, count: int) -> None:
 
         publish = ("publish", model, "--project=company", "--component=all")
         time_command("publish company, first", 1, 0, *publish)
-        time_command("publish company after an edit", count, 0, *publish, prepare=write_edit)
+        edit_count = EDITS_PER_REPEAT * count
+        time_command("publish company after an edit", edit_count, 0, *publish, prepare=write_edit)
 
 
 def time_rollout_checks(company: Company, base_id: str, path: Path, seed: int, count: int) -> None:

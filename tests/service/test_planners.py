@@ -411,6 +411,20 @@ def test_run_that_waits_for_checks_shares_its_planner_with_no_later_run(
     assert len(set(pids)) == len(pids) == PLANNER_COUNT + 1
 
 
+def test_edits_of_a_second_large_model_go_to_the_planner_that_has_it(sqlite_deployment, tmp_path):
+    server = LoggedServer(sqlite_deployment, tmp_path / "first").start()
+    sqlite_deployment.start_workers(server.node)
+    assert_proven(server.client, server.client.submit_run(create_large_files()).id)
+    server.wait_for_forks()
+    load_count = len(server.list_loads())
+    for _ in range(PLANNER_COUNT):
+        files = {f"second/{name}": content for name, content in create_large_files().items()}
+        assert_proven(server.client, server.client.submit_run(files).id)
+    # The successors of the template load the model too.
+    pids = [pid for pid, _ in server.list_loads()[load_count:]]
+    assert max(map(pids.count, pids)) >= PLANNER_COUNT
+
+
 def test_model_of_few_large_files_is_loaded_once(sqlite_deployment, tmp_path):
     server = LoggedServer(sqlite_deployment, tmp_path / "first").start()
     sqlite_deployment.start_workers(server.node)

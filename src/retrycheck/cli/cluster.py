@@ -46,7 +46,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--workers",
         type=create_number_parser(int, minimum=0, maximum=1000),
         metavar="N",
-        help="(default: the cores, less a quarter of the planners, as far as memory allows)",
+        help="(default: the cores, less one for each 8 planners, as far as memory allows)",
     )
     up.add_argument(
         "--store",
@@ -87,7 +87,7 @@ def _get_worker_count(arguments: argparse.Namespace) -> int:
     if arguments.workers is not None:
         return int(arguments.workers)
     # Planners work in bursts, and are idle while the workers fill an empty cache.
-    free_core_count: int = count_usable_cores() - math.ceil(arguments.planners / 4)
+    free_core_count: int = count_usable_cores() - math.ceil(arguments.planners / 8)
     fitting_count = min(free_core_count, get_memory_limit() // _MEMORY_BYTES_PER_WORKER)
     return max(fitting_count, _MIN_DEFAULT_WORKER_COUNT)
 

@@ -17,9 +17,9 @@ from retrycheck.service.storage.transactions import StoreError, StoreUnavailable
 from retrycheck.service.storage.urls import STORE_VARIABLE
 
 _DEFAULT_QUEUE_CAPACITY = 2000
-_CORES_PER_PLANNER = 4
+_CORES_PER_PLANNER = 2
 _MEMORY_BYTES_PER_PLANNER = 2**32
-_MAX_DEFAULT_PLANNER_COUNT = 8
+_MAX_DEFAULT_PLANNER_COUNT = 16
 
 
 def add_store_argument(parser: argparse._ActionsContainer, is_required: bool) -> None:

@@ -204,6 +204,7 @@ class PlannerPool:
                         len(s.planning),
                         s.has_large_run,
                         len(s.assignments),
+                        call.size > 0 and not is_edit_of(call.manifest, s.last_manifest),
                         s.last_turn,
                     ),
                 )

@@ -44,6 +44,7 @@ class Slot:
     warm_memory_bytes: int = 0
     assignments: set["Assignment"] = field(default_factory=set)
     last_turn: int = 0
+    last_manifest: bytes = b""
 
     @property
     def planning(self) -> list["Assignment"]:
@@ -70,8 +71,8 @@ class Slot:
         )
 
     async def create_fork(self) -> "Slot":
-        size = self.warm_size
-        return Slot(await self.planner.fork_planner(), size, size, self.warm_memory_bytes)
+        size, planner = self.warm_size, await self.planner.fork_planner()
+        return Slot(planner, size, size, self.warm_memory_bytes, last_manifest=self.last_manifest)
 
 
 class Assignment:
@@ -84,6 +85,7 @@ class Assignment:
         self.start_time, self.is_planning = time.monotonic(), True
         self._report_planned = report_planned
         slot.assignments.add(self)
+        slot.last_manifest = call.manifest if call.size else slot.last_manifest
         slot.assigned_size = max(slot.assigned_size, call.size)
 
     def finish_planning(self) -> None:
