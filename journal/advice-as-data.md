@@ -37,7 +37,9 @@ Applying the edits to faulty models found two faults:
 - `ignored-miss` advised to bind the result of the update and return it. That is no mark, so it would hide a real fault from the proof's list and from
   the gate. It now advises `bookkeeping`. The lint still takes a returned result as a test.
 - The advice to give `idempotency` the key of a coarse inbox proved a lost deposit, and the gate said "1 better". It counted that key as a weakening only beside a
-  keyed call or a `required` step. Now an insert or a conditional update without the identity counts too.
+  keyed call or a `required` step. Now an insert or a conditional update without the identity counts too, and so does a callee.
+
+Of 880 faulty obligations that are labelled `unknown` or `not_proven`, 95 have an edit. It proves 92, each time by a trusted declaration that the gate shows.
 
 ## Facts that a construct drops
 

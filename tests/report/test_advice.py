@@ -31,7 +31,7 @@ ACCEPTED_MODELS = (
 )
 FAULTY_DIRECTORIES = (
     "coarse_inbox_key copies_diverge duplicate_absorbed_by_receiver early_call_at_provider "
-    "shared_row_read_back work_beside_ignored_miss"
+    "coarse_key_like_claim shared_row_read_back work_beside_ignored_miss"
 )
 ORDERED_MODEL = """
 topics:

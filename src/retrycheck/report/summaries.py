@@ -115,7 +115,7 @@ def _can_merge_inputs(operation: Operation, step: Step) -> bool:
     if isinstance(step, Insert | Update):
         is_test = step.where or (isinstance(step, Insert) and step.on_conflict != "update")
         return bool(is_test) and not {*map(InputField, operation.input.identity)} <= {*step.key}
-    return isinstance(step, Call) and bool(step.key)
+    return isinstance(step, Call) and (step.calls_operation or bool(step.key))
 
 
 def _excludes_null(field_type: FieldType | None) -> bool:
