@@ -8,7 +8,7 @@ import msgspec
 from retrycheck.model.loader import LoadedModel
 from retrycheck.report.build import RenderedReport
 from retrycheck.report.chunks import create_chunk
-from retrycheck.report.excerpts import open_excerpts
+from retrycheck.report.excerpts import open_obligations
 from retrycheck.report.header import START_OF_ROLLOUT
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.rollout.checks import RolloutCheck, is_final, is_proven
@@ -31,18 +31,18 @@ async def check_rollout(
     if check.mixed is None:
         return check.build_rollout()
 
-    (new,) = open_excerpts([report], has_steps=False)
+    (new,) = open_obligations([report])
     if disproven_ids := check.list_disproven_ids(new):
         base_report = base_report or await run_model(base)
-        (old,) = open_excerpts([base_report], has_steps=False)
+        (old,) = open_obligations([base_report])
         if any(_is_proven_in(old, obligation_id) for obligation_id in disproven_ids):
             # The gate fails for the edit alone, and its answer does not wait for further findings.
             return check.build_rollout()
     reports = [await run_model(check.mixed), report]
-    if is_proven(rollout := check.build_rollout(tuple(open_excerpts(reports, has_steps=False)))):
+    if is_proven(rollout := check.build_rollout(tuple(open_obligations(reports)))):
         return rollout
     reports.append(base_report or await run_model(base))
-    return check.build_rollout(tuple(open_excerpts(reports, has_steps=False)))
+    return check.build_rollout(tuple(open_obligations(reports)))
 
 
 def _is_proven_in(report: LazyReport, obligation_id: str) -> bool:

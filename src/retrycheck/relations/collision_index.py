@@ -7,7 +7,7 @@ from typing import Any
 from retrycheck.relations.arrivals import ArrivalGroups
 from retrycheck.relations.route_collisions import IdentityComparison, KeyComparison
 from retrycheck.relations.routes import Senders
-from retrycheck.relations.value_flow import Target, TargetViews, iter_value_flows
+from retrycheck.relations.value_flow import EdgeMemo, Target, TargetViews, iter_value_flows
 from retrycheck.relations.views import DerivedRelations, Subject
 from retrycheck.relations.work_limit import WorkLimitError, limit_work
 
@@ -17,49 +17,60 @@ _MAX_COMPARISON_COUNT = 1_000_000
 Comparison = IdentityComparison | KeyComparison
 
 
-class RouteDependencies:
-    """The targets whose sends have read a subject, or continue the flows of a channel.
+class CollisionIndex:
+    """Serves one version of a model, and takes over the memos of `previous`."""
 
-    All versions of a model share it, so it holds a superset of the dependencies in each.
-    """
+    def __init__(self, previous: "CollisionIndex | None" = None) -> None:
+        # The targets whose sends have read a subject, or continue the flows of a channel.
+        # All versions share it, so it holds a superset of the dependencies in each.
+        self._dependents: dict[Subject | Target, set[Target]] = (
+            previous._dependents if previous else {}
+        )
+        self._groups: ArrivalGroups = previous._groups if previous else ArrivalGroups()
+        self._comparisons: dict[Target, Comparison | None] = (
+            previous._comparisons if previous else {}
+        )
+        self._edges: EdgeMemo = previous._edges if previous else EdgeMemo()
 
-    def __init__(self) -> None:
-        self._dependents: dict[Subject | Target, set[Target]] = {}
-        self.groups = ArrivalGroups()
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(CollisionIndex()) | {"_dependents": self._dependents}
 
-    def collect_affected_targets(self, changes: Iterable[Subject]) -> set[Target]:
-        pending: list[Subject | Target] = list(changes)
-        affected = set[Target]()
-        for change in pending:
-            pending += (added := self._dependents.get(change, set()) - affected)
-            affected |= added
-        return affected
-
-    def add_reads(self, views: TargetViews) -> None:
+    def update_collisions(
+        self,
+        derived: DerivedRelations,
+        changes: set[Subject],
+        edited: set[Target],
+        create_comparison: Callable[[Senders, Target], Comparison | None],
+    ) -> dict[Target, Any]:
+        """Return the collisions, or `None`, of `edited` and of each target that `changes` reach."""
+        readers = self._collect_dependents(changes)
+        if not (targets := edited | self._collect_downstream(readers)):
+            return {}
+        self._edges = self._edges.copy_unchanged(changes)
+        views = TargetViews(derived, self._edges)
+        self._comparisons = self._comparisons | {
+            target: create_comparison(views.get_view(target), target)
+            for target in edited | readers | (targets - self._comparisons.keys())
+        }
+        comparisons = {t: c for t in sorted(targets, key=repr) if (c := self._comparisons[t])}
+        starts = {target: comparison.starts for target, comparison in comparisons.items()}
+        collisions: dict[Target, Any] = dict.fromkeys(targets)
+        for target, flow in iter_value_flows(views, starts, self._groups):
+            with contextlib.suppress(WorkLimitError), limit_work(_MAX_COMPARISON_COUNT):
+                if flow is not None:
+                    collisions[target] = comparisons[target].find_collisions(flow)
+                    continue
+            collisions[target] = comparisons[target].assume_collisions()
         for target, subjects in views.subjects.items():
             for source in subjects.union(views.channels[target]):
                 self._dependents.setdefault(source, set()).add(target)
+        return collisions
 
+    def _collect_dependents(self, sources: Iterable[Subject | Target]) -> set[Target]:
+        return set[Target]().union(*filter(None, map(self._dependents.get, sources)))
 
-def find_route_collisions(
-    derived: DerivedRelations,
-    dependencies: RouteDependencies,
-    targets: Iterable[Target],
-    create_comparison: Callable[[Senders, Target], Comparison | None],
-) -> dict[Target, Any]:
-    """Return the collisions of each of `targets` that has a comparison."""
-    views = TargetViews(derived)
-    comparisons = {
-        target: comparison
-        for target in sorted(targets, key=repr)
-        if (comparison := create_comparison(views.get_view(target), target))
-    }
-    starts = {target: comparison.starts for target, comparison in comparisons.items()}
-    collisions: dict[Target, Any] = {}
-    for target, flow in iter_value_flows(views, starts, dependencies.groups):
-        collisions[target] = comparisons[target].assume_collisions()
-        with contextlib.suppress(WorkLimitError), limit_work(_MAX_COMPARISON_COUNT):
-            if flow is not None:
-                collisions[target] = comparisons[target].find_collisions(flow)
-    dependencies.add_reads(views)
-    return collisions
+    def _collect_downstream(self, targets: set[Target]) -> set[Target]:
+        found = targets.copy()
+        while targets := self._collect_dependents(targets) - found:
+            found |= targets
+        return found

@@ -13,11 +13,7 @@ from retrycheck.model.linking.indexes import (
     update_entries,
     update_sorted,
 )
-from retrycheck.relations.collision_index import (
-    Comparison,
-    RouteDependencies,
-    find_route_collisions,
-)
+from retrycheck.relations.collision_index import CollisionIndex, Comparison
 from retrycheck.relations.collisions import (
     IdentityCollision,
     find_key_collisions,
@@ -125,9 +121,6 @@ class ModelIndex:
             self._iter_reordered_topics(find_changed_facts(old.facts, model.facts))
         )
         has_other_externals = bool(list_replaced_keys(old.externals, model.externals))
-        self._dependencies: RouteDependencies = (
-            previous._dependencies if previous else RouteDependencies()
-        )
         changes = find_projection_changes(old.profiles, normal_profiles) if previous else set()
         changes.update(("sending_services", channel) for channel in changed["senders"])
         self._derived: DerivedRelations = DerivedRelations(
@@ -135,15 +128,18 @@ class ModelIndex:
             previous._derived if previous else None,
             changes,
         )
-        targets = self._dependencies.collect_affected_targets(changes).union(
+        edited = set[Target]().union(
             changed["sends"],
             changed["requests"],
             (Channel(topic, True) for topic in topics),
             changed["external_keys"],
             parts.external_keys if has_other_externals else (),
         )
-        forwarded = find_route_collisions(
-            self._derived, self._dependencies, targets, self._create_comparison
+        self._collisions: CollisionIndex = CollisionIndex(
+            previous._collisions if previous else None
+        )
+        forwarded = self._collisions.update_collisions(
+            self._derived, changes, edited, self._create_comparison
         )
         self.topic_sources = _update_values(
             old.topic_sources,
@@ -162,7 +158,7 @@ class ModelIndex:
             topic_sources=self.topic_sources,
             identity_collisions=_update_values(
                 old.identity_collisions,
-                (target for target in targets if isinstance(target, Channel)),
+                (target for target in forwarded if isinstance(target, Channel)),
                 lambda channel: forwarded.get(channel) or None,
             ),
             key_collisions=_update_values(
@@ -172,7 +168,7 @@ class ModelIndex:
             ),
             shared_keys=_update_values(
                 old.shared_keys,
-                (target for target in targets if isinstance(target, str)),
+                (target for target in forwarded if isinstance(target, str)),
                 lambda name: forwarded.get(name) or None,
             ),
             compensating_services=parts.compensators,

@@ -69,6 +69,11 @@ class IdentityComparison:
                 received = Route("", 0, tuple(map(InputField, identity)), (InputField(field),))
                 self._fields.append(_Field(field, unique_field, starts, received))
         self.starts = {start: each.received.key for each in self._fields for start in each.starts}
+        self._step_starts = defaultdict[tuple[str, int], list[Route]](list)
+        for start in self.starts:
+            self._step_starts[start.operation, start.step_index].append(start)
+        # The last result of `_compare_sends`, and its argument.
+        self._compared: tuple[list[bool], dict[IdentityCollision, str]] | None = None
 
     def find_collisions(self, flow: ValueFlow) -> dict[IdentityCollision, str]:
         collisions: dict[IdentityCollision, str] = {}
@@ -76,14 +81,20 @@ class IdentityComparison:
             for name, other in self._iter_partners(flow, field):
                 collision = IdentityCollision(name, field.name, field.unique_field)
                 collisions.setdefault(collision, other)
-        by_step = defaultdict[tuple[str, int], list[Origins]](list)
-        for start in self.starts:
-            by_step[start.operation, start.step_index].append(flow.get_origins(start))
-        sends = [
-            _describe_origins(send, flow, join_origins(by_step[send.operation, send.step_index]))
-            for send in self._sends
+        has_local_keys = [
+            any(map(flow.has_local_key, self._step_starts.get((s.operation, s.step_index), ())))
+            for s in self._sends
         ]
-        return collisions | find_identity_collisions(self._message, sends)
+        if self._compared is None or self._compared[0] != has_local_keys:
+            self._compared = has_local_keys, self._compare_sends(has_local_keys)
+        return collisions | self._compared[1]
+
+    def _compare_sends(self, has_local_keys: list[bool]) -> dict[IdentityCollision, str]:
+        pairs = zip(self._sends, has_local_keys, strict=True)
+        sends = [
+            send if has_local_key else _describe_origins(send) for send, has_local_key in pairs
+        ]
+        return find_identity_collisions(self._message, sends)
 
     def assume_collisions(self) -> dict[IdentityCollision, str]:
         return {
@@ -94,8 +105,10 @@ class IdentityComparison:
 
     def _iter_partners(self, flow: ValueFlow, field: _Field) -> Iterator[tuple[str, str]]:
         senders = [(start.operation, flow.get_origins(start)) for start in field.starts]
-        joined = join_origins(origins for _, origins in senders)
-        candidates = [each for each in senders if flow.can_conflict(each[1], joined, _is_remote)]
+        candidates = []
+        if len({name for name, _ in senders}) > 1:
+            joined = join_origins(origins for _, origins in senders)
+            candidates = [s for s in senders if flow.can_conflict(s[1], joined, _is_remote)]
         for name, origins in candidates:
             for other, other_origins in candidates:
                 spend_work()
@@ -116,13 +129,11 @@ def _is_derived(kind: ConflictKind) -> bool:
     return not kind.is_root
 
 
-def _describe_origins(send: SentMessage, flow: ValueFlow, origins: Origins) -> SentMessage:
-    """Leave to the routes each field of `send` that they follow to all of its sources.
+def _describe_origins(send: SentMessage) -> SentMessage:
+    """Leave to the routes each field of `send`, as they follow it to all of its sources.
 
     It can still equal a field of its own channel, or one that an operation upstream has read.
     """
-    if flow.has_local_key(origins):
-        return send
 
     def convert_origin(origin: Origin) -> Origin:
         is_open = origin.is_field and not origin.namespace
@@ -160,14 +171,14 @@ class KeyComparison:
     """
 
     def __init__(self, senders: Senders, external: External, keys: Sequence[ProviderKey]) -> None:
-        self._senders, self._external, self._keys = senders, external, keys
+        self._external, self._keys = external, keys
         patterns = [_erase_sources(key.pattern) for key in keys]
         self._partners = list_partners(patterns, range(len(keys)))
         indexes = (i for i in range(len(keys)) if next(self._iter_partners(i), None) is not None)
         self._calls = {
             i: _get_call(senders, keys[i].operation, keys[i].step_index)[None] for i in indexes
         }
-        self._starts = {index: self._map_starts(index) for index in self._calls}
+        self._starts = {index: self._map_starts(senders, index) for index in self._calls}
         self.starts = {
             start: start.key for each in self._starts.values() for start in each.values()
         }
@@ -182,13 +193,13 @@ class KeyComparison:
             if not _share_slice(self._keys[index], self._keys[other]):
                 yield other
 
-    def _map_starts(self, index: int) -> dict[str | None, Route]:
+    def _map_starts(self, senders: Senders, index: int) -> dict[str | None, Route]:
         """Return a start for each name in `values`, and for `None` one of the key alone."""
         name, call = self._keys[index].operation, self._calls[index]
         values: dict[str | None, tuple[Expression, ...]] = {None: ()}
         values.update((field, (value,)) for field, value in call.values.items())
         return {
-            field: _create_start(self._senders, name, call.index, call.key, each)[None]
+            field: _create_start(senders, name, call.index, call.key, each)[None]
             for field, each in values.items()
         }
 

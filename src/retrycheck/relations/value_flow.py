@@ -86,11 +86,22 @@ class Origins(NamedTuple):
     fixed_terms: int
 
 
+class EdgeMemo(dict[_Node, _Edges]):
+    """The edges whose reads are recorded as dependencies of their target already."""
+
+    def copy_unchanged(self, changes: Iterable[Subject]) -> "EdgeMemo":
+        memo = EdgeMemo(self)
+        for subject in changes:
+            if isinstance(node := subject[1], _Node) and subject[0] == "_list_edges":
+                memo.pop(node, None)
+        return memo
+
+
 class TargetViews:
     """A view for each target, with the subjects and the upstream channels that it has read."""
 
-    def __init__(self, derived: DerivedRelations) -> None:
-        self._derived = derived
+    def __init__(self, derived: DerivedRelations, edges: EdgeMemo) -> None:
+        self._derived, self._edges = derived, edges
         self._views: dict[Target, Senders] = {}
         self.subjects = defaultdict[Target, set[Subject]](set)
         self.channels = defaultdict[Target, set[Channel]](set)
@@ -100,6 +111,12 @@ class TargetViews:
             view = create_view(self._derived, self.subjects[target])
             self._views[target] = Senders(view.profiles, view.sending_services)
         return self._views[target]
+
+    def get_edges(self, target: Target, node: _Node) -> _Edges:
+        if (edges := self._edges.get(node)) is None:
+            edges = self._edges[node] = _list_edges(self.get_view(target), node)[None]
+            self.channels[target] |= edges.channels
+        return edges
 
 
 @derive_relation(level=3)
@@ -154,7 +171,7 @@ class _FlowGraph:
 
     def add_starts(self, target: Target, starts: Starts) -> None:
         """Add all that is upstream of `starts`, or raise `WorkLimitError` and add nothing."""
-        edges = {s: self._get_edges(target, _Node(s, key)) for s, key in starts.items()}
+        edges = {s: self._views.get_edges(target, _Node(s, key)) for s, key in starts.items()}
         nodes: dict[_Node, _Edges] = {}
         edge_count = 0
         for node in (node for each in edges.values() for node in each.upstream):
@@ -165,17 +182,13 @@ class _FlowGraph:
         self.starts |= edges
         self.edge_count += edge_count
 
-    def _get_edges(self, target: Target, node: _Node) -> _Edges:
-        edges = _list_edges(self._views.get_view(target), node)[None]
-        self._views.channels[target] |= edges.channels
-        return edges
-
     def _explore_node(self, root: _Node, nodes: dict[_Node, _Edges]) -> int:
         """Add the new nodes upstream of `root` to `nodes`, and count their edges."""
         pending, edge_count = [root], 0
         while pending:
             if (node := pending.pop()) not in self.nodes and node not in nodes:
-                edges = nodes[node] = self._get_edges(cast(Flow, node.subject).channel, node)
+                channel = cast(Flow, node.subject).channel
+                edges = nodes[node] = self._views.get_edges(channel, node)
                 edge_count += len(edges.arrivals)
                 if edge_count > MAX_EDGE_COUNT or node in self._overflowed_nodes:
                     self._overflowed_nodes.add(root)
@@ -240,8 +253,8 @@ class ValueFlow:
             origins = self._start_origins[start] = self._join_edges([self._graph.starts[start]])
         return origins
 
-    def has_local_key(self, origins: Origins) -> bool:
-        return bool(origins.arrivals & self._index.local_bits)
+    def has_local_key(self, start: Route) -> bool:
+        return bool(self.get_origins(start).arrivals & self._index.local_bits)
 
     def is_within_limit(self, starts: Iterable[Route]) -> bool:
         """Tell whether a graph of `starts` alone would have been built."""
@@ -256,8 +269,8 @@ class ValueFlow:
 
         If it is false for a join of several steps, it is false for each.
         """
-        pairs = ((first, second), (second, first))
-        return all(self._has_conflict(own, other, is_counted) for own, other in pairs)
+        has_conflict = self._has_conflict
+        return has_conflict(first, second, is_counted) and has_conflict(second, first, is_counted)
 
     def _has_conflict(self, first: Origins, second: Origins, is_counted: KindFilter) -> bool:
         def can_match(position: int) -> bool:

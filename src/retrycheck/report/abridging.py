@@ -36,10 +36,6 @@ def abridge_obligation(content: msgspec.Raw) -> msgspec.Raw:
     return _abridge_object(content, _OBLIGATION)
 
 
-def drop_assuming_steps(obligation: msgspec.Raw) -> msgspec.Raw:
-    return _abridge_object(obligation, {"assuming_steps": None})
-
-
 def _abridge_object(content: msgspec.Raw, rules: _Rules) -> msgspec.Raw:
     if len(content) < _MIN_OBJECT_BYTES:
         return content

@@ -66,11 +66,8 @@ class _Excerpt(LazyReport):
         )
 
 
-def open_excerpts(reports: Sequence[RenderedReport], *, has_steps: bool = True) -> list[LazyReport]:
-    """Return excerpts that cover each service in which two of `reports` differ.
-
-    Without `has_steps`, they lack `exposed_steps`, `exempt_steps` and `unchecked_steps`.
-    """
+def open_excerpts(reports: Sequence[RenderedReport]) -> list[LazyReport]:
+    """Return excerpts that cover each service in which two of `reports` differ."""
     all_parts = [report.parts for report in reports if report.parts]
     if len(all_parts) < len(reports):
         return [LazyReport(report.join_chunks()) for report in reports]
@@ -78,17 +75,38 @@ def open_excerpts(reports: Sequence[RenderedReport], *, has_steps: bool = True) 
     for other in all_parts[1:]:
         prefixes.update(_iter_differing_prefixes(first.obligations, other.obligations))
         prefixes.update(_iter_differing_prefixes(first.summaries, other.summaries))
-        step_keys.update(_iter_differing_steps(first, other) if has_steps else ())
+        step_keys.update(_iter_differing_steps(first, other))
     # A report that describes no service is that of a fault.
     prefixes.update(next(iter(parts.summaries), "") for parts in all_parts)
     excerpts = list[LazyReport]()
     for report, parts in zip(reports, all_parts, strict=True):
         members = (
             _join_chunks(parts.header),
-            *(_iter_step_members(parts, prefixes, step_keys) if has_steps else ()),
+            *_iter_step_members(parts, prefixes, step_keys),
             b"%b[%b" % (END_OF_HEADER, _join_sections(parts.obligations, prefixes)),
             _join_chunks(parts.model_members),
             _join_sections(parts.summaries, prefixes),
+            END_OF_REPORT,
+        )
+        excerpts.append(_Excerpt(b"".join(members), report, parts))
+    return excerpts
+
+
+def open_obligations(reports: Sequence[RenderedReport]) -> list[LazyReport]:
+    """Like `open_excerpts`, with only the header and the obligations, less `assuming_steps`."""
+    all_parts = [report.parts for report in reports if report.parts]
+    if len(all_parts) < len(reports):
+        return [LazyReport(report.join_chunks()) for report in reports]
+    first = all_parts[0].obligations
+    prefixes = set[str]().union(*(find_replaced_keys(first, p.obligations) for p in all_parts))
+    excerpts = list[LazyReport]()
+    for report, parts in zip(reports, all_parts, strict=True):
+        sections = filter(None, map(parts.obligations.get, sorted(prefixes)))
+        items = b"".join(each.abridged_content or _join_chunks(each.chunks) for each in sections)
+        members = (
+            _join_chunks(parts.header),
+            b"%b[%b" % (END_OF_HEADER, items.removeprefix(ITEM_SEPARATOR)),
+            _join_chunks(parts.model_members),
             END_OF_REPORT,
         )
         excerpts.append(_Excerpt(b"".join(members), report, parts))

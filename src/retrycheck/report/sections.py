@@ -58,6 +58,8 @@ class Section:
     holds those whose findings a summary has, and `roles` those whose steps it lists. `chunks` have
     only the obligations that match `select`. `blocking_services` holds the other services with a
     listed blocker, which had no `accept`, and `disproofs` each result of `has_unaccepted_disproof`.
+    `abridged_content` is that of `chunks` without `assuming_steps`, if they have any. A section
+    that `is_mixed` omits those, and serves only the model of two releases.
     """
 
     chunks: tuple[ReportChunk, ...] = ()
@@ -68,9 +70,13 @@ class Section:
     select: tuple[str, ...] = ()
     blocking_services: frozenset[str] = frozenset()
     disproofs: dict[Premise, bool] = field(default_factory=dict)
+    abridged_content: bytes = b""
+    is_mixed: bool = False
 
     def is_valid_for(self, inputs: SectionInputs) -> bool:
         loaded = inputs.loaded
+        if self.is_mixed and not loaded.is_mixed:
+            return False
         if not self.blocking_services.isdisjoint(inputs.accepting_services):
             return False
         for name, source in self.sources.items():
@@ -234,13 +240,18 @@ def _create_section(
         *(blocking_services & inputs.accepting_services),
     }
     cited_ids = {citation.obligation.id for citation in totals.citations}
+    reports = [_abridge_blockers(r) if r.id in cited_ids else r for r in reports]
+    abridged = (replace(report, assuming_steps=None) for report in reports)
+    has_steps = any(report.assuming_steps is not None for report in reports)
     return Section(
-        encode_obligations(_abridge_blockers(r) if r.id in cited_ids else r for r in reports),
+        encode_obligations(reports),
         {name: inputs.loaded.compiled_services[name] for name in names},
         totals,
         select=inputs.select,
         blocking_services=blocking_services - names,
         disproofs=disproofs,
+        abridged_content=b"".join(_iter_contents(abridged)) if has_steps else b"",
+        is_mixed=inputs.loaded.is_mixed,
     )
 
 

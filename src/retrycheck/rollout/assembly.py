@@ -73,7 +73,11 @@ class ModelAssembler:
         known = self._base.declaration_locations | self._edit.declaration_locations
         locations = dict.fromkeys(keys, _NO_LOCATION) | known
         return replace(
-            self._edit, model=model, compiled_services=compiled, declaration_locations=locations
+            self._edit,
+            model=model,
+            compiled_services=compiled,
+            declaration_locations=locations,
+            is_mixed=True,
         )
 
     def _list_new_operations(self, service_name: str) -> list[Operation]:

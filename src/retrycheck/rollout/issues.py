@@ -3,7 +3,8 @@
 from collections.abc import Collection, Container, Iterator, Sequence
 from typing import NamedTuple
 
-from retrycheck.report.abridging import drop_assuming_steps
+import msgspec
+
 from retrycheck.report.reading import LazyReport, get_operation_name
 from retrycheck.schema.findings import BlockerReport, FindingReport
 from retrycheck.schema.goals import FindingKey
@@ -21,6 +22,7 @@ _FAMILIES = {
     ),
 }
 _FAMILIES_BY_KIND = {kind: family for family, kinds in _FAMILIES.items() for kind in kinds}
+_DECODER = msgspec.json.Decoder(ObligationReport)
 
 
 class Issue(NamedTuple):
@@ -104,11 +106,9 @@ class _Differences:
     ) -> None:
         self._report, services = report, set(map(get_service_name, names))
         self._services = services
-        found = report.decode_obligations(
-            drop_assuming_steps(raw)
-            for raw in report.encoded_obligations
-            if bytes(raw) not in shared
-        )
+        # Their long lists of blockers stay unresolved.
+        differing = (raw for raw in report.encoded_obligations if bytes(raw) not in shared)
+        found = {item.id: item for item in map(_DECODER.decode, differing)}
         ids = [name for name in reblocked_ids if name in report.blocker_set_ids]
         found |= {n: self._find_obligation(n) for n in ids if get_service_name(n) in services}
         found = dict(sorted(found.items()))
@@ -119,8 +119,8 @@ class _Differences:
 
     def map_blockers(self) -> dict[BlockerReport, ObligationReport]:
         """Return each blocker with any obligation, which saves decoding the one that it blocks."""
-        lists = {id(item.blockers): item for item in self.obligations}
-        blockers = {blocker: item for item in lists.values() for blocker in item.blockers}
+        seen = set[str]()
+        blockers = {b: item for item in self.obligations for b in self._list_blockers(item, seen)}
         others = [blocker for _, further in self._iter_other_blockers() for blocker in further]
         return (
             blockers | dict.fromkeys(others, self._find_obligation(self._other_ids[0]))
@@ -130,21 +130,24 @@ class _Differences:
 
     def iter_new_issues(self, known: set[BlockerReport]) -> Iterator[Issue]:
         """List a blocker only once for all obligations that cannot affect its attribution."""
-        excluded, visited_ids = set(known), set[int]()
+        excluded, seen = set(known), set[str]()
         for item in self.obligations:
             yield from _iter_own_issues(item)
             if item.findings or get_service_name(get_operation_name(item.id)) in self._services:
-                blockers = [blocker for blocker in item.blockers if blocker not in known]
-            elif id(item.blockers) in visited_ids:
-                continue
+                blockers = [b for b in self._list_blockers(item, set()) if b not in known]
             else:
-                visited_ids.add(id(item.blockers))
-                blockers = [blocker for blocker in item.blockers if blocker not in excluded]
+                blockers = [b for b in self._list_blockers(item, seen) if b not in excluded]
                 excluded.update(blockers)
             yield from (i for blocker in blockers for i in _iter_blocker_issues(blocker, item))
         for name, further in self._iter_other_blockers():
             for blocker in (blocker for blocker in further if blocker not in known):
                 yield from _iter_blocker_issues(blocker, self._find_obligation(name))
+
+    def _list_blockers(self, item: ObligationReport, seen: set[str]) -> Sequence[BlockerReport]:
+        """Omit those of a long list that an earlier call with `seen` has returned."""
+        if item.id not in self._report.blocker_set_ids:
+            return item.blockers
+        return sorted(self._report.iter_further_blockers(item.id, seen), key=lambda b: b.goal)
 
     def _iter_other_blockers(self) -> Iterator[tuple[str, list[BlockerReport]]]:
         seen = set[str]()
