@@ -266,7 +266,8 @@ def test_kernel_has_the_transitions_of_the_interpreter(seeds):
         search = lower_samples(ScenarioSearch(slice_, "may", use_reductions=False))
         index = random.Random(seed).randrange(search.list_count)
         record = search_list(search, index)
-        if record.is_frontier_empty and 0 < record.state_count <= MAX_INTERPRETED_STATE_COUNT:
+        is_complete = record is not None and record.is_frontier_empty
+        if is_complete and 0 < record.state_count <= MAX_INTERPRETED_STATE_COUNT:
             interpreter = Interpreter(slice_, "may", search.scenarios[index])
             expected = count_edges(interpreter)
             assert len(LevelSearch(search, SearchTask(index)).edges) == expected, seed
