@@ -15,6 +15,9 @@ import sys
 import threading
 import time
 from collections import Counter
+from pathlib import Path
+
+from msgspec.structs import replace
 
 from retrycheck.cli.main import main
 from retrycheck.cluster.partitioned import (
@@ -22,6 +25,7 @@ from retrycheck.cluster.partitioned import (
     coordinator,
     driver,
     host,
+    partitions,
     persistence,
     replay,
     rounds,
@@ -136,6 +140,13 @@ def write_progress(self, now):
     )
 
 
+def run_search(store, settings, task, lease, original=driver.run_search):
+    """Take the settings that differ from the defaults from `settings.json`, if that exists."""
+    path = Path(os.environ["TRACE_DIRECTORY"], "settings.json")
+    changes = json.loads(path.read_text()) if path.exists() else {}
+    return original(store, replace(settings, **changes), task, lease)
+
+
 class TraceHandler(logging.Handler):
     def emit(self, record):
         write_event("log", text=record.getMessage())
@@ -144,6 +155,7 @@ class TraceHandler(logging.Handler):
 if sys.argv[1] == "worker":
     measure_method(selectors.EpollSelector, "select", get_wait_reason)
     measure_method(rounds.RoundSearch, "_insert_successors", "insert")
+    measure_method(partitions.Partition, "insert_round", "insert")
     measure_method(rounds.RoundSearch, "_fill_round", "expand")
     measure_method(rounds.RoundSearch, "_send_round", "route")
     measure_method(replay.Replay, "expand_chunk", "replay")
@@ -165,6 +177,7 @@ if sys.argv[1] == "worker":
         assigned.AssignedWork, "handle_termination", lambda *_: write_event("termination")
     )
 else:
+    driver.run_search = run_search
     observe_method(coordinator.Coordinator, "handle_tick", write_progress)
     observe_method(coordinator.Coordinator, "_run_plan", lambda *_: write_event("assigned"))
     observe_method(coordinator.Coordinator, "_commit_result", lambda *_: write_event("result"))

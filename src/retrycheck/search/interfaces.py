@@ -29,6 +29,10 @@ class Expansion(Value, frozen=True):
     violating_index: int | None = None
     wider_context: bytes | None = None
 
+    @property
+    def is_interruption(self) -> bool:
+        return self.violating_index is not None or bool(self.wider_context or self.summary.limit)
+
 
 class StateSet(Protocol):
     """An exact visited set, as an append-only log of states with a hash index."""
@@ -69,6 +73,9 @@ class StateSpace(Protocol):
 
     def compute_owner_hashes(self, states: States, hashes: NDArray[np.uint64]) -> None:
         """Hash each state without the budgets that subsumption compares."""
+
+    def list_owner_masks(self) -> list[States]:
+        """Return rows of more and more bits, which most transitions do not change."""
 
     def create_state_set(self, memory_bytes: int) -> StateSet: ...
 

@@ -44,6 +44,7 @@ class Grid(Value, frozen=True):
     widening_point: tuple[int, ...] | None = None
     has_new_layout: bool = False
     owner_mask: int = 2**63 - 1
+    has_masks: bool = False
 
     @property
     def last_point(self):
@@ -94,6 +95,11 @@ class GridSpace:
 
     def compute_owner_hashes(self, states, hashes):
         hashes[:] = states[:, POINT] & self.grid.owner_mask
+
+    def list_owner_masks(self):
+        """A leaf stays with its point, and so do the moves along the first one or two axes."""
+        omitted = (LEAF_BIT | 0xFFFF, LEAF_BIT | COORDINATE_MASK) if self.grid.has_masks else ()
+        return [~np.array([bits, BUDGET_MASK], np.uint64) for bits in omitted]
 
     def create_state_set(self, memory_bytes):
         if self.grid.has_subsumption:

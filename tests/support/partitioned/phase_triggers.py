@@ -72,7 +72,7 @@ def install_trigger(directory, worker_index, phase):
 
         return hook
 
-    def delay_expansion(_):
+    def delay_expansion(*_):
         if phase == PACED:
             time.sleep(0 if (directory / "injected").exists() else PACING_SECONDS)
         elif (phase == "checkpoint_commit" or not is_armed()) and not (
@@ -88,7 +88,7 @@ def install_trigger(directory, worker_index, phase):
     call_before(persistence.LogWriter, "save_partitions", count_checkpoint)
     call_before(rounds.RoundSearch, "_expand_chunk", delay_expansion)
     triggers = {
-        "expansion": (rounds.RoundSearch, "_expand_chunk", lambda _: True),
+        "expansion": (rounds.RoundSearch, "_expand_chunk", lambda *_: True),
         "exchange": (
             exchange.Exchange,
             "_send_batch",

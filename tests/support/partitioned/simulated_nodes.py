@@ -141,7 +141,7 @@ class Grant:
             self.node.schedule(self.simulation.settings.tick_seconds, self._run_tick)
 
     def send_report(self, report):
-        payload = messages.encode_message(report)
+        payload = messages.encode_message([report])
         self.simulation.observe_message(self.node, report.body)
         self.deliver_in_order(self.server, lambda: self.server.receive_report(self, payload))
 
@@ -202,7 +202,7 @@ class ServerNode(Node):
 
     def receive_report(self, grant, payload):
         if grant.is_open:
-            report = messages.REPORT_DECODER.decode(payload)
+            (report,) = messages.REPORTS_DECODER.decode(payload)
             running = self.coordinator._running
             is_current = running is not None and running.get_cut().epoch == report.epoch
             if is_current and isinstance(report.body, messages.SaveReport):

@@ -30,7 +30,7 @@ AMPLE_MEMORY_BYTES = 2**24
 STEALING_SETTINGS = {"minimum_round_bytes": 512, "chunk_state_count": 4, "direct_worker_limit": 32}
 
 
-def draw_grid(source):
+def draw_grid(source, has_masks):
     sizes = tuple(source.randint(2, 6) for _ in range(source.randint(2, 4)))
 
     def draw_point(probability):
@@ -48,6 +48,7 @@ def draw_grid(source):
         widening_point=draw_point(0.15),
         has_new_layout=source.random() < 0.5,
         owner_mask=source.choice([2**63 - 1, 2**63 - 1, 0x0303, 0xFF00]),
+        has_masks=has_masks,
     )
 
 
@@ -55,6 +56,9 @@ def draw_settings(source):
     return Settings(
         partitions_per_worker=source.choice([1, 2, 4]),
         direct_worker_limit=source.choice([1, 3, 32]),
+        beam_width=64,
+        backlog_state_count=0,
+        mask_values_per_partition=1,
         batch_bytes=1,
         minimum_round_bytes=source.choice([256, 512, 4096]),
         round_window=source.choice([1, 2, 4, 6]),
@@ -88,7 +92,7 @@ class Simulation:
         self.random = source = random.Random(seed)
         self.now = 0.0
         self._events, self._sequence = [], itertools.count()
-        self.grid = grid or draw_grid(source)
+        self.grid = grid or draw_grid(source, has_masks=seed % 5 < 2)
         self.settings = msgspec.structs.replace(
             draw_settings(source), **{"two_hop_row_limit": 32 * (seed % 2 == 0)} | settings
         )
@@ -160,6 +164,8 @@ class Simulation:
 
     def observe_message(self, node, body):
         kind = type(body).__name__
+        if isinstance(body, messages.Assignment) and body.unpack_topology().owner_mask:
+            self.statistics["owner mask"] += 1
         if isinstance(body, messages.ReceiverBatch) and body.stolen_states:
             kind = "stolen states"
         elif isinstance(body, messages.Assignment) and body.replay_targets:

@@ -31,6 +31,9 @@ _REPORTED_ROUND_COUNT = 16
 _MAX_PROMPT_WORKER_COUNT = 128
 # The rounds that wait for a load may take this part of the free memory.
 _DEFERRED_MEMORY_DIVISOR = 4
+# The memory for the successors that a worker has sent, which is those of a few seconds.
+_CACHE_MEMORY_DIVISOR = 20
+_MAX_CACHE_BYTES = 128 * 2**20
 
 
 class AssignedWork:
@@ -49,10 +52,11 @@ class AssignedWork:
         self._resident = resident
         self._replication = replication
         self._assignment = assignment
-        topology = assignment.topology
+        self._topology = topology = assignment.unpack_topology()
         self._worker_indexes = {address: i for i, address in enumerate(topology.addresses)}
         buffer_bytes = resident.settings.buffered_round_count * topology.round_bytes
-        self._set_memory_bytes = resident.memory_bytes - buffer_bytes
+        self._cache_bytes = min(resident.memory_bytes // _CACHE_MEMORY_DIVISOR, _MAX_CACHE_BYTES)
+        self._set_memory_bytes = resident.memory_bytes - buffer_bytes - self._cache_bytes
         self._partitions: list[Partition] = []
         self._early_messages: list[tuple[str, ExchangeBody]] = []
         self._early_requests: list[WorkRequest] = []
@@ -147,7 +151,11 @@ class AssignedWork:
         state_count = sum(len(partition.states) for partition in self._partitions)
         if (search := self._search) is None:
             return replace(status, state_count=state_count)
-        is_stalled = self._is_searching and self._is_idle and self.has_started()
+        # The first round of a new search also waits for connections, which accuses nobody.
+        is_connected = search.has_started() or self._assignment.round_number > 0
+        is_stalled = (
+            self._is_searching and self._is_idle and is_connected and not search.is_behind()
+        )
         inbox = search.exchange.receiver_inbox
         return replace(
             status,
@@ -223,9 +231,11 @@ class AssignedWork:
             self,
             self._space,
             assignment,
+            self._topology,
             self._partitions,
             resident.summaries,
             resident.settings.chunk_state_count,
+            self._cache_bytes,
         )
         if assignment.is_durable:
             self._writer = LogWriter(

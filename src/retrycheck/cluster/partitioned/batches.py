@@ -41,12 +41,14 @@ def _create_record(batch: Batch) -> routing.GroupedStates:
     )
 
 
-def sort_states(space: StateSpace, states: States, ranks: Words) -> Batch:
-    """Group `states` so that partition `p` is group `ranks[p]`."""
+def sort_states(
+    space: StateSpace, states: States, ranks: Words, owner_mask: States | None = None
+) -> Batch:
+    """Group `states` so that partition `p` is group `ranks[p]`. `owner_mask` is hashed, or all."""
     batch = Batch(np.zeros_like(ranks), np.zeros_like(ranks), np.empty_like(states))
     if len(states):
         hashes = np.empty(len(states), np.uint64)
-        space.compute_owner_hashes(states, hashes)
+        space.compute_owner_hashes(states if owner_mask is None else states & owner_mask, hashes)
         sort = routing.GroupSort(
             states=Vector.from_array(states),
             hashes=Vector.from_array(hashes),

@@ -10,6 +10,13 @@ from retrycheck.slices.engines import TaskResult
 from retrycheck.slices.searches import ExplorationSummary, merge_summaries
 
 
+class OwnerMask(Value, frozen=True, array_like=True):
+    """`bits` is as long as a state. They take at least `value_count` values."""
+
+    bits: bytes
+    value_count: int
+
+
 class SearchContext(Value, frozen=True):
     """The compressed context of a state space. Equal `layout_id`s give compatible states.
 
@@ -19,6 +26,7 @@ class SearchContext(Value, frozen=True):
     layout_id: bytes
     compressed_data: bytes
     subtask_cubes: tuple[bytes, ...] = ()
+    owner_masks: tuple[OwnerMask, ...] = ()
 
 
 class PartitionCheckpoint(Value, frozen=True, array_like=True):
@@ -49,6 +57,7 @@ class Checkpoint(Value, frozen=True):
     state_count: int = 0
     search_seconds: float = 0.0
     result: TaskResult | None = None
+    owner_mask: bytes = b""
 
 
 _DECODER = msgspec.msgpack.Decoder(Checkpoint)

@@ -12,11 +12,14 @@ from msgspec.structs import replace
 
 from retrycheck.cluster.interfaces import IncidentKind, WorkerInfo
 from retrycheck.cluster.partitioned import messages, planning
+from retrycheck.cluster.partitioned.backlogs import BacklogMonitor
 from retrycheck.cluster.partitioned.checkpoints import Checkpoint, SearchContext
 from retrycheck.cluster.partitioned.commits import CommitPort, CommitQueue
 from retrycheck.cluster.partitioned.inventories import InventoryRound
 from retrycheck.cluster.partitioned.ledger import Ledger
+from retrycheck.cluster.partitioned.locality import choose_owner_mask
 from retrycheck.cluster.partitioned.membership import Member, Membership
+from retrycheck.cluster.partitioned.outliers import OutlierDetector, Outliers
 from retrycheck.cluster.partitioned.placement import Holders, is_unbalanced
 from retrycheck.cluster.partitioned.reports import InconsistentReportsError, create_partial_result
 from retrycheck.cluster.partitioned.supervision import RunningEpoch
@@ -38,6 +41,10 @@ _EARLY_GROWTH_FACTOR = 2
 _BROKEN_PATH_CYCLE = 3
 # Once one in this many workers is excluded as slow, no further one is.
 _SLOW_WORKER_DIVISOR = 4
+# The owner mask is given up if a worker has this multiple of its share of the states, or the
+# second multiple when the memory is exhausted.
+_SKEW_FACTOR = 3.0
+_MEMORY_SKEW_FACTOR = 1.25
 
 
 class CoordinatorPort(CommitPort, Protocol):
@@ -98,12 +105,14 @@ class Coordinator:
         # The time of the last loss of a worker, and of the last one before the previous epoch.
         self._loss_time = self._previous_loss_time = -math.inf
         self._error_count = 0
-        self._has_standby_workers = False
+        self._has_standby_workers = self._has_skew = False
         self._timeout_factor = 1
         self._ledger = Ledger(checkpoint)
         # The last verified cut, or `None` if all partitions must go back to their saved logs.
         self._cut: messages.Cut | None = None
         self._state_count = checkpoint.state_count
+        self._outliers = OutlierDetector(self._settings, now)
+        self._backlogs = BacklogMonitor(self._settings, now)
         self._path = PathSearch(self._send_command)
         self._broken_path_count = 0
         self._participant_ids: set[str] = set()
@@ -174,8 +183,8 @@ class Coordinator:
         elif isinstance(body, messages.ContextReport):
             self._adopt_context(body.context)
         elif isinstance(body, messages.Inventory) and self.phase is Phase.INVENTORY:
-            self._round.inventories[member.info] = body
-            self._advance_phase()
+            if self._round.add_inventory(member.info, body, self._participant_ids):
+                self._advance_phase()
         elif self._running is not None:
             try:
                 self._handle_running_report(self._running, worker_id, body)
@@ -268,6 +277,7 @@ class Coordinator:
             self._state_count,
             self._exhausted_capacity,
             self._should_balance,
+            self._backlogs.handicaps,
         )
         plan = planning.plan_epoch(request, settings)
         has_all_workers = len(workers) >= self._port.get_worker_limit()
@@ -299,6 +309,10 @@ class Coordinator:
                     "restart", f"it starts again and discards {state_count:,} states"
                 )
             self._discard_progress(len(plan.owners))
+            masks = () if self._has_skew else context.owner_masks
+            value_count = settings.mask_values_per_partition * len(plan.owners)
+            self._ledger.owner_mask = choose_owner_mask(masks, value_count)
+            _LOGGER.debug("the owner mask is %r", self._ledger.owner_mask.hex())
         if plan.is_new_start or self._checkpoint_time == math.inf:
             self._checkpoint_time = self._now
         lost = plan.find_lost_partitions()
@@ -307,7 +321,10 @@ class Coordinator:
             # No log has a predecessor of the known end of a counterexample.
             self._path = PathSearch(self._send_command)
         restoration = self._ledger.restore_partitions(lost, missing, epoch)
-        self._should_balance = self._is_settling = False
+        if self._should_balance or plan.is_new_start:
+            self._backlogs = BacklogMonitor(settings, self._now)
+        self._should_balance = self._is_settling = self._backlogs.has_new_handicaps = False
+        self._outliers.begin_epoch(plan.workers, self._now)
         _LOGGER.info(
             "epoch %d runs %d partitions on %d workers from round %d: %d restored, %d empty",
             *(epoch, len(plan.owners), len(plan.workers), plan.round_number),
@@ -317,7 +334,13 @@ class Coordinator:
         contexts = [None if member.context is context else context for member in members]
         has_churn = self._now - self._previous_loss_time < settings.churn_seconds
         assignments = planning.create_assignments(
-            plan, restoration, contexts, self._is_durable, has_churn, settings
+            plan,
+            restoration,
+            contexts,
+            self._is_durable,
+            has_churn,
+            self._ledger.owner_mask,
+            settings,
         )
         for member, assignment in zip(members, assignments, strict=True):
             member.context = context
@@ -346,7 +369,9 @@ class Coordinator:
             handle("no worker made progress")
         elif self._path:
             return
-        elif self._can_spare_workers() and (outliers := running.find_outliers(self._now)):
+        elif running.is_skewed(_SKEW_FACTOR, self._settings.skewed_state_count):
+            self._restart_without_mask()
+        elif outliers := self._find_outliers():
             reason = f"the {outliers.resource} of {', '.join(outliers.machine_ids)} is slow"
             self._report_incident("slow_machine", f"it goes on without those workers: {reason}")
             self.membership.suspend_machines(outliers.machine_ids, self._now)
@@ -355,16 +380,29 @@ class Coordinator:
         else:
             self._adjust_workers(running)
 
-    def _can_spare_workers(self) -> bool:
+    def _restart_without_mask(self) -> None:
+        self._has_skew = True
+        self._report_incident("restart", "it starts again, since its partitions are uneven")
+        self._discard_progress()
+        self._begin_epoch("the owner mask spreads the states unevenly", keeps_progress=False)
+
+    def _find_outliers(self) -> Outliers | None:
         slow_count = len(self.membership.get_slow_workers())
         has_many_slow = _SLOW_WORKER_DIVISOR * slow_count >= len(self.membership.members)
-        return not self._exhausted_capacity and not has_many_slow
+        if self._exhausted_capacity or has_many_slow:
+            return None
+        return self._outliers.find_outliers(bool(self._ledger.replay_targets), self._now)
 
     def _adjust_workers(self, running: RunningEpoch) -> None:
         """Move partitions if the workers have changed enough, and else commit the saved logs."""
         plan, worker_count = running.plan, len(self.membership.choose_participants()[0])
         growth = worker_count / len(plan.workers)
-        is_uneven = not self._exhausted_capacity and is_unbalanced(plan.owners, worker_count)
+        backlogs, is_memory_bound = self._backlogs, self._exhausted_capacity > 0
+        if self._ledger.owner_mask and not is_memory_bound:
+            backlogs.update_handicaps(len(plan.owners) // len(plan.workers) * 3 // 4, self._now)
+        handicap = sum(backlogs.handicaps[worker.worker_id] for worker in plan.workers)
+        is_uneven = not is_memory_bound and is_unbalanced(plan.owners, worker_count, handicap)
+        has_churn = self._now - self._loss_time < self._settings.churn_seconds
         should_balance = running.is_settled and (growth >= _GROWTH_FACTOR or is_uneven)
         if self.membership.has_recalled_worker(running.members):
             self._begin_epoch("the scheduler recalled workers")
@@ -376,6 +414,8 @@ class Coordinator:
         elif should_balance:
             self._should_balance = True
             self._begin_epoch("workers have joined, or their shares are uneven")
+        elif backlogs.has_new_handicaps and running.is_settled and not has_churn:
+            self._begin_epoch("some workers have a backlog")
         else:
             self._commit_saved_logs()
 
@@ -420,6 +460,8 @@ class Coordinator:
         match body:
             case messages.Status():
                 running.handle_status(worker_id, body, self._now)
+                self._outliers.record_status(running.worker_indexes[worker_id], body)
+                self._backlogs.record_frontier(worker_id, body.frontier_count)
             case messages.CutReport():
                 running.verify_cuts(worker_id, body, self._now)
             case messages.SaveReport(logs):
@@ -466,6 +508,8 @@ class Coordinator:
             self._stop_search(ExplorationSummary(limit=failure.text))
         elif running is None:
             self._handle_error(failure.text)
+        elif failure.cause == "memory" and running.is_skewed(_MEMORY_SKEW_FACTOR, 0):
+            self._restart_without_mask()
         elif running.depends_on(worker_id):
             if failure.cause == "memory":
                 capacity = running.plan.capacities.get(worker_id, 0.0)

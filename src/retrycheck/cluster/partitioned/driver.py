@@ -164,8 +164,8 @@ class _Driver:
                 case interfaces.WorkerRecalled(worker_id):
                     coordinator.recall_worker(worker_id, now)
                 case interfaces.WorkerMessage(worker_id, payload):
-                    report = decode_message(messages.REPORT_DECODER, payload)
-                    coordinator.handle_report(worker_id, report, now)
+                    for report in decode_message(messages.REPORTS_DECODER, payload):
+                        coordinator.handle_report(worker_id, report, now)
 
     async def _close_search(self) -> bool:
         """Have the segments removed. Returns false if there are workers but none has confirmed."""

@@ -84,6 +84,7 @@ class _Grant:
         self._channel = channel
         self._tick_seconds = opening.settings.tick_seconds
         self.search_key = opening.search_key
+        self._reports: list[messages.Report] = []
         self.has_work = asyncio.Event()
         self.worker = Worker(self, environment.worker, opening, lower_search)
         self._peers = PeerConnections(environment.credentials, self.worker.handle_peer_failure)
@@ -120,7 +121,14 @@ class _Grant:
             self.worker.handle_tick()
 
     def send_report(self, report: messages.Report) -> None:
-        self._channel.send_message(messages.encode_message(report))
+        """The reports of one tick share a frame, since the server pays for each frame."""
+        if not self._reports:
+            asyncio.get_running_loop().call_soon(self._flush_reports)
+        self._reports.append(report)
+
+    def _flush_reports(self) -> None:
+        reports, self._reports = self._reports, []
+        self._channel.send_message(messages.encode_message(reports))
 
     def send_peer_message(self, address: str, message: messages.PeerMessage) -> None:
         self._peers.send_frame(address, messages.encode_message(message))

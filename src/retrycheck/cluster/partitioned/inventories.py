@@ -1,7 +1,7 @@
 """The first phase of an epoch: the workers say what they have."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Set
 
 from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.cluster.partitioned import messages
@@ -14,8 +14,17 @@ class InventoryRound:
     def __init__(self, send_command: Callable[[str, messages.CommandBody], None]) -> None:
         self._send_command = send_command
         self._asked_times: dict[str, float] = {}
+        self._awaited_ids: set[str] = set()
         self._wait_start = math.inf
         self.inventories: dict[WorkerInfo, messages.Inventory] = {}
+
+    def add_inventory(
+        self, worker: WorkerInfo, inventory: messages.Inventory, required_ids: Set[str]
+    ) -> bool:
+        """Return false if one of `required_ids` has yet to answer."""
+        self.inventories[worker] = inventory
+        self._awaited_ids.discard(worker.worker_id)
+        return self._awaited_ids.isdisjoint(required_ids)
 
     def forget_worker(self, worker: WorkerInfo) -> None:
         self.inventories.pop(worker, None)
@@ -34,7 +43,7 @@ class InventoryRound:
         self, membership: Membership, command: messages.BeginEpoch, timeout: float, now: float
     ) -> set[str]:
         """Ask each reachable worker once, and return those that have not answered."""
-        awaited_ids = set()
+        self._awaited_ids = awaited_ids = set()
         for worker in membership.list_reachable_workers():
             if worker.worker_id not in self._asked_times:
                 self._asked_times[worker.worker_id] = now

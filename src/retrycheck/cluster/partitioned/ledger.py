@@ -93,7 +93,7 @@ class Ledger:
         # The partitions that were restored since the last cut without an unfinished replay.
         self.replay_targets = frozenset[int]()
         self.summary, self.last_round = checkpoint.summary, checkpoint.last_round
-        self.search_seconds = checkpoint.search_seconds
+        self.search_seconds, self.owner_mask = checkpoint.search_seconds, checkpoint.owner_mask
         self.has_losses = False
 
     def list_heads(self) -> list[bytes]:
@@ -141,6 +141,7 @@ class Ledger:
             self.summary,
             oldest.state_count,
             oldest.search_seconds,
+            owner_mask=self.owner_mask,
         )
 
     def restore_partitions(

@@ -7,6 +7,7 @@ loss, duplication and reordering of the messages between workers.
 from typing import Literal, NamedTuple
 
 import msgspec
+import zstandard
 
 from retrycheck.cluster.interfaces import PartitionedTask
 from retrycheck.cluster.partitioned.checkpoints import SearchContext
@@ -68,7 +69,8 @@ class Topology(Value, frozen=True, array_like=True):
     Row `i` holds the workers from `row_bounds[i]` to `row_bounds[i + 1]`, and `machine_bounds`
     delimits the machines likewise. `route_keys` has a number for each worker, and `owners` a
     worker for each partition, both packed as `OWNER_TYPE`. `round_bytes` is the credit of a round,
-    and `round_window` that of rounds. `routing` describes `has_shared_receivers`.
+    and `round_window` that of rounds. `routing` describes `has_shared_receivers`. The bits of
+    `owner_mask` select the partition of a state. If it is empty, all bits do.
     """
 
     addresses: tuple[str, ...]
@@ -79,6 +81,12 @@ class Topology(Value, frozen=True, array_like=True):
     round_bytes: int
     round_window: int
     has_shared_receivers: bool
+    owner_mask: bytes = b""
+
+
+def pack_topology(topology: Topology) -> bytes:
+    """Every worker receives it in every epoch, which is 30 MB for 1,000 without compression."""
+    return zstandard.compress(msgspec.msgpack.encode(topology))
 
 
 class OwnedPartition(Value, frozen=True, array_like=True):
@@ -105,13 +113,16 @@ class Assignment(Body, frozen=True):
     `replay_targets`. The logs are saved if the epoch `is_durable`.
     """
 
-    topology: Topology
+    packed_topology: bytes
     worker_index: int
     context: SearchContext | None
     round_number: int
     partitions: tuple[OwnedPartition, ...]
     replay_targets: tuple[int, ...]
     is_durable: bool
+
+    def unpack_topology(self) -> Topology:
+        return msgspec.msgpack.decode(zstandard.decompress(self.packed_topology), type=Topology)
 
 
 class RemoveOldSegments(Body, frozen=True):
@@ -413,6 +424,6 @@ class PeerMessage(Value, frozen=True, array_like=True):
 
 
 COMMAND_DECODER = msgspec.msgpack.Decoder(Command)
-REPORT_DECODER = msgspec.msgpack.Decoder(Report)
+REPORTS_DECODER = msgspec.msgpack.Decoder(list[Report])
 PEER_DECODER = msgspec.msgpack.Decoder(PeerMessage)
 encode_message = msgspec.msgpack.Encoder().encode

@@ -42,24 +42,32 @@ class Outliers(NamedTuple):
 
 
 class OutlierDetector:
-    """Judges the `Status` reports of one epoch in windows of `slow_machine_seconds`.
+    """Judges the `Status` reports in windows of `slow_machine_seconds`, which outlast an epoch.
 
     A machine must be slow in two windows in a row: a healthy machine also stalls the
     others while TCP recovers from a loss.
     """
 
-    def __init__(self, workers: Sequence[WorkerInfo], settings: Settings, now: float) -> None:
+    def __init__(self, settings: Settings, now: float) -> None:
         self._settings = settings
-        self._machine_ids = [each.machine_id for each in workers]
-        self._worker_counts = Counter(self._machine_ids)
-        self._busy_disk_ticks = [0] * len(workers)
-        # For each worker, `Status.relayed_round` of its previous report and of its last one.
-        self._relayed_rounds = [(0, 0)] * len(workers)
+        self._worker_counts = Counter[str]()
         self._suspects: dict[Resource, set[str]] = {}
         # The machines whose batches each one has awaited, or that have awaited its batches.
         self._linked_peers = defaultdict[str, set[str]](set)
         self._late_window_counts: dict[str, int] = {}
         self._start_window(now)
+
+    def begin_epoch(self, workers: Sequence[WorkerInfo], now: float) -> None:
+        """The window goes on unless the machines have changed."""
+        self._machine_ids = [each.machine_id for each in workers]
+        if self._worker_counts.keys() != set(self._machine_ids):
+            self._suspects, self._late_window_counts = {}, {}
+            self._linked_peers.clear()
+            self._start_window(now)
+        self._worker_counts = Counter(self._machine_ids)
+        self._busy_disk_ticks = [0] * len(workers)
+        # For each worker, `Status.relayed_round` of its previous report and of its last one.
+        self._relayed_rounds = [(0, 0)] * len(workers)
 
     def record_status(self, worker_index: int, status: Status) -> None:
         """A batch is late if its sender had reported it a whole tick earlier."""

@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 import numpy as np
 
+from retrycheck.cluster.partitioned.successor_cache import SuccessorCache
 from retrycheck.search.interfaces import States, StateSet
 
 
 class RoundMark(NamedTuple):
-    """The length of a log after a round that appended to it."""
+    """The length of a log after an insertion. A local successor has the last completed round."""
 
     round_number: int
     length: int
@@ -40,6 +41,7 @@ class Partition:
         self.expanded_count = self.replayed_count = self.replay_stop = 0
         self.marks: list[RoundMark] = []
         self.head, self.saved_count = b"", 0
+        self.cache = SuccessorCache()
         self.is_loading = False
         self.deferred_byte_count = 0
         self._deferred_rounds = deque[tuple[States, int]]()
@@ -118,19 +120,21 @@ class Frontier:
         loaded = (item for item in self._partitions if not item.is_loading)
         return sum(len(item.states) - item.expanded_count for item in loaded)
 
+    def choose_partition(self) -> Partition | None:
+        """Return the next one that has an unexpanded state."""
+        for _ in self._partitions:
+            partition = self._partitions[self._next_position]
+            self._next_position = (self._next_position + 1) % len(self._partitions)
+            if not partition.is_loading and partition.expanded_count < len(partition.states):
+                return partition
+        return None
+
     def take_states(self, maximum_count: int) -> States:
         """Remove up to `maximum_count` states, and return a copy of them."""
         parts = [self._no_states]
-        for _ in self._partitions:
-            if maximum_count <= 0:
-                break
-            partition = self._partitions[self._next_position]
-            self._next_position = (self._next_position + 1) % len(self._partitions)
-            if partition.is_loading:
-                continue
+        while maximum_count > 0 and (partition := self.choose_partition()):
             start = partition.expanded_count
             partition.expanded_count = min(len(partition.states), start + maximum_count)
-            if partition.expanded_count > start:
-                parts.append(partition.states.get_states(start, partition.expanded_count))
-                maximum_count -= len(parts[-1])
+            parts.append(partition.states.get_states(start, partition.expanded_count))
+            maximum_count -= len(parts[-1])
         return np.concatenate(parts)

@@ -5,7 +5,7 @@ import math
 import struct
 import zlib
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from itertools import accumulate, pairwise
 from statistics import median
 from typing import NamedTuple
@@ -79,21 +79,25 @@ def balance_owners(
 
 
 def replace_lost_owners(
-    workers: Sequence[WorkerInfo], holders: Sequence[Holders], restore_count: int
+    workers: Sequence[WorkerInfo],
+    holders: Sequence[Holders],
+    restore_count: int,
+    handicaps: Counter[str],
 ) -> list[int]:
     """Return the index of the owner of each partition, moving few that a worker has live.
 
-    All others wait while a worker restores partitions, so each takes `restore_count` at most, or
+    No cut is verified while a worker restores partitions, so each takes `restore_count` at most, or
     its even share. If that count is 1, partitions are too large to download, and go where their
     copies are. Smaller ones go to the least loaded workers. A live partition moves only to a worker
-    that has its copy and a smaller load.
+    that has its copy and a smaller load. A load includes the worker's item of `handicaps`.
     """
     indexes = {worker: index for index, worker in enumerate(workers)}
     live = [next((indexes[w] for w in item.live if w in indexes), None) for item in holders]
-    loads, restored_counts = Counter(live), Counter[int]()
+    loads = _count_loads(workers, (each for each in live if each is not None), handicaps)
+    restored_counts, lost_count = Counter[int](), live.count(None)
     is_download_slow = restore_count == 1
-    restore_count = max(restore_count, -(-loads[None] // len(workers)))
-    max_load = _IMBALANCE_FACTOR * math.ceil(len(holders) / len(workers))
+    restore_count = max(restore_count, -(-lost_count // len(workers)))
+    max_load = _IMBALANCE_FACTOR * math.ceil((loads.total() + lost_count) / len(workers))
     heap = sorted((loads[index], index) for index in range(len(workers)))
 
     def find_local_worker(item: Holders, max_load: float) -> int | None:
@@ -122,9 +126,15 @@ def replace_lost_owners(
     return owners
 
 
-def is_unbalanced(owners: Sequence[int], worker_count: int) -> bool:
+def _count_loads(
+    workers: Sequence[WorkerInfo], owners: Iterable[int], handicaps: Counter[str]
+) -> Counter[int]:
+    return Counter(owners) + Counter({i: handicaps[w.worker_id] for i, w in enumerate(workers)})
+
+
+def is_unbalanced(owners: Sequence[int], worker_count: int, total_handicap: int = 0) -> bool:
     """Tell whether the fullest worker delays the search enough to pay for moving partitions."""
-    even_load = math.ceil(len(owners) / max(1, worker_count))
+    even_load = math.ceil((len(owners) + total_handicap) / max(1, worker_count))
     return max(Counter(owners).values()) > _IMBALANCE_FACTOR * even_load
 
 
@@ -138,13 +148,13 @@ def choose_replicas(
     workers: Sequence[WorkerInfo],
     owners: Sequence[int],
     holders: Sequence[Holders],
-    should_prepare_moves: bool,
+    handicaps: Counter[str] | None,
 ) -> list[WorkerInfo | None]:
     """Return for each partition the one of the sorted `workers` that stores its second copy.
 
     It is on another machine if there is one. A worker that has a copy keeps it. Otherwise the
     partitions of one owner go to different workers of the next machines in a ring, which can
-    then restore them in parallel. With `should_prepare_moves`, each worker with a small load gets a
+    then restore them in parallel. With `handicaps`, each worker with a small load gets a
     copy from one with a large load, so that it can take that partition over without a download.
     """
     if len(workers) == 1:
@@ -163,27 +173,34 @@ def choose_replicas(
         neighbor = groups[(own_index + 1 + owned_counts[owner] % neighbor_count) % len(groups)]
         copies = (each for each in item.stored if group_indexes.get(each, own_index) != own_index)
         replicas.append(next(copies, neighbor[turn % len(neighbor)]))
-    if should_prepare_moves:
+    if handicaps is not None:
         worker_groups = [group_indexes[worker] for worker in workers]
-        for partition, index in _choose_moves(worker_groups, owners, holders).items():
+        loads = _count_loads(workers, owners, handicaps)
+        for partition, index in _choose_moves(worker_groups, owners, holders, loads).items():
             replicas[partition] = workers[index]
     return replicas
 
 
 def _choose_moves(
-    worker_groups: Sequence[int], owners: Sequence[int], holders: Sequence[Holders]
+    worker_groups: Sequence[int],
+    owners: Sequence[int],
+    holders: Sequence[Holders],
+    loads: Counter[int],
 ) -> dict[int, int]:
     """Return a worker of another group for some partitions, and at most one for each worker."""
-    loads, moves = Counter(owners), dict[int, int]()
+    moves, even_load = dict[int, int](), loads.total() // len(worker_groups)
     # The base of a partition that is being restored is old, and would be replayed again.
     live = {owner: partition for partition, owner in enumerate(owners) if holders[partition].live}
+    donors = sorted(live, key=loads.__getitem__, reverse=True)
     for index in sorted(range(len(worker_groups)), key=loads.__getitem__):
-        if loads[index] >= len(owners) // len(worker_groups):
+        if loads[index] >= even_load:
             break
-        donors = (each for each in live if worker_groups[each] != worker_groups[index])
-        donor = max(donors, key=loads.__getitem__, default=index)
+        donor = next(
+            (each for each in donors if worker_groups[each] != worker_groups[index]), index
+        )
         if loads[index] + 1 < loads[donor]:
-            moves[live.pop(donor)] = index
+            moves[live[donor]] = index
+            donors.remove(donor)
     return moves
 
 
@@ -228,9 +245,16 @@ def _pack_numbers(numbers: Sequence[int]) -> bytes:
 
 
 def create_topology(
-    workers: Sequence[WorkerInfo], owners: Sequence[int], has_churn: bool, settings: Settings
+    workers: Sequence[WorkerInfo],
+    owners: Sequence[int],
+    has_churn: bool,
+    settings: Settings,
+    owner_mask: bytes = b"",
 ) -> Topology:
-    """A failure discards the rounds in flight, so they are smaller while the search `has_churn`."""
+    """A failure discards the rounds in flight, so they are smaller while the search `has_churn`.
+
+    With an `owner_mask` they hold few of the successors, which cost little to send again.
+    """
     bounds = choose_row_bounds(workers, settings)
     row_count, row_length = len(bounds) - 1, max(stop - start for start, stop in pairwise(bounds))
     # With fewer rows than members of a row, some members would receive no batch.
@@ -238,7 +262,7 @@ def create_topology(
     connection_count = row_length + row_count // (row_length if has_shared_receivers else 1)
     buffer_bytes = min(worker.memory_bytes for worker in workers) // _BUFFER_MEMORY_DIVISOR
     minimum_bytes = settings.minimum_round_bytes // (
-        settings.churn_round_divisor if has_churn else 1
+        settings.churn_round_divisor if has_churn and not owner_mask else 1
     )
     round_bytes = min(
         max(minimum_bytes, settings.batch_bytes * connection_count),
@@ -253,4 +277,5 @@ def create_topology(
         round_bytes,
         settings.round_window,
         has_shared_receivers,
+        owner_mask,
     )

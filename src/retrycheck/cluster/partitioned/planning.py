@@ -1,5 +1,6 @@
 """The plan of an epoch: where it starts, and what each worker is assigned."""
 
+from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -8,7 +9,12 @@ from retrycheck.cluster.interfaces import WorkerInfo
 from retrycheck.cluster.partitioned import placement
 from retrycheck.cluster.partitioned.checkpoints import SearchContext
 from retrycheck.cluster.partitioned.ledger import Restoration
-from retrycheck.cluster.partitioned.messages import Assignment, Inventory, OwnedPartition
+from retrycheck.cluster.partitioned.messages import (
+    Assignment,
+    Inventory,
+    OwnedPartition,
+    pack_topology,
+)
 from retrycheck.cluster.partitioned.placement import Holders
 from retrycheck.cluster.partitioned.settings import Settings
 
@@ -58,6 +64,7 @@ class PlanRequest(NamedTuple):
     state_count: int
     exhausted_capacity: float
     should_balance: bool
+    handicaps: Counter[str]
 
 
 def find_holders(
@@ -107,22 +114,23 @@ def plan_epoch(request: PlanRequest, settings: Settings) -> EpochPlan | None:
     capacities = _compute_capacities(workers, owners, request.exhausted_capacity)
     if capacities is None:
         return None
-    replicas = placement.choose_replicas(workers, owners, holders, should_prepare_moves=False)
+    replicas = placement.choose_replicas(workers, owners, holders, handicaps=None)
     return EpochPlan(
         request.context, workers, owners, replicas, holders, capacities, is_new_start=True
     )
 
 
 def _plan_continuation(request: PlanRequest, settings: Settings) -> EpochPlan | None:
-    context, holders, workers, last_round, state_count, exhausted_capacity, should_balance = request
+    context, holders, workers, last_round, state_count, exhausted_capacity, *_ = request
     is_memory_bound = exhausted_capacity > 0
     restore_count = max(1, settings.restore_state_count * len(holders) // (state_count + 1))
-    if should_balance or is_memory_bound or not any(item.live for item in holders):
+    if request.should_balance or is_memory_bound or not any(item.live for item in holders):
         owners = placement.balance_owners(workers, holders, is_memory_bound)
     else:
-        owners = placement.replace_lost_owners(workers, holders, restore_count)
+        owners = placement.replace_lost_owners(workers, holders, restore_count, request.handicaps)
     should_prepare_moves = restore_count == 1 and not is_memory_bound
-    replicas = placement.choose_replicas(workers, owners, holders, should_prepare_moves)
+    handicaps = request.handicaps if should_prepare_moves else None
+    replicas = placement.choose_replicas(workers, owners, holders, handicaps)
     positions = {index: position for position, index in enumerate(sorted(set(owners)))}
     workers, owners = [workers[i] for i in positions], [positions[index] for index in owners]
     if (capacities := _compute_capacities(workers, owners, exhausted_capacity)) is None:
@@ -147,6 +155,7 @@ def create_assignments(
     contexts: Sequence[SearchContext | None],
     is_durable: bool,
     has_churn: bool,
+    owner_mask: bytes,
     settings: Settings,
 ) -> list[Assignment]:
     """Return the assignment of each worker, with the corresponding item of `contexts`."""
@@ -165,7 +174,9 @@ def create_assignments(
                 replica.peer_address if replica else None,
             )
         )
-    topology = placement.create_topology(plan.workers, plan.owners, has_churn, settings)
+    topology = pack_topology(
+        placement.create_topology(plan.workers, plan.owners, has_churn, settings, owner_mask)
+    )
     targets = restoration.replay_targets
     return [
         Assignment(

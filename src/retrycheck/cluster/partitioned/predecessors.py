@@ -51,7 +51,7 @@ class PredecessorScan:
         self._remaining_counts = {
             partition: count
             for partition in partitions
-            if (count := partition.count_states_before(request.stop_round))
+            if (count := self._count_candidates(partition))
             > partition.count_states_before(request.start_round)
         }
         self._has_answered = False
@@ -81,16 +81,23 @@ class PredecessorScan:
             )
         return True
 
+    def _count_candidates(self, partition: Partition) -> int:
+        """A local successor can have the round of its parent, which precedes it in the log."""
+        round_number = self._request.stop_round
+        start, stop = map(partition.count_states_before, (round_number, round_number + 1))
+        return start + (find_state(partition.states.get_states(start, stop), self._target) or 0)
+
     def _find_predecessor(self, states: States) -> States | None:
         if (position := find_state(states, self._target)) is not None:
             states = np.delete(states, position, axis=0)  # A state may be its own successor.
         while len(states):
             expansion = self._successors.expand_states(states)
+            parent_indexes = self._successors.get_parent_indexes()
             match = find_state(self._successors.pop_states(), self._target)
             stop = expansion.violating_index
             stop = expansion.expanded_count if stop is None else stop
-            if match is not None and self._successors.get_parent_index(match) < stop:
-                predecessor: States = states[self._successors.get_parent_index(match)]
+            if match is not None and parent_indexes[match] < stop:
+                predecessor: States = states[parent_indexes[match]]
                 return predecessor
             # A state that interrupts its own expansion has never been a predecessor in the search.
             states = states[max(1, stop) :]

@@ -23,7 +23,9 @@ class Replay:
         targets: Sequence[int],
         partition_count: int,
         chunk_state_count: int,
+        owner_mask: States | None,
     ) -> None:
+        self._owner_mask = owner_mask
         self._space = space
         self._chunk_state_count = chunk_state_count
         self._pending = [partition for partition in partitions if partition.has_replay]
@@ -35,16 +37,21 @@ class Replay:
     def __bool__(self) -> bool:
         return any(not partition.is_loading for partition in self._pending)
 
-    def expand_chunk(self, output: SuccessorBuffer) -> tuple[States, Expansion]:
-        """Append the targets' successors of some states. Return the chunk and its expansion."""
+    def expand_chunk(self, output: SuccessorBuffer) -> tuple[States, Expansion] | None:
+        """Append the targets' successors of some states. Return their expansion, unless cached."""
         partition = next(item for item in reversed(self._pending) if not item.is_loading)
         start = partition.replayed_count
-        stop = min(partition.replay_stop, start + self._chunk_state_count)
-        states = partition.states.get_states(start, stop).copy()
-        expansion = self._successors.expand_states(states)
-        batch = batches.sort_states(self._space, self._successors.pop_states(), self._groups)
+        if cached := partition.cache.find_range(start):
+            successors, result = cached.successors, None
+            partition.replayed_count = min(partition.replay_stop, cached.stop)
+        else:
+            stop = min(partition.replay_stop, start + self._chunk_state_count)
+            states = partition.states.get_states(start, stop)
+            expansion = self._successors.expand_states(states)
+            successors, result = self._successors.pop_states(), (states, expansion)
+            partition.replayed_count += expansion.expanded_count
+        batch = batches.sort_states(self._space, successors, self._groups, self._owner_mask)
         output.append_states(batch.states[: batch.counts[0]])
-        partition.replayed_count += expansion.expanded_count
         if not partition.has_replay:
             self._pending.remove(partition)
-        return states, expansion
+        return result

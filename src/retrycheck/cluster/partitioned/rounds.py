@@ -15,7 +15,7 @@ from typing import NamedTuple, Protocol
 from retrycheck.cluster.partitioned import batches
 from retrycheck.cluster.partitioned.exchange import ACTIVE_FLAG, FULL_FLAG, CompletedRound, Exchange
 from retrycheck.cluster.partitioned.expansion import SuccessorBuffer
-from retrycheck.cluster.partitioned.messages import Assignment, Totals
+from retrycheck.cluster.partitioned.messages import Assignment, Topology, Totals
 from retrycheck.cluster.partitioned.partitions import Frontier, Partition, Progress
 from retrycheck.cluster.partitioned.ports import EpochPort
 from retrycheck.cluster.partitioned.replay import Replay
@@ -28,6 +28,8 @@ from retrycheck.slices.searches import ExplorationSummary
 # A worker sends a round early once one in this many rows has delivered a full one. A slow worker
 # then delays nobody, and its frontier grows until others steal from it.
 _LEADING_ROW_DIVISOR = 4
+# This many local successors use the credit of one that is sent.
+_LOCAL_DIVISOR = 4
 
 
 class RoundListener(Protocol):
@@ -70,11 +72,16 @@ class RoundSearch:
         listener: RoundListener,
         space: StateSpace,
         assignment: Assignment,
+        topology: Topology,
         partitions: Sequence[Partition],
         summaries: set[ExplorationSummary],
         chunk_state_count: int,
+        cache_bytes: int,
     ) -> None:
-        topology, word_count = assignment.topology, space.word_count
+        word_count = space.word_count
+        mask = topology.owner_mask
+        self._owner_mask = batches.unpack_states(mask, word_count)[0] if mask else None
+        self._partition_cache_bytes = cache_bytes // len(partitions)
         self._listener = listener
         self._space = space
         self._window = topology.round_window
@@ -85,7 +92,12 @@ class RoundSearch:
         self._successors = SuccessorBuffer(space, self._credit + self._credit // 2)
         self.frontier = Frontier(partitions, word_count)
         self._replay = Replay(
-            space, partitions, assignment.replay_targets, len(self._routes.ranks), chunk_state_count
+            space,
+            partitions,
+            assignment.replay_targets,
+            len(self._routes.ranks),
+            chunk_state_count,
+            self._owner_mask,
         )
         self.exchange = Exchange(port, topology, self._routes, word_count, assignment.round_number)
         self.stealing = WorkStealing(port, topology, self._routes, self.frontier, word_count)
@@ -93,8 +105,8 @@ class RoundSearch:
         self.completed_round = assignment.round_number
         self._first_round = self._open_round = assignment.round_number + 1
         self._flags = ACTIVE_FLAG
-        self._chunk = self.frontier.take_states(0)
-        self._stolen_states = self._chunk
+        self._local_count = 0
+        self._stolen_states = self._no_states = self.frontier.take_states(0)
         self._inserted_round: CompletedRound | None = None
         self._insertions: list[tuple[Partition, States]] = []
 
@@ -110,10 +122,10 @@ class RoundSearch:
         if self._routes.worker_index == 0:
             self._successors.append_states(self._space.get_initial_states())
         # Expanding no state gives the findings of the scenario itself.
-        expansion = self._successors.expand_states(self._chunk)
+        expansion = self._successors.expand_states(self._no_states)
         self._summaries.add(expansion.summary)
         if expansion.summary.limit:
-            self._listener.handle_interruption(self._chunk, expansion, self._open_round)
+            self._listener.handle_interruption(self._no_states, expansion, self._open_round)
         else:
             self._send_round()
 
@@ -184,16 +196,19 @@ class RoundSearch:
 
     def _fill_round(self) -> bool:
         has_credit = self.completed_round >= self._open_round - self._window
-        if self.is_behind() and not len(self._stolen_states) + len(self._chunk):
+        if self.is_behind() and not len(self._stolen_states):
             return has_credit and self._keep_up_with_others()
         # The replay needs no credit to begin a round, so it runs while the window is full.
         if self._replay and not self._is_round_full():
             self._flags |= ACTIVE_FLAG
-            self._accept_expansion(*self._replay.expand_chunk(self._successors))
+            if expanded := self._replay.expand_chunk(self._successors):
+                self._accept_expansion(*expanded)
         elif not has_credit:
             return False
-        elif len(self._chunk) or self._take_chunk():
-            self._expand_chunk()
+        elif self._has_stolen_states():
+            self._expand_stolen_states()
+        elif not self._is_round_full() and (partition := self.frontier.choose_partition()):
+            self._expand_chunk(partition)
         elif self._is_round_full() or self.completed_round == self._open_round - 1:
             # Without a full round, waiting for the previous one guarantees that an inactive
             # worker has an empty frontier.
@@ -204,53 +219,74 @@ class RoundSearch:
 
     def _keep_up_with_others(self) -> bool:
         """Leave the core to the load, and send only the rounds for which others have work."""
-        if (stolen_states := self.stealing.pop_stolen_states(self._open_round)) is not None:
-            self._stolen_states = stolen_states
+        if self._has_stolen_states():
+            self._expand_stolen_states()
         elif self.exchange.has_full_sender(self._open_round):
             self._send_round()
         else:
             return False
         return True
 
-    def _take_chunk(self) -> bool:
+    def _has_stolen_states(self) -> bool:
         if (stolen_states := self.stealing.pop_stolen_states(self._open_round)) is not None:
             self._stolen_states = stolen_states
-        if len(self._stolen_states):
-            self._chunk = self._stolen_states[: self._chunk_state_count]
-            self._stolen_states = self._stolen_states[self._chunk_state_count :]
-            self._stolen_count += len(self._chunk)
-        elif not self._is_round_full():
-            self._chunk = self.frontier.take_states(self._chunk_state_count)
-        return len(self._chunk) > 0
+        return len(self._stolen_states) > 0
 
-    def _expand_chunk(self) -> None:
+    def _expand_stolen_states(self) -> None:
         self._flags |= ACTIVE_FLAG
-        expansion = self._successors.expand_states(self._chunk)
-        if self._accept_expansion(self._chunk, expansion):
+        states = self._stolen_states[: self._chunk_state_count]
+        expansion = self._successors.expand_states(states)
+        if self._accept_expansion(states, expansion):
             self._expanded_count += expansion.expanded_count
-            self._chunk = self._chunk[expansion.expanded_count :]
+            self._stolen_count += expansion.expanded_count
+            self._stolen_states = self._stolen_states[expansion.expanded_count :]
+
+    def _expand_chunk(self, partition: Partition) -> None:
+        """Insert the local successors of some states of `partition`, and buffer the others."""
+        self._flags |= ACTIVE_FLAG
+        start, buffer_start = partition.expanded_count, len(self._successors)
+        if cached := partition.cache.find_range(start):
+            self._successors.append_states(cached.successors)
+            stop = cached.stop
+        else:
+            stop = min(len(partition.states), start + self._chunk_state_count)
+            states = partition.states.get_states(start, stop)
+            expansion = self._successors.expand_states(states)
+            if not self._accept_expansion(states, expansion):
+                return
+            stop = start + expansion.expanded_count
+            if self._owner_mask is not None:
+                local = self._successors.pop_local_states(buffer_start, states, self._owner_mask)
+                partition.insert_round(local, self.completed_round)
+                self._local_count += len(local)
+            successors = self._successors.get_states(buffer_start)
+            partition.cache.add_range(start, stop, successors, self._partition_cache_bytes)
+        partition.expanded_count = stop
+        self._expanded_count += stop - start
 
     def _accept_expansion(self, states: States, expansion: Expansion) -> bool:
         """Return false if it has interrupted the search."""
-        summary = expansion.summary
-        if expansion.violating_index is not None or expansion.wider_context or summary.limit:
+        if expansion.is_interruption:
             self._listener.handle_interruption(states, expansion, self._open_round)
             return False
         if expansion.expanded_count == 0:
             raise RuntimeError(f"the kernel expanded none of {len(states)} states")
-        self._summaries.add(summary)
+        self._summaries.add(expansion.summary)
         return True
 
+    def _has_used_credit(self) -> bool:
+        return len(self._successors) + self._local_count // _LOCAL_DIVISOR >= self._credit
+
     def _is_round_full(self) -> bool:
-        if len(self._successors) >= self._credit:
+        if self._has_used_credit():
             return True
         leading_count = self.exchange.count_full_sources(self._open_round)
         is_behind = leading_count * _LEADING_ROW_DIVISOR >= max(1, len(self._routes.sources) - 1)
-        return is_behind and len(self._successors) > 0
+        return is_behind and len(self._successors) + self._local_count > 0
 
     def _send_round(self) -> None:
         round_number, flags = self._open_round, self._flags
-        if len(self._successors) >= self._credit:
+        if self._has_used_credit():
             flags |= FULL_FLAG
         self._sent_count += len(self._successors)
         counters = self._get_counters()
@@ -261,8 +297,9 @@ class RoundSearch:
         self._sent_rounds[round_number] = counters._replace(
             granted_count=self.stealing.granted_count
         )
-        self._open_round, self._flags = round_number + 1, 0
-        batch = batches.sort_states(self._space, self._successors.pop_states(), self._routes.ranks)
+        self._open_round, self._flags, self._local_count = round_number + 1, 0, 0
+        successors = self._successors.pop_states()
+        batch = batches.sort_states(self._space, successors, self._routes.ranks, self._owner_mask)
         self.exchange.send_round(round_number, flags, batch, offer)
 
     def _get_counters(self) -> _SentRound:

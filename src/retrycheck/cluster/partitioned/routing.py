@@ -77,7 +77,8 @@ def _list_bounds(counts: Iterable[int]) -> list[int]:
 
 def list_peer_addresses(assignment: Assignment) -> set[str]:
     """Return the workers to which the worker of `assignment` sends batches or segments."""
-    routes = Routes(assignment.topology, assignment.worker_index)
+    topology = assignment.unpack_topology()
+    routes = Routes(topology, assignment.worker_index)
     indexes = (*routes.row, *routes.targets, *routes.sources)
     replicas = {owned.replica for owned in assignment.partitions if owned.replica}
-    return replicas | {assignment.topology.addresses[index] for index in indexes}
+    return replicas | {topology.addresses[index] for index in indexes}

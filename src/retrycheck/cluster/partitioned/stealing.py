@@ -34,6 +34,8 @@ class WorkStealing:
         self._port = port
         self._addresses = topology.addresses
         self._round_window = topology.round_window
+        # A thief would send the local successors back, which costs the owner more than expansion.
+        self._may_steal = not topology.owner_mask
         self._routes = routes
         self._frontier = frontier
         self._word_count = word_count
@@ -78,7 +80,7 @@ class WorkStealing:
         own_count = self._offered_counts.pop(round_number)
         threshold = _IMBALANCE_FACTOR * own_count + round_state_count
         victims = [source for source, offer in offers.items() if offer.frontier_count > threshold]
-        if victims:
+        if victims and self._may_steal:
             victim = victims[(worker_index + round_number) % len(victims)]
             state_count = min(round_state_count, (offers[victim].frontier_count - own_count) // 2)
             self._port.send_peer_message(self._addresses[victim], StealRequest(state_count))

@@ -1,6 +1,7 @@
 """The coordinator's view of one running epoch: its progress, its cuts and its end."""
 
 import math
+from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
@@ -8,7 +9,6 @@ import numpy as np
 from retrycheck.cluster.partitioned import messages, reports
 from retrycheck.cluster.partitioned.ledger import Base, Ledger
 from retrycheck.cluster.partitioned.membership import choose_suspects
-from retrycheck.cluster.partitioned.outliers import OutlierDetector, Outliers
 from retrycheck.cluster.partitioned.planning import EpochPlan
 from retrycheck.cluster.partitioned.settings import Settings
 from retrycheck.slices.engines import TaskResult
@@ -42,9 +42,10 @@ class RunningEpoch:
         self.members = {*plan.workers, *filter(None, plan.replicas)}
         self._member_ids = {each.worker_id for each in self.members}
         self._worker_ids = {item.peer_address: item.worker_id for item in (*sources, *self.members)}
-        self._worker_indexes = {each.worker_id: index for index, each in enumerate(plan.workers)}
+        self.worker_indexes = {each.worker_id: index for index, each in enumerate(plan.workers)}
         # The partitions in the order of their owners, as the workers report them.
         self._partition_order = np.argsort(plan.owners, kind="stable")
+        self._loads = Counter(plan.owners)
         self._progress_time = now
         # The time at which a search that never failed would have begun.
         self._search_start_time = now - ledger.search_seconds
@@ -55,14 +56,21 @@ class RunningEpoch:
         self._final_reports: dict[str, messages.FinalReport] = {}
         self._verified_round = plan.round_number
         self._round_totals: dict[int, dict[int, messages.Totals]] = {}
-        self._outliers = OutlierDetector(plan.workers, settings, now)
 
     def get_cut(self) -> messages.Cut:
         """Return the last round whose totals agree, or else the start of the epoch."""
         return messages.Cut(self._epoch, self._verified_round)
 
-    def find_outliers(self, now: float) -> Outliers | None:
-        return self._outliers.find_outliers(bool(self._ledger.replay_targets), now)
+    def is_skewed(self, factor: float, min_state_count: int) -> bool:
+        """Tell whether the owner mask gives a worker `factor` times its share of the states."""
+        has_cut = self._verified_round > self.plan.round_number
+        if not self._ledger.owner_mask or not has_cut or len(self._statuses) < len(self._loads):
+            return False
+        share = factor * self.get_progress()[0] / len(self.plan.owners)
+        return any(
+            status.state_count > max(min_state_count, share * self._loads[self.worker_indexes[key]])
+            for key, status in self._statuses.items()
+        )
 
     def depends_on(self, worker_id: str) -> bool:
         """Tell whether the worker takes part, or may still have to serve segments."""
@@ -87,7 +95,6 @@ class RunningEpoch:
         if previous is None or previous.step_count != status.step_count:
             self._progress_time = now
         self._statuses[worker_id] = status
-        self._outliers.record_status(self._worker_indexes[worker_id], status)
         for address in status.unreachable:
             if address in self._worker_ids:
                 self._broken_links.add((worker_id, self._worker_ids[address]))
@@ -126,7 +133,7 @@ class RunningEpoch:
         for round_number, totals in report.round_totals.items():
             if round_number > self._verified_round:
                 collected = self._round_totals.setdefault(round_number, {})
-                collected[self._worker_indexes[worker_id]] = totals
+                collected[self.worker_indexes[worker_id]] = totals
                 if len(collected) == len(self.plan.workers):
                     ordered = [collected[index] for index in range(len(collected))]
                     reports.verify_totals(ordered)

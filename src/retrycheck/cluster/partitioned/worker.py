@@ -46,7 +46,7 @@ class Worker:
         self._resident = ResidentSearch(
             opening.settings,
             info.memory_bytes,
-            SpaceFactory(opening.task, lower_search),
+            SpaceFactory(opening.task, lower_search, opening.settings.beam_width),
             SegmentDirectory(self._disk),
         )
         self._epoch = self._create_epoch(0)

@@ -41,6 +41,16 @@ class GroupAppend(Record):
     output: Vector
 
 
+class SuccessorSplit(Record):
+    """A successor is local if it equals its parent in the bits of `mask`."""
+
+    mask: Vector
+    parents: Vector
+    parent_indexes: Vector
+    successors: Vector
+    local_successors: Vector
+
+
 @inlined
 def _hash_words(state: Pointer, word_count: int) -> int:
     hash_value = 0
@@ -102,3 +112,32 @@ def count_corrupt_groups(groups: GroupedStates) -> int:
             corrupt_count += 1
         start += len(states)
     return corrupt_count
+
+
+@inlined
+def _split_rows(split: SuccessorSplit, word_count: int) -> int:
+    count, foreign_stop, local_stop = len(split.parent_indexes), 0, 0
+    successors = get_pointer(get_slice(split.successors, 0, count * word_count), 0)
+    output = get_pointer(get_slice(split.local_successors, 0, count * word_count), 0)
+    mask = get_pointer(split.mask, 0)
+    for item in range(count):
+        parent = get_slice(split.parents, split.parent_indexes[item] * word_count, word_count)
+        difference = 0
+        for word in range(word_count):
+            value = successors[item * word_count + word]
+            difference |= (value ^ parent[word]) & mask[word]
+            successors[foreign_stop + word] = value
+            output[local_stop + word] = value
+        foreign_stop += word_count * (difference != 0)
+        local_stop += word_count * (difference == 0)
+    return local_stop // word_count
+
+
+@entry_point
+def split_successors(split: SuccessorSplit) -> int:
+    """Return the number of local successors. The others move to the start of `successors`."""
+    if len(split.mask) == 1:
+        return _split_rows(split, 1)
+    if len(split.mask) == 2:
+        return _split_rows(split, 2)
+    return _split_rows(split, len(split.mask))

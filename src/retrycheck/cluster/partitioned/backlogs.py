@@ -1,0 +1,50 @@
+"""Finds the workers that fall behind, so that others take over some of their partitions.
+
+Under an owner mask no single state is worth stealing. A worker with a slower machine or with
+fuller partitions shows as a frontier that stays far longer than the usual one.
+"""
+
+from collections import Counter
+from statistics import median
+
+from retrycheck.cluster.partitioned.settings import Settings
+
+_BACKLOG_FACTOR = 2
+# A backlog that falls below this fraction within one window needs no further move.
+_SHRINKING_FRACTION = 0.75
+# A move needs a difference of two, so this step moves two partitions at first.
+_HANDICAP_STEP = 3
+
+
+class BacklogMonitor:
+    """The placement counts `handicaps[worker_id]` as that many further partitions of a worker."""
+
+    def __init__(self, settings: Settings, now: float) -> None:
+        self._settings = settings
+        self._window_start = now
+        # The shortest frontier of each worker in this window, and its excess in the previous one.
+        self._frontier_counts: dict[str, int] = {}
+        self._excess_counts: dict[str, float] = {}
+        self.handicaps = Counter[str]()
+        self.has_new_handicaps = False
+
+    def record_frontier(self, worker_id: str, state_count: int) -> None:
+        counts = self._frontier_counts
+        counts[worker_id] = min(state_count, counts.get(worker_id, state_count))
+
+    def update_handicaps(self, max_handicap: int, now: float) -> None:
+        """Judge the window, if it has ended."""
+        if now - self._window_start < self._settings.slow_machine_seconds:
+            return
+        counts, self._frontier_counts, self._window_start = self._frontier_counts, {}, now
+        usual_count = median(counts.values() or [0])
+        limit = _BACKLOG_FACTOR * usual_count + self._settings.backlog_state_count
+        previous = self._excess_counts
+        self._excess_counts = {key: n - limit for key, n in counts.items() if n > limit}
+        for worker_id, count in counts.items():
+            handicap = self.handicaps[worker_id]
+            if count - limit > _SHRINKING_FRACTION * previous.get(worker_id, 0):
+                self.handicaps[worker_id] = min(handicap + _HANDICAP_STEP, max_handicap)
+                self.has_new_handicaps |= handicap < max_handicap
+            elif count <= usual_count and handicap:
+                self.handicaps[worker_id] -= 1
