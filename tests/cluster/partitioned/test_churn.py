@@ -142,21 +142,27 @@ def test_a_slow_machine_is_excluded_and_reported(resource):
 
 
 @pytest.mark.parametrize(
-    ("bytes_per_second", "seed"),
-    [
-        (150_000, 0),
-        (80_000, 0),
-        (80_000, 2),
-        pytest.param(80_000, 4, marks=pytest.mark.xfail(strict=True, reason="excluded too late")),
-        (60_000, 5),
-    ],
+    ("bytes_per_second", "seed"), [(150_000, 0), (80_000, 3), (80_000, 2), (80_000, 4), (60_000, 5)]
 )
 def test_a_moderately_slow_link_at_most_doubles_the_time(monkeypatch, bytes_per_second, seed):
     monkeypatch.setattr(simulated_faults, "SLOW_LINK_RATE", bytes_per_second)
     simulation = create_simulation(seed)
     simulation.run_until(lambda: simulation.stored_checkpoint.partitions)
-    simulation.faults.slow_machine_id = "machine-3"
+    simulation.faults.slow_machine_id, start_time = "machine-3", simulation.now
+    simulation.run_until(lambda: simulation.statistics["slow_machine"] or simulation.records)
+    window_count = (simulation.now - start_time) / SETTINGS["slow_machine_seconds"]
+    assert bytes_per_second > 80_000 or window_count < 4
     finish_search(simulation, max_factor=2)
+
+
+def test_a_slow_link_is_excluded_although_every_epoch_is_shorter_than_two_windows():
+    simulation = create_simulation(0)
+    simulation.faults.slow_machine_id = "machine-3"
+    simulation.faults.start_churn(SETTINGS["slow_machine_seconds"])
+    simulation.run_until(lambda: simulation.statistics["slow_machine"] or simulation.records)
+    excluded = simulation.server.coordinator.membership.get_slow_workers()
+    assert {worker.machine_id for worker in excluded} == {"machine-3"}
+    finish_search(simulation)
 
 
 @pytest.mark.parametrize(

@@ -77,7 +77,9 @@ def run_overlapping_failures(seed):
     """Each failure after the first strikes within 0.3 s of the start of an epoch, and often
     before its first verified cut.
     """
-    grid = Grid((9, 9, 9), violating_point=(8, 8, 8) if seed % 4 == 3 else None)
+    grid = Grid(
+        (9, 9, 9), violating_point=(8, 8, 8) if seed % 4 == 3 else None, has_masks=seed % 3 == 0
+    )
     simulation = Simulation(
         seed,
         grid,
@@ -250,6 +252,21 @@ FAULTS = {
         "partition.replayed_count += expansion.expanded_count",
         "partition.replayed_count = stop",
         "overlap",
+    ),
+    "cache_covers_earlier_states": Fault(
+        "cluster.partitioned.successor_cache",
+        " and self._ranges[position].start <= log_index",
+        "",
+        "overlap",
+    ),
+    "cache_covers_the_unexpanded_rest_of_a_chunk": Fault(
+        "cluster.partitioned.rounds",
+        "add_range(start, stop,",
+        "add_range(start, stop + 1,",
+        "overlap",
+    ),
+    "replay_ignores_the_owner_mask": Fault(
+        "cluster.partitioned.replay", "self._groups, self._owner_mask)", "self._groups)", "overlap"
     ),
     "unfinished_replay_is_forgotten": Fault(
         "cluster.partitioned.partitions", "if self.has_replay:", "if False:", "overlap"

@@ -21,7 +21,7 @@ def test_seeds_pass_and_cover_every_fault_and_phase(first_seed):
     statistics = sum(map(run_seed, range(first_seed, first_seed + SEEDS_PER_TEST)), Counter())
 
     fault_names = [name for name in dir(FaultInjector) if name.startswith("inject_")]
-    assert [name for name in (*fault_names, *TRIGGERS) if not statistics[name]] == []
+    assert [name for name in (*fault_names, *TRIGGERS, "owner mask") if not statistics[name]] == []
 
 
 def test_a_leaf_that_reaches_a_limit_leaves_the_other_cubes_as_subtasks(monkeypatch):

@@ -58,6 +58,7 @@ def draw_settings(source):
         direct_worker_limit=source.choice([1, 3, 32]),
         beam_width=64,
         backlog_state_count=0,
+        skewed_state_count=100,
         mask_values_per_partition=1,
         batch_bytes=1,
         minimum_round_bytes=source.choice([256, 512, 4096]),

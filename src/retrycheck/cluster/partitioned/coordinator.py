@@ -131,7 +131,7 @@ class Coordinator:
     def add_worker(self, worker: WorkerInfo, now: float) -> None:
         self._now = now
         context = self._commits.checkpoint.context if self._running is not None else None
-        self.membership.members[worker.worker_id] = Member(worker, context)
+        self.membership.add_member(Member(worker, context), now)
         self._send_command(worker.worker_id, self._opening)
         if context is not None:
             self._send_command(worker.worker_id, messages.LoadContext(context))

@@ -29,6 +29,13 @@ class Membership:
     def __init__(self, settings: Settings) -> None:
         self._settings = settings
         self.members: dict[str, Member] = {}
+        self._slow_machine_ends: dict[str, float] = {}
+
+    def add_member(self, member: Member, now: float) -> None:
+        """A worker that is restarted on an excluded machine stays excluded."""
+        self.members[member.info.worker_id] = member
+        if (end_time := self._slow_machine_ends.get(member.info.machine_id, now)) > now:
+            member.suspension_cause, member.suspension_end = "slow", end_time
 
     def suspend_worker(self, worker_id: str, cause: SuspensionCause, now: float) -> None:
         """`unreachable` replaces the other causes, under which epochs still await the worker."""
@@ -48,8 +55,10 @@ class Membership:
         for worker_id, member in self.members.items():
             if member.info.machine_id in machine_ids:
                 self.suspend_worker(worker_id, "slow", now)
+                self._slow_machine_ends[member.info.machine_id] = member.suspension_end
 
     def readmit_slow_workers(self) -> None:
+        self._slow_machine_ends.clear()
         for member in self.members.values():
             if member.suspension_cause == "slow":
                 member.suspension_cause = None

@@ -29,7 +29,7 @@ _LATE_WINDOW_COUNT = 3
 # A window lasts until each machine has sent this many reports, which are samples.
 _MIN_REPORT_COUNT = 12
 # A slow link is late toward half of the machines, this many or all of at least two that it reaches,
-# and toward this multiple of the median.
+# and toward this multiple of the median. In the rule of three windows, toward the most suffices.
 _MANY_LATE_PEERS = 6
 _LATE_PEER_FACTOR = 3
 
@@ -111,9 +111,13 @@ class OutlierDetector:
             ),
         )
         usual_fraction = median(fractions.values())
-        late_ids = self._find_late_links() if usual_fraction >= _LINK_STALLED_FRACTION else set()
+        many_ids = self._find_late_links() if usual_fraction >= _LINK_STALLED_FRACTION else set()
+        late_ids = set(filter(self._exceeds_usual_lateness, many_ids))
+        # The peers of a slow link fall behind too, but in no window further than it does.
+        most_count = max((len(self._late_peers[key]) for key in many_ids), default=0)
+        latest_ids = {key for key in many_ids if len(self._late_peers[key]) == most_count}
         counts = self._late_window_counts
-        self._late_window_counts = {key: counts.get(key, 0) + 1 for key in late_ids}
+        self._late_window_counts = {key: counts.get(key, 0) + 1 for key in late_ids | latest_ids}
         if usual_fraction >= _STALLED_FRACTION:
             suspects["link"] = late_ids
             busy = {key for key, each in fractions.items() if _BUSY_FACTOR * each < usual_fraction}
@@ -121,16 +125,17 @@ class OutlierDetector:
         return suspects
 
     def _find_late_links(self) -> set[str]:
-        """A suspect's own links do not count toward what is usual for the others."""
-        late_peers = {key: self._late_peers[key] for key in self._worker_counts}
+        many_count = min(len(self._worker_counts) / 2, _MANY_LATE_PEERS)
         return {
             key
-            for key, peers in late_peers.items()
-            if len(peers)
-            >= min(len(late_peers) / 2, _MANY_LATE_PEERS, max(len(self._linked_peers[key]), 2))
-            and len(peers)
-            >= _LATE_PEER_FACTOR * median(len(other - {key}) for other in late_peers.values())
+            for key in self._worker_counts
+            if len(self._late_peers[key]) >= min(many_count, max(len(self._linked_peers[key]), 2))
         }
+
+    def _exceeds_usual_lateness(self, machine_id: str) -> bool:
+        """A suspect's own links do not count toward what is usual for the others."""
+        counts = (len(self._late_peers[key] - {machine_id}) for key in self._worker_counts)
+        return len(self._late_peers[machine_id]) >= _LATE_PEER_FACTOR * median(counts)
 
     def _find_saturated_disks(self) -> set[str]:
         """Return the machines on which most workers' disks were never idle for half a window."""
