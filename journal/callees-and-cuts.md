@@ -125,3 +125,21 @@ A relaxed search did not fuse a continuation whose message can repeat. It now gr
 - **A reduction for two roots that share a row with a status,** such as a seat. Their product grows threefold with each stage.
 - **Confirming the traces of one service.** Its monitors compare with a baseline, which has no running callees.
 - **A stub for a platform service.** An answer that can change breaks each saga's retry, and one that cannot needs `result_replay` as a dependency.
+
+## Invariants on wide handlers
+
+`python -m benchmarks.flows --first-seed 100 --count 36` counts the last keyed call of each of 32 generated handlers. Each check had 6 s.
+
+| Version | Not decided | CPU-s of all |
+|---|---|---|
+| The two abstractions above | 6 | over 42 |
+| Each test of a shared row or lock is a choice too | 7 | over 45 |
+| The same, and an attempt can fail anywhere without a fault | 0; the slowest takes 0.5 s | 1.6 |
+
+The wrong guess was that the shared rows tie the roots. The cuts showed what kept those rows: a later sum that can meet `null`, or a key that can be
+refused. Such a failure gives a retry without a fault, so the cut kept the step, its values and all their writers. A free failure after each
+effect stands for all of them. It makes every input stuck, so it proves no `final_state`, and those flows keep the cost of the first row.
+
+Free retries can raise a stored counter without end, so this search has 40,000 states. In 25% of the random models it had no answer after a second, and so it is
+limited to cuts of four operations. Of 197 proofs on random models, the exact search repeated 176, did not end for 21, and contradicted none.
+Failures at the start of a lock's body and of an `on_timeout` were added by reasoning: a holder that fails makes another attempt run `on_busy`.

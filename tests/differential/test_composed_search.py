@@ -10,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from retrycheck.checker.engines import create_engine
+from retrycheck.checker.layers import FREE_FAILURE_LIMITS
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
@@ -22,7 +23,7 @@ from retrycheck.search.engine import Reduction
 from retrycheck.semantics.execution import environment
 from retrycheck.slices.engines import SearchBudget
 from retrycheck.slices.results import create_unknown
-from retrycheck.slices.searches import ScenarioSearch
+from retrycheck.slices.searches import FULL_LIMITS, ScenarioSearch
 from retrycheck.slices.slices import edit_composition
 from tests.differential.test_kernel import BUDGET, RANDOM_STATE_LIMIT, compare_search, list_samples
 from tests.support.kernel_searches import lower_samples, search_list
@@ -131,22 +132,28 @@ def keep_whole_model(view, counts, open_topics):
 def find_violations(slice_):
     """Return for each list and semantics whether it has a violation, if its search ends."""
     results = {}
+    limits = FREE_FAILURE_LIMITS if slice_.composition.has_free_failures else FULL_LIMITS
     for item, semantics in product(slice_.composition.root_lists, ("may", "must")):
         one_list = edit_composition(slice_, root_lists=(item,), abstraction=None)
-        engine = create_engine(ScenarioSearch(one_list, semantics, use_reductions=True))
+        engine = create_engine(ScenarioSearch(one_list, semantics, True, limits=limits))
         if len(item.operations) <= 2 and is_finished(record := search_list(engine, 0, LIST_BUDGET)):
             results[item, semantics] = record.summary.violation is not None
     return results
 
 
-def has_subscriber_without_delivery(whole, cut):
-    """In must, its failed input is neither retried nor dropped, so no state is final."""
+def can_wait_for_other_subscriber(whole, cut):
+    """In must, an expiry waits for each input, and so does a final state.
+
+    A failed input without a `delivery` is neither retried nor dropped.
+    """
     kept_names = {item.name for item in (cut.operation, *cut.peers)}
     paths = {fact.path for fact in whole.facts}
+    has_retention = any(item.retention for item in whole.externals.values())
+    has_final_state = bool(whole.tables[whole.composition.table].final_state)
     return any(
-        item.topic and ("operations", item.name, "delivery") not in paths
+        has_retention or (has_final_state and ("operations", item.name, "delivery") not in paths)
         for item in (whole.operation, *whole.peers)
-        if item.name not in kept_names
+        if item.topic and item.name not in kept_names
     )
 
 
@@ -161,9 +168,9 @@ def test_cut_has_the_violations_of_the_whole_model(seeds, monkeypatch):
         has_other_stuck_inputs = whole.tables[whole.composition.table].final_state and len(
             whole.peers
         ) > len(cut_slices[seed].peers)
-        can_hang = has_subscriber_without_delivery(whole, cut_slices[seed])
+        can_wait = can_wait_for_other_subscriber(whole, cut_slices[seed])
         for (item, semantics), has_violation in expected.items():
-            if has_other_stuck_inputs and (has_violation or (semantics == "must" and can_hang)):
+            if has_other_stuck_inputs if has_violation else can_wait and semantics == "must":
                 continue
             roots = tuple(name for name in item.operations if name in cut_roots)
             results = [
@@ -186,9 +193,10 @@ def test_abstraction_has_each_violation_of_its_slice(seeds, has_stock, monkeypat
         monkeypatch.setattr(data_conditions, "_MIN_OPERAND_COUNT", 1)
     compared_count = 0
     for seed, slice_ in iter_composed_slices(seeds, not has_stock, has_stock):
-        if (abstraction := slice_.composition.abstraction) is not None:
+        abstraction, has_violation = slice_, False
+        while (abstraction := abstraction.composition.abstraction) is not None:
             results = find_violations(limit_faults(abstraction))
-            has_violation = any(
+            has_violation = has_violation or any(
                 v for (_, mode), v in find_violations(slice_).items() if mode == "may"
             )
             is_complete = len(results) == 2 * len(abstraction.composition.root_lists)

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from benchmarks.flows import iter_models
 from retrycheck.model.loader import ModelLoader
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
@@ -27,6 +28,44 @@ def test_saga_of_eight_services_with_a_wide_handler_is_proven_in_few_states():
     assert len({item.name.partition(".")[0] for item in task.slice.peers}) == 8
     assert obligation.verdict == "proven"
     assert obligation.coverage.state_count < 250_000
+
+
+@pytest.mark.parametrize("seed", [105, 113, 122, 133])
+def test_invariant_on_a_wide_handler_needs_none_of_its_shared_rows(seed):
+    *_, (_, document) = iter_models(range(seed, seed + 1))
+    obligation, _ = decide_saga(document)
+    assert obligation.verdict == "proven"
+    assert obligation.coverage.state_count < 100_000
+
+
+@pytest.mark.parametrize(
+    "later_step",
+    [
+        {"insert": "details", "key": ["note", "input.sku"]},
+        {"call": "refunds0", "key": ["note", "input.sku"], "values": {"id": "input.order_id"}},
+    ],
+    ids=["conflict", "refusal"],
+)
+def test_failure_of_a_removed_step_still_repeats_a_count(later_step):
+    """Each retry increments again. Faults alone give at most three counts."""
+    document = build_saga(2, is_wide=True)
+    stage = document["services"]["stage1"]
+    take = {"update": "stock", "key": "input.sku", "set": {"free": "row.free - 1"}}
+    document["externals"]["refunds0"] = document["externals"]["refunds0"] | {"on_mismatch": "fail"}
+    rules = stage["operations"]["run"]["steps"][0]["transaction"][2:-2]
+    request = document["services"]["orders"]["operations"]["start"]["request"]
+    take["counts"] = {"supply.taken": "input.order_id"}
+    stage["operations"] = {
+        "take": {"request": request, "steps": [{"transaction": rules}, take, later_step]}
+    }
+    document["runtime"]["operations"] = {"stage1.take": {"routing": "round_robin"}}
+    document["services"] = {"stage1": stage}
+    document["flows"] = {
+        "supply": {"key": "order_id", "counters": "taken", "invariant": "row.taken <= 3"}
+    }
+    obligation, task = decide_saga(document, "supply")
+    assert task.slice.composition.abstraction.composition.abstraction is not None
+    assert obligation.verdict == "disproven"
 
 
 def test_fault_in_a_wide_handler_has_the_lines_of_the_model():

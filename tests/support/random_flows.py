@@ -109,6 +109,10 @@ class _FlowGenerator:
             [{"publish": "log", "values": {"id": value}}],
         )
         lock = {"lock": "order", "key": key, "lifetime": self._choose("ttl", "unlimited")}
+        if binding[-1] in "05":
+            state = self._rng.getstate()  # The other choices of a seed do not depend on this one.
+            lock |= {"lifetime": "session", "on_busy": [self._create_call()]}
+            self._rng.setstate(state)
         if self._rng.random() < 0.25:
             return [{"transaction": [*steps, *self._create_plain_steps(level, "guard")]}]
         return self._choose(steps, steps, steps, steps, [lock | {"steps": steps}])

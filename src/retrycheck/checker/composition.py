@@ -8,10 +8,11 @@ from retrycheck.checker.counted_amounts import check_counted_amounts
 from retrycheck.checker.coverage import is_exhaustive
 from retrycheck.checker.findings import FindingBuilder
 from retrycheck.checker.flow_assumptions import check_flow_assumptions
-from retrycheck.checker.layers import LayeredSearch, UnsupportedFeaturesError
+from retrycheck.checker.layers import COMPOSED_LIMITS, LayeredSearch, UnsupportedFeaturesError
 from retrycheck.checker.missing_facts import MissingFactFinder
 from retrycheck.checker.verdicts import add_findings, create_proof, describe_early_end
 from retrycheck.model.expressions import Binary, Constant, RowColumn
+from retrycheck.model.steps import PrefixRead, iter_steps
 from retrycheck.semantics.bounds.initial_rows import create_table_domains
 from retrycheck.semantics.properties.checks import list_operations
 from retrycheck.slices.assumptions import ASSUMPTIONS
@@ -81,17 +82,40 @@ def _search_composition(slice_: Slice, search: LayeredSearch) -> LocalResult:
     if trace := must.find_violation():
         return add_findings(_FIRST_FINDING_ONLY, [builder.create_must_finding(narrowest, trace)])
     if may.find_violation() is None:
-        return describe_early_end(may)
+        return _describe_early_end(slice_, may)
     may = may if narrowest == widest else search.run_search(narrowest, "may")
     if trace := may.find_violation():
         finding = _explain_expiry(builder.create_may_finding(narrowest, trace))
         if not is_exhaustive(must):
-            return add_findings(describe_early_end(must), [finding])
+            return add_findings(_describe_early_end(slice_, must), [finding])
         result = add_findings(_FIRST_FINDING_ONLY, [finding])
         return replace(result, cause="absent_facts") if finding.missing_facts else result
     if not is_exhaustive(may):
-        return describe_early_end(may)
+        return _describe_early_end(slice_, may)
     return _COMPENSATED_VIOLATION if _has_compensations(slice_) else _describe_initial_rows(slice_)
+
+
+def _describe_early_end(slice_: Slice, result: SearchResult) -> LocalResult:
+    """The advice for one operation does not apply, since no `bounds` lift this limit."""
+    if result.find_fault() or result.find_limit() != COMPOSED_LIMITS.describe_state_limit():
+        return describe_early_end(result)
+    operations = list_operations(slice_)
+    statements = (step for item in operations for step in iter_steps(item.steps))
+    if tables := sorted({step.table for step in statements if isinstance(step, PrefixRead)}):
+        advice = (
+            f"A read by `prefix` ties together all inputs that write {', '.join(tables)}. Keep its "
+            "result in a column of one row, and update that row in the same transaction"
+        )
+    else:
+        advice = (
+            "They multiply if two roots share a row, a lock or a key. Give each flow only the "
+            "counters that one condition relates, or give unrelated fields their own `namespace`"
+        )
+    reason = (
+        f"The search ended early: one list of roots has more than {COMPOSED_LIMITS.state_count:,} "
+        f"states, in {len(operations)} operations. {advice}."
+    )
+    return create_unknown("limit", reason)
 
 
 def _has_compensations(slice_: Slice) -> bool:
@@ -113,7 +137,7 @@ def _search_abstraction(slice_: Slice, search: LayeredSearch) -> LocalResult:
     widest = _remove_table_invariants(slice_)
     if is_exhaustive(may := search.run_search(widest, "may")):
         return _prove_composition(widest, may, search)
-    return _ABSTRACT_VIOLATION if may.find_violation() else describe_early_end(may)
+    return _ABSTRACT_VIOLATION if may.find_violation() else _describe_early_end(slice_, may)
 
 
 def _remove_table_invariants(slice_: Slice) -> Slice:

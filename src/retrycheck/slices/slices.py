@@ -72,7 +72,8 @@ class Composition(Value, frozen=True):
     With `has_later_rows`, may also starts from the later values of stored counters. The search goes
     on after a finding of `accepted_kinds`. `obstacle` has the cause and a clause of an unknown that
     takes the place of a proof. `abstraction` has all executions of this slice and others, in fewer
-    cases. With `is_abstract`, this slice is such a one, so a violation is no finding.
+    cases. With `is_abstract`, this slice is such a one, so a violation is no finding. With
+    `has_free_failures`, its attempts can fail anywhere, so its states need not be finite.
     `input_bound` is the number of roots in the longest list, without those that set up rows.
     """
 
@@ -89,6 +90,7 @@ class Composition(Value, frozen=True):
     obstacle: tuple[UnknownCause, str] | None = None
     abstraction: Slice | None = None
     is_abstract: bool = False
+    has_free_failures: bool = False
     input_bound: int = Bounds().inputs
 
     def find_fault_limit(self, operations: Sequence[str]) -> int | None:

@@ -19,11 +19,13 @@ from retrycheck.model.steps import (
     iter_steps,
     map_steps,
 )
-from retrycheck.planner.intent.data_conditions import abstract_conditions
+from retrycheck.planner.intent.data_conditions import abstract_conditions, is_wide
 from retrycheck.planner.intent.demands import PRESENCE, Demands
+from retrycheck.planner.intent.free_failures import add_failures, handles_errors
 from retrycheck.planner.intent.null_values import NullAnalysis, NullLocation
 from retrycheck.planner.intent.roots import find_roots
 from retrycheck.planner.intent.shared_quantities import abstract_quantities
+from retrycheck.planner.intent.shared_rows import abstract_shared_rows
 from retrycheck.planner.intent.step_cuts import StepCut
 from retrycheck.planner.intent.views import RunView
 from retrycheck.schema.facts import Fact, KeyFields
@@ -38,6 +40,8 @@ MAX_OPERATION_COUNT = 48
 _MAX_VISITED_COUNT = 400
 # In a smaller cut, the product of two roots that share a quantity is small.
 _MIN_SAGA_OPERATION_COUNT = 6
+# In a larger cut, the retries after free failures multiply more than the removed steps did.
+_MAX_FAILING_OPERATION_COUNT = 4
 
 
 class Cut(NamedTuple):
@@ -49,6 +53,7 @@ class Cut(NamedTuple):
     operations: dict[str, Operation]
     driven: frozenset[str]
     roots: frozenset[str]
+    has_free_failures: bool = False
 
 
 def cut_model(view: RunView, counts: Counts, open_topics: Container[str]) -> Cut | None:
@@ -72,6 +77,22 @@ def iter_abstract_cuts(
             if cut is not None and cut != previous_cut:
                 yield cut
             previous_operations, previous_cut = abstract_operations, cut
+
+
+def cut_without_failures(
+    view: RunView, counts: Counts, open_topics: Container[str], exact_cut: Cut | None
+) -> Cut | None:
+    """Return a cut whose attempts can fail anywhere, so that it can prove no `final_state`."""
+    if exact_cut is not None and not any(map(is_wide, exact_cut.operations.values())):
+        return None
+    cutter = _ModelCutter(view, counts, open_topics, abstract_shared_rows, keeps_failures=False)
+    cut = cutter.compute_cut()
+    if cut is None or len(cut.operations) > _MAX_FAILING_OPERATION_COUNT:
+        return None
+    if any(handles_errors(view.get_profile(n).service.operations[n]) for n in cut.operations):
+        return None
+    operations = {name: add_failures(item) for name, item in cut.operations.items()}
+    return cut._replace(operations=operations, has_free_failures=True)
 
 
 def add_counts(operation: Operation, counts: Iterable[Count]) -> Operation:
@@ -100,8 +121,9 @@ class _ModelCutter:
         counts: Counts,
         open_topics: Container[str],
         abstraction: _Abstraction | None,
+        keeps_failures: bool = True,
     ) -> None:
-        self._view, self._counts = view, counts
+        self._view, self._counts, self._keeps_failures = view, counts, keeps_failures
         self._open_topics, self._abstraction = open_topics, abstraction
         self._demands = Demands(n for n in counts if any(c.index is None for c in counts[n]))
         self._nulls: set[NullLocation] = set()
@@ -160,7 +182,12 @@ class _ModelCutter:
         plan, operation, demands = self._view.get_plan(name), self._visited[name], self._demands
         failing_steps = NullAnalysis(plan.profile, name, self._nulls).failing_steps
         self._cuts[name] = cut = StepCut(
-            plan.profile, operation, plan.context.externals, demands, failing_steps
+            plan.profile,
+            operation,
+            plan.context.externals,
+            demands,
+            failing_steps,
+            self._keeps_failures,
         )
         for callee in plan.profile.footprints[name].callees:
             self._visit_operation(callee)

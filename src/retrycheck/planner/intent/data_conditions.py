@@ -49,12 +49,12 @@ _MIN_OPERAND_COUNT = 8
 
 def abstract_conditions(view: RunView, operation: Operation) -> Operation:
     """Return an operation with every execution of `operation`. New calls have no index."""
-    if not _is_wide(operation):
+    if not is_wide(operation):
         return operation
     abstraction = _DataAbstraction(view, operation)
     steps = expand_steps(operation.steps, abstraction.expand_step)
-    is_wide = abstraction.operand_count >= _MIN_OPERAND_COUNT
-    return replace(operation, steps=steps) if is_wide else operation
+    has_many = abstraction.operand_count >= _MIN_OPERAND_COUNT
+    return replace(operation, steps=steps) if has_many else operation
 
 
 class ConditionAbstraction(ABC):
@@ -177,7 +177,7 @@ def _iter_operands(condition: Expression) -> Iterator[Expression]:
     return (n for n in iter_nodes([condition]) if not isinstance(n, Constant | Unary | Binary))
 
 
-def _is_wide(operation: Operation) -> bool:
+def is_wide(operation: Operation) -> bool:
     conditions = (s.condition for s in iter_steps(operation.steps) if isinstance(s, If))
     return sum(1 for item in conditions for _ in _iter_operands(item)) >= _MIN_OPERAND_COUNT
 
@@ -186,7 +186,7 @@ def _iter_state_changes(operation: Operation) -> Iterator[Write]:
     """Omit the writes of a wide operation that depend on a field, or on a column of data."""
     steps = tuple(iter_steps(operation.steps))
     optional_steps = set[int]()
-    if _is_wide(operation):
+    if is_wide(operation):
         writes = (step for step in steps if isinstance(step, Write))
         states = {name for s in writes for name, v in get_updates(s).items() if _is_computed(v)}
         for step in (step for step in steps if isinstance(step, If)):

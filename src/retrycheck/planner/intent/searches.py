@@ -13,6 +13,7 @@ from retrycheck.planner.intent.cuts import (
     Counts,
     Cut,
     cut_model,
+    cut_without_failures,
     iter_abstract_cuts,
 )
 from retrycheck.planner.intent.scopes import describe_scope, find_uncut_operations
@@ -65,10 +66,18 @@ def _add_check(
 ) -> IntentVerdict | None:
     """Return `None` if `cut` is, and its abstractions are too large as well."""
     goal, slice_ = verdict.goal, None
-    for abstract_cut in reversed(list(iter_abstract_cuts(view, counts, goal.open_topics, cut))):
+    abstract_cuts = list(iter_abstract_cuts(view, counts, goal.open_topics, cut))
+    if not (goal.flow and goal.flow.final_state):
+        abstract_cuts += filter(None, [cut_without_failures(view, counts, goal.open_topics, cut)])
+    for abstract_cut in reversed(abstract_cuts):
         if abstract_cut.roots and not find_unsupported_use(view, goal, abstract_cut, counts):
             abstract_slice, _ = build_searched_slice(view, goal, counts, abstract_cut)
-            slice_ = edit_composition(abstract_slice, is_abstract=True, abstraction=slice_)
+            slice_ = edit_composition(
+                abstract_slice,
+                is_abstract=True,
+                abstraction=slice_,
+                has_free_failures=abstract_cut.has_free_failures,
+            )
     if cut is not None:
         exact, cut = build_searched_slice(view, goal, counts, cut)
         slice_ = edit_composition(exact, abstraction=slice_)

@@ -4,6 +4,8 @@ Two roots that take from one stock row multiply each other's states. Once no ste
 the cut removes it, and each root is searched alone.
 """
 
+from collections.abc import Iterator
+
 from msgspec.structs import replace
 
 from retrycheck.model.declarations import FieldType, Operation, Table
@@ -20,8 +22,10 @@ from retrycheck.model.steps import (
     Call,
     If,
     Let,
+    Lock,
     Read,
     Step,
+    TableStatement,
     Transaction,
     Update,
     Write,
@@ -60,11 +64,28 @@ def add_count_column(table: Table) -> Table:
     )
 
 
-class _QuantityAbstraction(ConditionAbstraction):
-    """A quantity is a computed column of a table in which no update sets a literal, as of a status.
+def iter_shared_accesses(operation: Operation) -> Iterator[TableStatement | Lock]:
+    """Yield those whose key lacks the input's identity, with no snapshot and no handler."""
+    steps = list(iter_steps(operation.steps))
+    isolated = {
+        item.index
+        for step in steps
+        if isinstance(step, Transaction) and step.isolation != "read_committed"
+        for item in iter_steps(step.steps)
+    }
+    identity = set(map(InputField, operation.input.identity))
+    for step in steps:
+        if (
+            isinstance(step, TableStatement | Lock)
+            and step.index not in isolated
+            and getattr(step, "on_error", None) is None
+            and not identity.issubset(step.key)
+        ):
+            yield step
 
-    It is shared if its key lacks the identity of the input.
-    """
+
+class _QuantityAbstraction(ConditionAbstraction):
+    """A quantity is a computed column of a table in which no update sets a literal."""
 
     choice_name = "quantity"
 
@@ -83,22 +104,10 @@ class _QuantityAbstraction(ConditionAbstraction):
         }
         tables = {table for table, _ in columns}
         tables -= {table for table, _, value in updates if isinstance(value, Constant)}
-        steps = list(iter_steps(operation.steps))
-        isolated = {
-            item.index
-            for step in steps
-            if isinstance(step, Transaction) and step.isolation != "read_committed"
-            for item in iter_steps(step.steps)
-        }
-        identity = set(map(InputField, operation.input.identity))
         self.statements = {
             step.index: step
-            for step in steps
-            if isinstance(step, Read | Update)
-            and step.table in tables
-            and step.index not in isolated
-            and step.on_error is None
-            and not identity.issubset(step.key)
+            for step in iter_shared_accesses(operation)
+            if isinstance(step, Read | Update) and step.table in tables
         }
         self._quantities = {
             BindingMember(step.binding, name)
@@ -112,7 +121,7 @@ class _QuantityAbstraction(ConditionAbstraction):
         if isinstance(step, Read) and step.index in self.statements:
             return (replace(step, for_update=False),)
         if isinstance(step, Update) and step.index in self.statements:
-            return _expand_update(step)
+            return expand_update(step)
         return super().expand_step(step)
 
     def is_choice(self, condition: Expression) -> bool:
@@ -120,7 +129,7 @@ class _QuantityAbstraction(ConditionAbstraction):
         return is_comparison and not self._quantities.isdisjoint(iter_nodes([condition]))
 
 
-def _expand_update(step: Update) -> tuple[Step, ...]:
+def expand_update(step: Update) -> tuple[Step, ...]:
     """The update becomes optional, so that the cut needs no lock of it. Its result is a choice."""
     tests_only_presence = step.binding is not None and step.where is None
     is_exact = not counts_each_match(step) if step.counts else tests_only_presence

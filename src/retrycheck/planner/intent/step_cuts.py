@@ -73,7 +73,8 @@ class StepCut:
     """Cuts `operation`, whose steps have their counts, and adds what it observes to `demands`.
 
     `steps` keep their indexes. `fields` are those that they use. They observe the keys that any
-    service stores at `shared_targets`. `fallible_steps` can fail on each retry.
+    service stores at `shared_targets`. `fallible_steps` can fail on each retry. Without
+    `keeps_failures`, no step is kept for that, and the caller must add failures of its own.
     """
 
     def __init__(
@@ -83,7 +84,10 @@ class StepCut:
         externals: dict[str, External],
         demands: Demands,
         failing_steps: Collection[int],
+        keeps_failures: bool,
     ) -> None:
+        self._keeps_failures = keeps_failures
+        failing_steps = failing_steps if keeps_failures else ()
         self._service, self._operation = profile.service, operation
         self._externals, self._demands, self._failing_steps = externals, demands, failing_steps
         self._variables: set[Expression] = set()
@@ -126,8 +130,8 @@ class StepCut:
             case Lock():
                 is_kept = self._keeps_lock(step) or _can_fix_snapshot(position)
             case Fail():
-                is_kept = True
-                self.fallible_steps.add(step.index)
+                is_kept = self._keeps_failures or position.is_followed or bool(position.transaction)
+                self.fallible_steps.update([step.index] * self._keeps_failures)
             case Return():
                 names = self._demands.replies[self._operation.name]
                 step = replace(step, values=self._select_values(step, step.values, names))
@@ -213,7 +217,9 @@ class StepCut:
             return replace(
                 step, values=self._select_values(step, step.values, ())
             ), is_kept or is_used
-        if self._can_be_refused(step, external):
+        if not self._keeps_failures and external.idempotency == "by_key":
+            step = replace(step, values={})
+        elif self._can_be_refused(step, external):
             is_used = True
             self.fallible_steps.add(step.index)
         self._observe_key(step, ALL_SERVICES if step.counts else service if is_used else None)
@@ -257,9 +263,9 @@ class StepCut:
         if isinstance(step, Write):
             has_effect = self._demands.is_changed_by(service, step)
             can_conflict = isinstance(step, Insert) and step.on_conflict == "fail" and table.unique
-            if can_conflict and not is_new_row:
+            if can_conflict := can_conflict and not is_new_row and self._keeps_failures:
                 self.fallible_steps.add(step.index)
-            if has_effect or (can_conflict and not is_new_row):
+            if has_effect or can_conflict:
                 observed.add(PRESENCE)
             if step.counts and not isinstance(step, Delete):  # It counts only if it changes one.
                 is_plain = isinstance(step, Insert) and step.on_conflict != "update"
