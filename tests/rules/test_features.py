@@ -74,8 +74,9 @@ def test_subscriber_that_can_run_before_the_commit_is_covered_only_as_a_peer():
     steps = wrap_in_inbox(
         f"{INCREMENT}, {{publish: inputs, values: {{id: input.id, key: input.key}}}}"
     )
-    slice_ = build_case_slice({"recoverability": "resumable"}, steps, INCREMENT)
+    reset = "{update: totals, key: input.key, set: {total: 0}}"
+    slice_ = build_case_slice({"recoverability": "resumable"}, steps, reset)
     assert slice_.continuations == ("shop.peer",)
     assert_uncovered(slice_, "Slice.continuations")
-    slice_ = build_case_slice({"race_freedom": True}, steps, INCREMENT)
+    slice_ = build_case_slice({"race_freedom": True}, steps, reset)
     assert find_proof_error(slice_, apply_rules(slice_)) == (None, True)

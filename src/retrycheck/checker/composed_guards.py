@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from retrycheck.analysis.footprints import get_input_channel, get_output_channel, is_send
 from retrycheck.checker.guards import check_unsearched_behaviors
 from retrycheck.checker.message_cycles import has_endless_cycle
+from retrycheck.model.expressions import Constant
 from retrycheck.model.limits import DEFAULT_ITEM_COUNT
 from retrycheck.model.steps import (
     If,
@@ -65,7 +66,8 @@ def _iter_unreached_steps(slice_: Slice, may: SearchResult) -> Iterator[str]:
         name, steps = operation.name, list(iter_steps(operation.steps))
         has_limit = has_limits or any(isinstance(step, PrefixRead) for step in steps)
         for step in steps:
-            kinds: tuple[str, ...] = ("true", "false") if isinstance(step, If) and has_limit else ()
+            is_branch = isinstance(step, If) and not isinstance(step.condition, Constant)
+            kinds: tuple[str, ...] = ("true", "false") if is_branch and has_limit else ()
             if getattr(step, "counts", ()) or (
                 is_send(step) and get_output_channel(step) in channels
             ):

@@ -301,11 +301,11 @@ def collect_static_premises(slice_: Slice, footprints: dict[str, Footprint]) -> 
         fields = collect_forwarded_fields(slice_, footprints[goal.operation])
         if not fields:
             return premises
-        premises |= _create_identity_premises(slice_.operation, fields)
+        premises |= create_identity_premises(slice_.operation, fields)
     else:
         for operation in list_monitored_operations(slice_):
             fields = footprints[operation.name].read_fields.union(goal.key)
-            premises |= _create_identity_premises(operation, operation.input.fields.keys() & fields)
+            premises |= create_identity_premises(operation, operation.input.fields.keys() & fields)
     for operation in (slice_.operation, *slice_.peers):
         premises.update(_iter_type_premises(operation, footprints[operation.name], goal.key))
     if goal.property == "invariants":
@@ -368,7 +368,7 @@ def collect_routing_premises(slice_: Slice, consumed_facts: Iterable[Fact]) -> s
     return {
         premise
         for operation in list_monitored_operations(slice_)
-        for premise in _create_identity_premises(operation, routing_keys.get(operation.name, ()))
+        for premise in create_identity_premises(operation, routing_keys.get(operation.name, ()))
     }
 
 
@@ -463,7 +463,7 @@ def get_sending_step(slice_: Slice, reference: StepReference) -> Publish | Call:
     raise KeyError(reference)
 
 
-def _create_identity_premises(operation: Operation, fields: Iterable[str]) -> set[Premise]:
+def create_identity_premises(operation: Operation, fields: Iterable[str]) -> set[Premise]:
     if operation.kind == "poller":
         return set()
     channel, identity = get_input_channel(operation), operation.input.identity

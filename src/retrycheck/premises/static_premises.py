@@ -18,7 +18,7 @@ from retrycheck.model.steps import (
     iter_steps,
 )
 from retrycheck.premises.contexts import ServiceContext
-from retrycheck.premises.premises import Premise, get_premise
+from retrycheck.premises.premises import Premise, create_identity_premises, get_premise
 from retrycheck.premises.resolved_keys import get_resolved_profile
 from retrycheck.premises.sent_values import (
     SentField,
@@ -74,6 +74,9 @@ class StaticPremises:
             premises.update(get_premise("result_replay", Channel(n, False)) for n in callees)
         if goal.property == "recoverability":
             premises.update(p for p in self._context.merged_sends if p.subject == goal.operation)
+            operation = self._profile.service.operations[goal.operation]
+            effect_fields = self._context.effect_fields.get(goal.operation, ())
+            premises |= create_identity_premises(operation, effect_fields)
         for name in (goal.operation, *goal.joined) if self._uses_callee_values else ():
             premises.update(map(get_result_premise, self._analyze_values(name).key_results[name]))
         for name in (goal.operation, *goal.joined):
