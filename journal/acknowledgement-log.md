@@ -50,6 +50,10 @@ The plan was to delete the replicated store's check of the WAL and its row copie
 - Once a backup covers a row, no log has it. Only the copy then shows a lost write on one node. Without both, one damaged disk would need an operator and a backup,
   for nearly all rows. The tests of the copies were not run without them, since they assert the copies' own behaviour, on a store without servers.
 
+They were later run without them, with `find_tables_to_repair` returning nothing. Of four cases that do not query the copies, the two with a server passed, through its log.
+`test_lost_write_on_a_stopped_node_is_not_believed` failed, since a deleted token came back on the newest disk, and zeros in the leader's tables were not repaired in 90 s.
+Both have no server, which is the position of a row that only a backup has.
+
 SQLite pays that price: it has one disk, and a malformed page of rows that only a backup has stops it until that backup is at hand.
 
 ## Measurements
