@@ -399,12 +399,10 @@ class Chains:
                         yield name, {p.name: t for p, t in pairs if isinstance(p, InputField)}, True
 
     def _list_recipients(self, send: Publish | Call, names: frozenset[str] | None) -> list[str]:
-        profiles = self.relations.profiles
         if isinstance(send, Call):
             return [send.target] if names is None or send.target in names else []
         if names is None:
-            services = self.relations.subscribing_services.get(send.topic, ())
-            return sorted(name for s in services for name in profiles[s].subscribers[send.topic])
+            return sorted(self.relations.subscribers.get(send.topic, ()))
         return self._get_subscribers(names).get(send.topic, [])
 
     def _group_by_topic(self, names: frozenset[str]) -> dict[str | None, list[str]]:

@@ -56,8 +56,10 @@ def iter_query_hazards(queries: ServiceQueries) -> Iterator[Hazard]:
                 break
 
 
-def run_query(derived: DerivedRelations, name: str, index: int) -> Query:
-    """Run `ANALYSES[index]` for the operation `name`."""
+def run_query(
+    derived: DerivedRelations, name: str, index: int, old_reads: tuple[Subject, ...] = ()
+) -> Query:
+    """Run `ANALYSES[index]` for the operation `name`. Equal reads stay the object `old_reads`."""
     start_time, has_fault = time.thread_time(), False
     reads: set[Subject] = {("exists", name)}
     view, hazards = create_view(derived, reads), list[Hazard]()
@@ -78,4 +80,6 @@ def run_query(derived: DerivedRelations, name: str, index: int) -> Query:
         found, has_fault = (*hazards, create_fault_hazard(name, error)), True
     else:
         found = merge_hazards(hazards)
-    return Query(found, intern_subjects(reads), has_fault, time.thread_time() - start_time)
+    return Query(
+        found, intern_subjects(reads, old_reads), has_fault, time.thread_time() - start_time
+    )

@@ -25,8 +25,7 @@ def iter_rejected_jobs(
     flow, times = profile.get_data_flow(name), map_effect_times(profile.service.operations[name])
 
     def list_subscribers(topic: str) -> list[str]:
-        services = sorted(relations.subscribing_services.get(topic, ()))
-        return [each for s in services for each in relations.profiles[s].subscribers[topic]]
+        return list(relations.subscribers.get(topic, ()))
 
     for send in sends:
         if not any(

@@ -67,8 +67,7 @@ def iter_repeated_jobs(
 
 
 def list_subscribers(relations: Relations, topic: str) -> list[str]:
-    services = sorted(relations.subscribing_services.get(topic, ()))
-    return [each for s in services for each in relations.profiles[s].subscribers[topic]]
+    return list(relations.subscribers.get(topic, ()))
 
 
 def group_subscribers(

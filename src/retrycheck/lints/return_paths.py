@@ -6,7 +6,7 @@ It follows the fields of channels, on summaries of their senders that all querie
 
 import functools
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 
 from retrycheck.analysis.footprints import Channel, Footprint
 from retrycheck.model.expressions import Constant, InputField
@@ -82,18 +82,10 @@ def _group_receivers(
 ) -> Mapping[None, dict[Channel, list[Feeder]]]:
     """Return the receivers on `channel` that feed another, by that other channel."""
     groups = defaultdict[Channel, list[Feeder]](list)
-    for name in _iter_receivers(relations, channel):
+    for name in relations.subscribers.get(channel.name, ()) if channel.is_topic else [channel.name]:
         for output, feeder in _map_feeders(relations, name)[None]:
             groups[output].append(feeder)
     return {None: dict(groups)}
-
-
-def _iter_receivers(relations: Relations, channel: Channel) -> Iterator[str]:
-    if not channel.is_topic:
-        yield channel.name
-        return
-    for service in sorted(relations.subscribing_services.get(channel.name, ())):
-        yield from relations.profiles[service].subscribers[channel.name]
 
 
 @derive_relation()

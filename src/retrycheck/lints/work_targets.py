@@ -4,6 +4,7 @@ They are supersets. Two sends can repeat work only on a common target, so a trac
 each subscriber that leads to none, and an edit of that subscriber repeats no query.
 """
 
+import itertools
 from collections import defaultdict
 from collections.abc import Container, Iterable, Iterator, Mapping
 from typing import NamedTuple
@@ -33,7 +34,15 @@ def collect_common_targets(
     first: Site, second: Site, failed: Container[str], is_relayed: bool
 ) -> frozenset[Target]:
     """Leave out the targets whose names are in `failed`."""
-    common = collect_targets(first, is_relayed) & collect_targets(second, is_relayed)
+    relations = first.attempt.relations
+    own, other = _summarize_sites([first]), _summarize_sites([second])
+    # A query reads only the intersections, which most new subscribers leave equal.
+    common = {*own.targets & other.targets}
+    for targets, outputs in ((own.targets, other.outputs), (other.targets, own.outputs)):
+        for channel in outputs if targets else ():
+            common |= _intersect_closure(relations, channel, targets, is_relayed)[None]
+    for pair in itertools.product(own.outputs, other.outputs):
+        common |= _intersect_closure(relations, min(pair), max(pair), is_relayed)[None]
     return frozenset(target for target in common if target[1] not in failed)
 
 
@@ -102,6 +111,17 @@ def _close_channel(
         channels += summary.outputs - visited
         visited |= summary.outputs
     return {None: frozenset(targets)}
+
+
+@derive_relation(level=3)
+def _intersect_closure(
+    relations: Relations, channel: Channel, other: Channel | frozenset[Target], is_relayed: bool
+) -> Mapping[None, frozenset[Target]]:
+    """Return the targets of `channel` that `other` has, or leads to."""
+    if isinstance(other, Channel):
+        other = _close_channel(relations, other, is_relayed)[None]
+    smaller, larger = sorted((_close_channel(relations, channel, is_relayed)[None], other), key=len)
+    return {None: smaller if smaller <= larger else smaller & larger}
 
 
 @derive_relation(level=3)

@@ -68,8 +68,14 @@ async def plan_run(steps: PlanningSteps, control: RunControl, resolver: Resolver
 
 
 def list_open_checks(service: ServicePlan) -> list[Check]:
-    """Return the checks of the obligations that have no outcome."""
-    return [member.check for member in service.obligations.members if member.check.outcome is None]
+    """Return those without an outcome of the obligations, and of their resolved forms.
+
+    The latter take as long, and the first evaluation would ask for them much later.
+    """
+    members = service.obligations.members
+    premises = (p for m in members for p in m.check.static_premises if p.kind == "resolves_keys")
+    resolved = (m for group in map(service.get_group, premises) if group for m in group.members)
+    return [member.check for member in (*members, *resolved) if member.check.outcome is None]
 
 
 def _describe_stop(control: RunControl) -> LocalResult:

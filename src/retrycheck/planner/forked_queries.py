@@ -2,6 +2,7 @@
 
 import contextlib
 import gc
+import math
 import pickle
 from collections import deque
 from collections.abc import Generator, Iterator, Sequence
@@ -16,15 +17,18 @@ from retrycheck.relations.views import DerivedRelations, Subject, intern_subject
 # Each fork takes 20 ms, derives the shared relations again, and keeps what it has memoized.
 MIN_FORKED_SECONDS = 0.5
 TRIAL_SECONDS = 0.1
+_SECONDS_PER_FORK = 0.15
+_MAX_FORK_COUNT = 8
 _NEW_QUERY_SECONDS = 0.0002
 _POLL_SECONDS = 0.005
 
 
 class QueryJob(NamedTuple):
-    """The queries `indexes` of `operation`, and the time that they are expected to take."""
+    """The queries `indexes` of `operation`, what each has read, and their expected time."""
 
     operation: str
     indexes: Sequence[int]
+    old_reads: Sequence[tuple[Subject, ...]]
     seconds: float
 
 
@@ -34,11 +38,13 @@ def iter_query_jobs(
     """Yield the queries that `old` lacks, and those that have read one of `changes`."""
     for name in profile.footprints:
         if (queries := old.get(name)) is None:
-            yield QueryJob(name, range(len(ANALYSES)), _NEW_QUERY_SECONDS * len(ANALYSES))
+            count = len(ANALYSES)
+            yield QueryJob(name, range(count), [()] * count, _NEW_QUERY_SECONDS * count)
         elif indexes := [
             i for i, q in enumerate(queries) if changes and not changes.isdisjoint(q.reads)
         ]:
-            yield QueryJob(name, indexes, sum(queries[index].seconds for index in indexes))
+            reads = [queries[index].reads for index in indexes]
+            yield QueryJob(name, indexes, reads, sum(queries[index].seconds for index in indexes))
 
 
 def iter_query_results(
@@ -47,7 +53,8 @@ def iter_query_results(
     """Yield the queries of each of `jobs`, and `None` while it waits for them."""
 
     def run_queries(job: QueryJob) -> list[Query]:
-        return [run_query(derived, job.operation, index) for index in job.indexes]
+        pairs = zip(job.indexes, job.old_reads, strict=True)
+        return [run_query(derived, job.operation, index, reads) for index, reads in pairs]
 
     def encode_queries(index: int) -> bytes:
         if not gc.isenabled():
@@ -56,7 +63,10 @@ def iter_query_results(
             gc.enable()
         # A later edit finds the queries to repeat through the entries that they have read.
         derived.take_new_entries()
-        return pickle.dumps((run_queries(jobs[index]), derived.take_new_entries()))
+        pairs = zip(run_queries(jobs[index]), jobs[index].old_reads, strict=True)
+        # Empty reads stand for the old ones.
+        queries = [q._replace(reads=()) if q.reads is old else q for q, old in pairs]
+        return pickle.dumps((queries, derived.take_new_entries()))
 
     # A query is often much faster than it was, as more is memoized. The first jobs show how much.
     spent_seconds, expected_seconds, later_seconds = 0.0, 0.0, sum(job.seconds for job in jobs)
@@ -75,7 +85,10 @@ def iter_query_results(
         yield queries
     if not (jobs := list(pending)):
         return
-    with contextlib.closing(poll_forks(encode_queries, len(jobs), _POLL_SECONDS)) as results:
+    seconds = later_seconds * spent_seconds / expected_seconds if expected_seconds else math.inf
+    fork_count = max(2, int(min(_MAX_FORK_COUNT, seconds / _SECONDS_PER_FORK)))
+    results = poll_forks(encode_queries, len(jobs), _POLL_SECONDS, max_process_count=fork_count)
+    with contextlib.closing(results):
         for job in jobs:
             while (content := next(results)) is None:
                 yield None
@@ -84,4 +97,5 @@ def iter_query_results(
                 continue
             queries, entries = pickle.loads(content)
             derived.adopt_entries(entries)
-            yield [query._replace(reads=intern_subjects(query.reads)) for query in queries]
+            pairs = zip(queries, job.old_reads, strict=True)
+            yield [q._replace(reads=intern_subjects(q.reads) or old) for q, old in pairs]

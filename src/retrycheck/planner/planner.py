@@ -6,7 +6,7 @@ produces new keys, and the cost of planning a run is proportional to what its ed
 
 import itertools
 import operator
-from collections.abc import Collection, Generator, Hashable, Iterator, Sequence, Set
+from collections.abc import Collection, Generator, Hashable, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 from weakref import WeakValueDictionary
@@ -67,6 +67,8 @@ _MAX_SPARE_PLAN_COUNT = 300
 # Each pull request undoes the edit of the one before, so an earlier plan has its other contexts.
 _RECENT_PLAN_COUNT = 4
 _MAX_DRAFT_COUNT = 4
+# The services whose checks keep the workers busy while a first plan finds its collisions.
+_EARLY_DRAFT_COUNT = 48
 
 
 class ServicePlan:
@@ -248,6 +250,7 @@ class Planner:
         self._recent_plans: list[RunPlan] = []
         self.base_plan: RunPlan | None = None
         self._unfinished_plan: RunPlan | None = None
+        self._unfinished_index: ModelIndex | None = None
         self._active_plans: list[RunPlan] = []
         self._profiles: dict[tuple[str, bytes], ServiceProfile] = {}
         self._members = WeakValueDictionary[Hashable, Member]()
@@ -279,7 +282,7 @@ class Planner:
         for name in sorted(replaced & model.services.keys()):
             self._get_profile(model.services[name]).get_normal_profile()
             yield None
-        index = ModelIndex(model, self._get_profile, parent.index if parent else None)
+        index = yield from self._build_index(model, options, parent)
         changes = find_changes(parent.index.relations, index.relations) if parent else set()
         derived = DerivedRelations(index.relations, parent.derived if parent else None, changes)
         parent = parent or RunPlan(index, options, derived)
@@ -301,8 +304,7 @@ class Planner:
         for name in stale:
             plan.settling_ids.pop(name, None)
         profiles = index.relations.profiles
-        # The checks of the longest operations take longest, so they start first.
-        ordered = sorted(names & profiles.keys(), key=lambda n: (-_count_steps(profiles[n]), n))
+        ordered = _sort_services(index, names & profiles.keys())
         old = {name: parent.derivations.get(name, _Derivation()) for name in ordered}
         jobs = {
             name: list(iter_query_jobs(profiles[name], each.queries, changes & each.query_reads))
@@ -343,6 +345,27 @@ class Planner:
             self._unfinished_plan = None
         yield plan
 
+    def _build_index(
+        self, model: Model, options: RunOptions, parent: RunPlan | None
+    ) -> Generator[list[ServicePlan] | None, None, ModelIndex]:
+        """No task depends on a collision, so the longest checks of a first plan precede those."""
+        index, self._unfinished_index = self._unfinished_index, None
+        if index is None or index.model != model:
+            previous = parent.index if parent else None
+            index = ModelIndex(model, self._get_profile, previous, defers_collisions=True)
+        try:
+            if parent is None and len(model.services) > _EARLY_DRAFT_COUNT:
+                plan = RunPlan(index, options, DerivedRelations(index.relations, None, set()))
+                for name in _sort_services(index, model.services)[:_EARLY_DRAFT_COUNT]:
+                    yield [self._get_service_plan(plan, name, _build_draft(plan, name)[0], ())]
+            # `yield from` would close the steps along with this generator.
+            for _ in index.collision_steps:
+                yield None
+        except GeneratorExit:
+            self._unfinished_index = index
+            raise
+        return index
+
     def _plan_service(
         self, plan: RunPlan, name: str, draft: _Draft, derivation: _Derivation
     ) -> None:
@@ -370,6 +393,7 @@ class Planner:
     def forget_earlier_runs(self) -> None:
         del self._recent_plans[1:]
         self.base_plan, self._unfinished_plan = self.latest_plan, None
+        self._unfinished_index = None
         self._drop_spare_plans()
 
     def _list_kept_plans(self) -> list[RunPlan]:
@@ -402,6 +426,11 @@ class Planner:
         return found
 
 
+def _sort_services(index: ModelIndex, names: Iterable[str]) -> list[str]:
+    """The checks of the longest operations take longest, so they start first."""
+    return sorted(names, key=lambda name: (-_count_steps(index.relations.profiles[name]), name))
+
+
 def _count_steps(profile: ServiceProfile) -> int:
     """Return the number of steps of the longest operation."""
     return max((len(footprint.steps) for footprint in profile.footprints.values()), default=0)
@@ -431,7 +460,8 @@ def _update_queries(
             zip(job.indexes, found, strict=True)
         )
         queries[job.operation] = tuple(updated.values())
-        reads.update(*(query.reads for query in found))
+        pairs = zip(found, job.old_reads, strict=True)
+        reads.update(*(query.reads for query, known in pairs if query.reads is not known))
         yield None
     all_reads = old.query_reads if reads <= old.query_reads else reads.union(old.query_reads)
     return old._replace(queries=queries, query_reads=all_reads)

@@ -1,7 +1,7 @@
 """Keeps the collisions of each channel and external, and finds again those that an edit reaches."""
 
 import contextlib
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Generator, Iterable
 from typing import Any
 
 from retrycheck.relations.arrivals import ArrivalGroups
@@ -41,21 +41,28 @@ class CollisionIndex:
         changes: set[Subject],
         edited: set[Target],
         create_comparison: Callable[[Senders, Target], Comparison | None],
-    ) -> dict[Target, Any]:
-        """Return the collisions, or `None`, of `edited` and of each target that `changes` reach."""
+    ) -> Generator[None, None, dict[Target, Any]]:
+        """Return the collisions, or `None`, of `edited` and of each target that `changes` reach.
+
+        Yield between two targets.
+        """
         readers = self._collect_dependents(changes)
         if not (targets := edited | self._collect_downstream(readers)):
             return {}
         self._edges = self._edges.copy_unchanged(changes)
         views = TargetViews(derived, self._edges)
-        self._comparisons = self._comparisons | {
-            target: create_comparison(views.get_view(target), target)
-            for target in edited | readers | (targets - self._comparisons.keys())
-        }
+        self._comparisons = self._comparisons.copy()
+        for target in edited | readers | (targets - self._comparisons.keys()):
+            self._comparisons[target] = create_comparison(views.get_view(target), target)
+            yield
         comparisons = {t: c for t in sorted(targets, key=repr) if (c := self._comparisons[t])}
         starts = {target: comparison.starts for target, comparison in comparisons.items()}
         collisions: dict[Target, Any] = dict.fromkeys(targets)
-        for target, flow in iter_value_flows(views, starts, self._groups):
+        for item in iter_value_flows(views, starts, self._groups):
+            yield
+            if item is None:
+                continue
+            target, flow = item
             with contextlib.suppress(WorkLimitError), limit_work(_MAX_COMPARISON_COUNT):
                 if flow is not None:
                     collisions[target] = comparisons[target].find_collisions(flow)

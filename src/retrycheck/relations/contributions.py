@@ -26,6 +26,7 @@ class Contributions(NamedTuple):
 
     senders: Mapping[Channel, dict[str, bool]]
     subscribers: Mapping[str, dict[str, bool]]
+    subscriber_names: Mapping[str, dict[str, list[str]]]
     compensators: Mapping[str, dict[str, bool]]
     callees: Mapping[str, dict[str, tuple[str, ...]]]
     requests: Mapping[Channel, dict[str, Message]]
@@ -82,6 +83,7 @@ def _collect_values(profile: ServiceProfile) -> dict[tuple[str, Any], Any]:
                 values["external_keys", key.external].append(key)
         if (topic := operation.topic) is not None:
             values["subscribers", topic] = True
+            values["subscriber_names", topic].append(name)
             values["provider_keys", topic] += profile.provider_keys[name]
             values["forwards", topic] += profile.forwarded_topics.get(name, ())
             if resolution := find_resolution(profile):

@@ -26,7 +26,7 @@ from retrycheck.relations.route_collisions import IdentityComparison, KeyCompari
 from retrycheck.relations.routes import Senders
 from retrycheck.relations.send_summaries import SendSummary
 from retrycheck.relations.value_flow import Target
-from retrycheck.relations.views import DerivedRelations, find_projection_changes
+from retrycheck.relations.views import DerivedRelations, Subject, find_projection_changes
 from retrycheck.schema.facts import FactPath, FactValue
 from retrycheck.schema.requirements import Bounds, get_service_name
 from retrycheck.slices.slices import UNNAMED_OUTBOXES, TopicSources
@@ -63,6 +63,7 @@ class Relations(NamedTuple):
     calling_services: Mapping[str, Collection[str]]
     sending_services: Mapping[Channel, Collection[str]]
     subscribing_services: Mapping[str, Collection[str]]
+    subscribers: Mapping[str, tuple[str, ...]]
     feeders: Mapping[Channel, list[Feeder]]
     forwarded_topics: Mapping[str, frozenset[Republication]]
     relays: Mapping[tuple[str, bool], list[str]]
@@ -82,7 +83,8 @@ _NO_RELATIONS = Relations._make({} for _ in Relations._fields)
 class ModelIndex:
     """The profiles of a model's services, and for each channel the services on both of its ends.
 
-    With `previous`, it takes over all that the services which differ do not touch.
+    With `previous`, it takes over all that the services which differ do not touch. With
+    `defers_collisions`, `relations` has the collisions of `previous` until `collision_steps` ends.
     """
 
     def __init__(
@@ -90,6 +92,7 @@ class ModelIndex:
         model: Model,
         get_profile: Callable[[Service], ServiceProfile] = ServiceProfile,
         previous: "ModelIndex | None" = None,
+        defers_collisions: bool = False,
     ) -> None:
         self.model = model
         old_services = previous.model.services if previous else {}
@@ -138,9 +141,6 @@ class ModelIndex:
         self._collisions: CollisionIndex = CollisionIndex(
             previous._collisions if previous else None
         )
-        forwarded = self._collisions.update_collisions(
-            self._derived, changes, edited, self._create_comparison
-        )
         self.topic_sources = _update_values(
             old.topic_sources,
             source_topics,
@@ -156,25 +156,22 @@ class ModelIndex:
             topics=model.topics,
             profiles=normal_profiles,
             topic_sources=self.topic_sources,
-            identity_collisions=_update_values(
-                old.identity_collisions,
-                (target for target in forwarded if isinstance(target, Channel)),
-                lambda channel: forwarded.get(channel) or None,
-            ),
+            identity_collisions=old.identity_collisions,
             key_collisions=_update_values(
                 old.key_collisions,
                 changed["provider_keys"].union(parts.provider_keys if has_other_externals else ()),
                 self._find_key_collisions,
             ),
-            shared_keys=_update_values(
-                old.shared_keys,
-                (target for target in forwarded if isinstance(target, str)),
-                lambda name: forwarded.get(name) or None,
-            ),
+            shared_keys=old.shared_keys,
             compensating_services=parts.compensators,
             calling_services=parts.external_keys,
             sending_services=parts.senders,
             subscribing_services=parts.subscribers,
+            subscribers=_update_values(
+                old.subscribers,
+                changed["subscriber_names"],
+                lambda topic: tuple(_join_values(parts.subscriber_names, topic)) or None,
+            ),
             feeders=_update_values(
                 old.feeders,
                 changed["feeders"],
@@ -200,6 +197,27 @@ class ModelIndex:
                 lambda name: tuple(_join_values(parts.callees, name)) or None,
             ),
         )
+        self.collision_steps: Iterator[None] = self._iter_collision_steps(changes, edited)
+        for _ in () if defers_collisions else self.collision_steps:
+            pass
+
+    def _iter_collision_steps(self, changes: set[Subject], edited: set[Target]) -> Iterator[None]:
+        found = yield from self._collisions.update_collisions(
+            self._derived, changes, edited, self._create_comparison
+        )
+        self.relations = self.relations._replace(
+            identity_collisions=_update_values(
+                self.relations.identity_collisions,
+                (target for target in found if isinstance(target, Channel)),
+                lambda channel: found[channel] or None,
+            ),
+            shared_keys=_update_values(
+                self.relations.shared_keys,
+                (target for target in found if isinstance(target, str)),
+                lambda name: found[name] or None,
+            ),
+        )
+        del self.collision_steps
 
     def _iter_reordered_topics(self, paths: Collection[FactPath]) -> Iterator[str]:
         yield from (path[1] for path in paths if (path[0], path[2]) == ("topics", "publish_order"))

@@ -303,8 +303,11 @@ class ValueFlow:
 
 def iter_value_flows(
     views: TargetViews, starts: Mapping[Target, Starts], groups: ArrivalGroups
-) -> Iterator[tuple[Target, ValueFlow | None]]:
-    """Yield each target with an analysis of its `starts`, or with `None` beyond the limit."""
+) -> Iterator[tuple[Target, ValueFlow | None] | None]:
+    """Yield each target with an analysis of its `starts`, or with `None` beyond the limit.
+
+    Yield `None` while the graph grows.
+    """
     pending = list(starts)[::-1]
     while pending:
         graph, targets = _FlowGraph(views), []
@@ -314,6 +317,7 @@ def iter_value_flows(
                 targets.append(target)
             except WorkLimitError:
                 yield target, None
+            yield None
         flow = ValueFlow(graph, groups)
         yield from ((t, flow if flow.is_within_limit(starts[t]) else None) for t in targets)
 

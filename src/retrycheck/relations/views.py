@@ -138,7 +138,12 @@ def _iter_differences(old: ServiceProfile | None, new: ServiceProfile | None) ->
     return (key for key in {*before, *after} if before.get(key) != after.get(key))
 
 
-def intern_subjects(subjects: Collection[Subject]) -> tuple[Subject, ...]:
+def intern_subjects(
+    subjects: Collection[Subject], known: tuple[Subject, ...] = ()
+) -> tuple[Subject, ...]:
+    """Return `known` if it has the same members. Neither has one twice."""
+    if len(known) == len(subjects) and all(map(subjects.__contains__, known)):
+        return known
     if len(_SUBJECTS) > _MAX_SUBJECT_COUNT:
         _SUBJECTS.clear()
     return tuple(map(_SUBJECTS.setdefault, subjects, subjects))
@@ -240,12 +245,9 @@ class DerivedRelations:
         self, key: Subject, values: Mapping[Any, Any] | Exception, reads: Collection[Subject]
     ) -> _Entry:
         old = self._find_entry(key)
-        if old and len(old.reads) == len(reads) and all(map(reads.__contains__, old.reads)):
-            entry = _Entry(values, old.reads)
-        else:
-            entry = _Entry(values, intern_subjects(reads))
-            for subject in entry.reads:
-                self._readers.setdefault(subject, set()).add(key)
+        entry = _Entry(values, intern_subjects(reads, known := old.reads if old else ()))
+        for subject in () if entry.reads is known else entry.reads:
+            self._readers.setdefault(subject, set()).add(key)
         self._entries[key] = entry
         if self._new_entries is not None:
             self._new_entries.append((key, entry))

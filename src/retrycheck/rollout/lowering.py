@@ -15,6 +15,7 @@ from retrycheck.model.expressions import (
     InputField,
     RowColumn,
 )
+from retrycheck.model.linking.indexes import find_changed_facts
 from retrycheck.model.steps import Call, Insert, Publish, Step, Update, iter_steps, map_steps
 from retrycheck.rollout.alignment import MergeRules
 from retrycheck.rollout.extensions import needs_search
@@ -85,12 +86,11 @@ def _iter_candidates(
                 # One message can arrive with and without these fields.
                 steps = substitute_in_steps(new.steps, {InputField(n): NULL for n in fields})
                 candidates[new.name] = replace(new, steps=steps), new
-    if releases.old.facts is not releases.new.facts and releases.old.facts != releases.new.facts:
-        for path, value in releases.new.facts.items():
-            is_changed = path[2] in ("routing", "pool") and releases.old.facts.get(path) != value
-            if is_changed and is_rerouted(releases, name := path[1]):
-                pair = find_operation(releases.old, name), find_operation(releases.new, name)
-                candidates.setdefault(name, pair)
+    for path in find_changed_facts(releases.old.facts, releases.new.facts):
+        is_routing = path[2] in ("routing", "pool") and path in releases.new.facts
+        if is_routing and is_rerouted(releases, name := path[1]):
+            pair = find_operation(releases.old, name), find_operation(releases.new, name)
+            candidates.setdefault(name, pair)
     yield from sorted(candidates.items())
 
 

@@ -109,6 +109,10 @@ def _find_keys(
     """No Python code runs for an unchanged key, which takes about 40 ns."""
     if old is new:
         return set()
+    if len(old) <= len(new) and not any(map(operator.is_not, old, new)):
+        # Without look-ups, which hash each tuple and miss the cache in a large model.
+        changed = itertools.compress(new, map(differ, new.values(), old.values()))
+        return {*changed, *itertools.islice(new, len(old), None)}
     keys = set(itertools.compress(new, map(differ, new.values(), map(old.get, new))))
     if len(old) + sum(key not in old for key in keys) > len(new):
         keys.update(itertools.filterfalse(new.__contains__, old))
