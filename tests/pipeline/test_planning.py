@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections import Counter
 
 import pytest
 
@@ -10,9 +11,11 @@ from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.memory_cache import MemoryCache
 from retrycheck.pipeline.run import Pipeline
 from retrycheck.planner import planner
+from retrycheck.relations.index import ModelIndex
 from retrycheck.report.reading import decode_report
 from retrycheck.schema.options import RunOptions
 from tests.support.models import load_document
+from tests.support.random_routes import generate_forwarding_model
 from tests.support.runs import InlineExecutor, render_model
 
 SERVICE_COUNT = 6
@@ -79,8 +82,32 @@ def test_later_run_continues_the_planning_of_a_cancelled_one(analyzed_names):
     assert continued == render_model(loaded)
 
 
+def test_first_plan_starts_checks_before_its_collisions_and_resumes_those(monkeypatch):
+    monkeypatch.setattr(planner, "EARLY_BATCH_SIZE", 1)
+    model, counts = load_document(generate_forwarding_model(20, 6, True)).model, Counter()
+    create_comparison = ModelIndex._create_comparison
+
+    def count_comparison(self, view, target):
+        counts[target] += 1
+        return create_comparison(self, view, target)
+
+    monkeypatch.setattr(ModelIndex, "_create_comparison", count_comparison)
+    resumed = planner.Planner("")
+    steps = resumed.iter_planning_steps(model, RunOptions())
+    drafts = next(filter(None, steps))
+    assert planning.list_open_checks(drafts[0])
+    assert not counts
+    while len(counts) < 3:
+        next(steps)
+    steps.close()
+    relations = resumed.plan_run(model, RunOptions()).index.relations
+    assert len(counts) > 3
+    assert set(counts.values()) == {1}
+    assert relations.identity_collisions == ModelIndex(model).relations.identity_collisions != {}
+
+
 def test_unplanned_report_has_the_counterexamples_of_its_first_checks(analyzed_names, monkeypatch):
-    monkeypatch.setattr(planning, "_EARLY_BATCH_SIZE", 1)
+    monkeypatch.setattr(planning, "EARLY_BATCH_SIZE", 1)
     loaded, cache, control = load_counters(), MemoryCache(), RunControl()
     render_model(loaded, cache=cache)
     analyzed_names.clear()

@@ -6,7 +6,7 @@ import time
 
 from retrycheck.pipeline.control import RunControl
 from retrycheck.pipeline.resolver import Resolver
-from retrycheck.planner.planner import PlanningSteps, RunPlan, ServicePlan
+from retrycheck.planner.planner import EARLY_BATCH_SIZE, PlanningSteps, RunPlan, ServicePlan
 from retrycheck.premises.checks import Check
 from retrycheck.slices.results import LocalResult, create_unknown
 
@@ -16,8 +16,6 @@ _MAX_OVERDUE_SECONDS = 10.0
 _STEP_SECONDS = 0.05
 # A message passes through several iterations of the event loop, and `sleep(0)` allows only one.
 _PAUSE_SECONDS = 0.001
-# The checks of a large run start in batches of this size, while its other services are planned.
-_EARLY_BATCH_SIZE = 256
 
 
 class PlanningStoppedError(Exception):
@@ -61,7 +59,7 @@ async def plan_run(steps: PlanningSteps, control: RunControl, resolver: Resolver
                 grace_end_time = grace_end_time or time.process_time() + GRACE_CPU_SECONDS
                 if time.process_time() >= grace_end_time or overdue_seconds > _MAX_OVERDUE_SECONDS:
                     raise PlanningStoppedError(_describe_stop(control), services)
-            elif len(checks) >= _EARLY_BATCH_SIZE:
+            elif len(checks) >= EARLY_BATCH_SIZE:
                 await resolver.request_checks(checks)
                 checks = []
     return step

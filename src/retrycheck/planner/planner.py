@@ -67,8 +67,10 @@ _MAX_SPARE_PLAN_COUNT = 300
 # Each pull request undoes the edit of the one before, so an earlier plan has its other contexts.
 _RECENT_PLAN_COUNT = 4
 _MAX_DRAFT_COUNT = 4
-# The services whose checks keep the workers busy while a first plan finds its collisions.
-_EARLY_DRAFT_COUNT = 48
+# The checks of a large run start in batches of this size, while its other services are planned.
+EARLY_BATCH_SIZE = 256
+# So many batches keep the workers busy while a first plan finds its collisions.
+_EARLY_BATCH_COUNT = 3
 
 
 class ServicePlan:
@@ -354,10 +356,8 @@ class Planner:
             previous = parent.index if parent else None
             index = ModelIndex(model, self._get_profile, previous, defers_collisions=True)
         try:
-            if parent is None and len(model.services) > _EARLY_DRAFT_COUNT:
-                plan = RunPlan(index, options, DerivedRelations(index.relations, None, set()))
-                for name in _sort_services(index, model.services)[:_EARLY_DRAFT_COUNT]:
-                    yield [self._get_service_plan(plan, name, _build_draft(plan, name)[0], ())]
+            if parent is None:
+                yield from self._iter_early_drafts(index, options)
             # `yield from` would close the steps along with this generator.
             for _ in index.collision_steps:
                 yield None
@@ -365,6 +365,13 @@ class Planner:
             self._unfinished_index = index
             raise
         return index
+
+    def _iter_early_drafts(
+        self, index: ModelIndex, options: RunOptions
+    ) -> Iterator[list[ServicePlan]]:
+        plan = RunPlan(index, options, DerivedRelations(index.relations, None, set()))
+        for names in itertools.islice(_iter_service_batches(index), _EARLY_BATCH_COUNT):
+            yield [self._get_service_plan(plan, n, _build_draft(plan, n)[0], ()) for n in names]
 
     def _plan_service(
         self, plan: RunPlan, name: str, draft: _Draft, derivation: _Derivation
@@ -429,6 +436,17 @@ class Planner:
 def _sort_services(index: ModelIndex, names: Iterable[str]) -> list[str]:
     """The checks of the longest operations take longest, so they start first."""
     return sorted(names, key=lambda name: (-_count_steps(index.relations.profiles[name]), name))
+
+
+def _iter_service_batches(index: ModelIndex) -> Iterator[list[str]]:
+    """Yield only batches with at least `EARLY_BATCH_SIZE` requirements."""
+    names, count = list[str](), 0
+    for name in _sort_services(index, index.model.services):
+        names.append(name)
+        count += sum(len(o.requirements) for o in index.model.services[name].operations.values())
+        if count >= EARLY_BATCH_SIZE:
+            yield names
+            names, count = [], 0
 
 
 def _count_steps(profile: ServiceProfile) -> int:
