@@ -6,8 +6,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from retrycheck.cluster.partitioned.assigned import AssignedWork
+from retrycheck.cluster.partitioned.coordinator import Coordinator
 from retrycheck.cluster.partitioned.exchange import Exchange
+from retrycheck.cluster.partitioned.partitions import Partition
 from retrycheck.cluster.partitioned.successor_cache import SuccessorCache
+from retrycheck.search.visited import PackedStateSet
 from tests.support.partitioned.grid_space import Grid, GridSpace, search_grid
 from tests.support.partitioned.oracle import verify_records
 from tests.support.partitioned.simulator import AMPLE_MEMORY_BYTES, Simulation
@@ -78,6 +82,43 @@ def test_a_death_repeats_only_the_expansions_of_the_lost_partitions(counts):
     verify_records(GRID, simulation.run())
     repeated_count = counts["expanded"] - search_grid(GRID).state_count
     assert simulation.statistics["recomputation"] and 0 < repeated_count < 6000 / 2
+
+
+def test_a_death_during_the_last_reports_repeats_only_the_lost_digests(monkeypatch):
+    search_grid(GRID)
+    compute_coverage, sets = PackedStateSet.compute_coverage, []
+    monkeypatch.setattr(
+        PackedStateSet, "compute_coverage", lambda each: sets.append(each) or compute_coverage(each)
+    )
+    simulation = create_simulation()
+    simulation.run_until(lambda: len(sets) >= 20)
+    simulation.faults._kill_worker(next(iter(simulation.workers.values())), may_stay_dead=True)
+    simulation.server.coordinator._begin_epoch("a worker was lost")
+    verify_records(GRID, simulation.run())
+    assert len(sets) == len(set(sets)) > 8 * WORKER_COUNT
+
+
+def test_a_log_whose_segment_exhausts_the_memory_is_not_completed_without_it(monkeypatch):
+    simulation, failures = create_simulation(segment_bytes=256), []
+    simulation.run_until(lambda: simulation.stored_checkpoint.state_count > 4000)
+    append_states, add_partition = Partition.append_states, AssignedWork._add_partition
+
+    def fail_once(partition, states):
+        if partition.is_loading and len(partition.states) and len(states) and not failures:
+            failures.append(partition)
+            raise MemoryError
+        return append_states(partition, states)
+
+    def add_complete_partition(work, partition):
+        assert partition not in failures
+        add_partition(work, partition)
+
+    monkeypatch.setattr(Partition, "append_states", fail_once)
+    monkeypatch.setattr(AssignedWork, "_add_partition", add_complete_partition)
+    monkeypatch.setattr(Coordinator, "_handle_failure", lambda *_: None)
+    simulation.faults._kill_worker(next(iter(simulation.workers.values())))
+    verify_records(GRID, simulation.run())
+    assert failures and not simulation.statistics["error failure"]
 
 
 def test_a_takeover_keeps_the_mask_of_the_checkpoint():

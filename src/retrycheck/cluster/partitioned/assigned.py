@@ -283,7 +283,7 @@ class AssignedWork:
             partition = remaining.pop()
             settled_count = partition.count_settled_states(partition.get_progress())
             coverage[partition.index] = messages.PartitionCoverage(
-                *partition.states.compute_coverage(), settled_count == len(partition.states)
+                *partition.compute_coverage(), settled_count == len(partition.states)
             )
             if not remaining:
                 self.stop_search()

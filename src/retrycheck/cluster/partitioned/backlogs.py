@@ -14,6 +14,7 @@ _BACKLOG_FACTOR = 2
 _SHRINKING_FRACTION = 0.75
 # A move needs a difference of two, so this step moves two partitions at first.
 _HANDICAP_STEP = 3
+_END_DIVISOR = 100
 
 
 class BacklogMonitor:
@@ -25,18 +26,26 @@ class BacklogMonitor:
         # The shortest frontier of each worker in this window, and its excess in the previous one.
         self._frontier_counts: dict[str, int] = {}
         self._excess_counts: dict[str, float] = {}
+        self._last_counts: dict[str, int] = {}
         self.handicaps = Counter[str]()
         self.has_new_handicaps = False
 
     def record_frontier(self, worker_id: str, state_count: int) -> None:
-        counts = self._frontier_counts
+        counts, self._last_counts[worker_id] = self._frontier_counts, state_count
         counts[worker_id] = min(state_count, counts.get(worker_id, state_count))
+
+    def are_moves_useful(self) -> bool:
+        """Near the end of a search, each load only delays the last reports."""
+        usual_count = median(self._last_counts.values() or [0])
+        has_work = _END_DIVISOR * usual_count >= self._settings.backlog_state_count
+        return has_work or self.has_new_handicaps
 
     def update_handicaps(self, max_handicap: int, now: float) -> None:
         """Judge the window, if it has ended."""
         if now - self._window_start < self._settings.slow_machine_seconds:
             return
         counts, self._frontier_counts, self._window_start = self._frontier_counts, {}, now
+        self._last_counts = {key: self._last_counts[key] for key in counts}
         usual_count = median(counts.values() or [0])
         limit = _BACKLOG_FACTOR * usual_count + self._settings.backlog_state_count
         previous = self._excess_counts

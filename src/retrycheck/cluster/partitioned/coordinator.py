@@ -278,6 +278,7 @@ class Coordinator:
             self._exhausted_capacity,
             self._should_balance,
             self._backlogs.handicaps,
+            self._backlogs.are_moves_useful(),
         )
         plan = planning.plan_epoch(request, settings)
         has_all_workers = len(workers) >= self._port.get_worker_limit()

@@ -42,6 +42,7 @@ class Partition:
         self.marks: list[RoundMark] = []
         self.head, self.saved_count = b"", 0
         self.cache = SuccessorCache()
+        self._coverage: tuple[int, tuple[int, int]] | None = None
         self.is_loading = False
         self.deferred_byte_count = 0
         self._deferred_rounds = deque[tuple[States, int]]()
@@ -62,6 +63,12 @@ class Partition:
         """Return the length of the prefix whose successors were all sent, given `progress`."""
         is_replayed = progress.replayed_count >= self.replay_stop
         return progress.expanded_count if is_replayed else progress.replayed_count
+
+    def compute_coverage(self) -> tuple[int, int]:
+        """A failure during the last reports must not repeat this pass over all logs."""
+        if self._coverage is None or self._coverage[0] != len(self.states):
+            self._coverage = len(self.states), self.states.compute_coverage()
+        return self._coverage[1]
 
     def add_replay(self, start: int) -> None:
         """Note that some partitions have lost their successors of the states from `start` on."""

@@ -111,20 +111,23 @@ class PartitionLoader:
             lambda: self._directory.list_chain(self._head), self._load_segments
         )
 
-    def _load_segments(self, digests: list[bytes]) -> None:
+    def _load_segments(self, digests: list[bytes], start: int = 0) -> None:
+        """`start` is the log index of the first state of `digests`."""
         partition = self._partition
-        if not digests:
-            partition.head, partition.saved_count = self._head, len(partition.states)
-            self._callback()
-            return
 
         def append_segment(content: tuple[tuple[RoundMark, ...], States]) -> None:
             marks, states = content
+            if len(partition.states) != start:
+                return  # The previous segment has failed the epoch.
+            if digests[1:]:  # The disk reads the next segment meanwhile.
+                self._load_segments(digests[1:], start + len(states))
             # The frontier is an index into the log, so the log must come back entry for entry.
             if partition.append_states(states) != len(states):
                 raise RuntimeError(f"the segment {digests[0].hex()} has states that are not new")
             partition.marks.extend(marks)
-            self._load_segments(digests[1:])
+            if not digests[1:]:
+                partition.head, partition.saved_count = self._head, len(partition.states)
+                self._callback()
 
         self._port.run_in_background(
             lambda: decode_segment(self._directory.read_segment(digests[0]), self._word_count),

@@ -83,13 +83,14 @@ def replace_lost_owners(
     holders: Sequence[Holders],
     restore_count: int,
     handicaps: Counter[str],
+    may_move: bool,
 ) -> list[int]:
     """Return the index of the owner of each partition, moving few that a worker has live.
 
-    No cut is verified while a worker restores partitions, so each takes `restore_count` at most, or
-    its even share. If that count is 1, partitions are too large to download, and go where their
-    copies are. Smaller ones go to the least loaded workers. A live partition moves only to a worker
-    that has its copy and a smaller load. A load includes the worker's item of `handicaps`.
+    No cut is verified while a worker restores partitions, so each takes `restore_count` at
+    most, or its even share. If that count is 1, partitions are too large to download, and go where
+    their copies are. Smaller ones go to the least loaded workers. If it `may_move`, a live one
+    goes to a worker that has its copy and a smaller load. A load includes the item of `handicaps`.
     """
     indexes = {worker: index for index, worker in enumerate(workers)}
     live = [next((indexes[w] for w in item.live if w in indexes), None) for item in holders]
@@ -119,7 +120,7 @@ def replace_lost_owners(
             local = find_local_worker(item, max_load if is_download_slow else heap[0][0] + 1)
             owner = assign_partition(heap[0][1] if local is None else local)
         owners.append(owner)
-    for partition, (item, owner) in enumerate(zip(holders, live, strict=True)):
+    for partition, (item, owner) in enumerate(zip(holders, live, strict=True) if may_move else ()):
         if owner is not None and (local := find_local_worker(item, loads[owner] - 1)) is not None:
             loads[owner] -= 1
             owners[partition] = assign_partition(local)

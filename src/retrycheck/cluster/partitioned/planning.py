@@ -65,6 +65,7 @@ class PlanRequest(NamedTuple):
     exhausted_capacity: float
     should_balance: bool
     handicaps: Counter[str]
+    may_move: bool
 
 
 def find_holders(
@@ -127,7 +128,9 @@ def _plan_continuation(request: PlanRequest, settings: Settings) -> EpochPlan | 
     if request.should_balance or is_memory_bound or not any(item.live for item in holders):
         owners = placement.balance_owners(workers, holders, is_memory_bound)
     else:
-        owners = placement.replace_lost_owners(workers, holders, restore_count, request.handicaps)
+        owners = placement.replace_lost_owners(
+            workers, holders, restore_count, request.handicaps, request.may_move
+        )
     should_prepare_moves = restore_count == 1 and not is_memory_bound
     handicaps = request.handicaps if should_prepare_moves else None
     replicas = placement.choose_replicas(workers, owners, holders, handicaps)
