@@ -1,9 +1,11 @@
 """Runs batches in a thread, so that the event loop keeps sending heartbeats and reports."""
 
 import asyncio
+import contextlib
 import functools
 import logging
 import os
+import sys
 import threading
 import time
 from collections.abc import Callable, Sequence
@@ -36,9 +38,20 @@ from retrycheck.slices.engines import ProgressSource, SearchBudget, SearchEngine
 from retrycheck.slices.results import CheckTask
 from retrycheck.slices.searches import ScenarioSearch
 
+_NICENESS_INCREMENT = 5
 _TASK_DECODER = msgspec.msgpack.Decoder(CheckTask)
 _SEARCH_DECODER = msgspec.msgpack.Decoder(ScenarioSearch)
 _LOGGER = logging.getLogger(__name__)
+
+
+def _lower_thread_priority() -> None:
+    """A server or a planner on the same machine is on the critical path of many checks.
+
+    Only Linux has a priority for each thread, which leaves that of the heartbeats as it is.
+    """
+    if sys.platform == "linux":
+        with contextlib.suppress(OSError):
+            os.nice(_NICENESS_INCREMENT)
 
 
 class _Batch:
@@ -78,7 +91,7 @@ class BatchRunner:
         self._program = program
         self._memory_bytes = memory_bytes
         self._overrun_seconds = overrun_seconds
-        self._thread = ThreadPoolExecutor(max_workers=1)
+        self._thread = ThreadPoolExecutor(max_workers=1, initializer=_lower_thread_priority)
         self._engines = LRUCache[bytes, SearchEngine](LOWERED_SEARCH_COUNT)
         self._running_engine: SearchEngine | None = None
 
