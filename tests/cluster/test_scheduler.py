@@ -456,33 +456,6 @@ def test_each_worker_runs_consecutive_checks_of_a_backlog():
     assert list(indexes.values()) == [list(range(n, n + 16)) for n in range(0, 128, 32)]
 
 
-def test_a_large_check_passes_the_backlog_of_its_run():
-    harness = Harness(4)
-    start_backlog(harness, 1000)
-    harness.add_check("large", padding="x" * 50_000)
-    harness.advance_ticks(2)
-    harness.answer_assignment()
-    assert list_names(harness.assignments[-1][1])[0] == "large"
-
-
-def test_the_search_of_the_longest_check_gets_the_next_worker():
-    def get_running_name():
-        ((_, message),) = harness.assignments
-        search = msgspec.msgpack.decode(message.scenario_search, type=ScenarioSearch)
-        return read_script(search.slice)["name"]
-
-    harness = Harness(1)
-    for name in "abc":
-        harness.add_check(name, list_count=9, engine="solver")
-    harness.answer_assignment()
-    longest_name = get_running_name()
-    harness.answer_assignment(seconds=5)
-    for _ in range(4):
-        harness.advance_ticks(1)
-        harness.answer_assignment()
-        assert get_running_name() == longest_name
-
-
 def test_a_violation_waits_a_limited_time_for_an_earlier_task():
     harness = Harness(2, violation_wait_ticks=2)
     harness.add_check(

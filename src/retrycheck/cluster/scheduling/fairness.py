@@ -1,7 +1,7 @@
 """Fair shares of slots among submitters, and among the flows of one submitter."""
 
 from collections import OrderedDict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from typing import Generic, TypeVar
 
@@ -103,12 +103,6 @@ class FairQueue(Generic[_Item]):
                     del queues[flow]
                 if not queues:
                     del self._submitters[flow.submitter]
-
-    def sort_items(self, get_key: Callable[[_Item], float]) -> None:
-        """Sort the items of each flow, stably."""
-        for queues in self._submitters.values():
-            for flow, items in queues.items():
-                queues[flow] = OrderedDict.fromkeys(sorted(items, key=get_key))
 
     def find_next_flow(self) -> Flow:
         """Return the flow that is entitled to the next slot."""

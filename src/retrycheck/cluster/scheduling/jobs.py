@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import msgspec
 
 from retrycheck.checker.task_trees import TaskTree
-from retrycheck.cluster.messages import HEARTBEAT_SECONDS, CheckSuspended, TasksSearched
+from retrycheck.cluster.messages import CheckSuspended, TasksSearched
 from retrycheck.cluster.scheduling.fairness import Flow
 from retrycheck.cluster.scheduling.leases import Lease
 from retrycheck.cluster.scheduling.slots import Worker
@@ -147,14 +147,6 @@ class SearchJob:
 
     def get_flows(self) -> tuple[Flow, ...]:
         return tuple({flow: None for check in self.checks for flow in check.flows})
-
-    def estimate_priority(self) -> float:
-        """A check that has used more time needs more, and a run ends with its longest check.
-
-        The ticks without a worker count too, so that no search starves.
-        """
-        check_seconds = max((check.timing.worker_seconds for check in self.checks), default=0.0)
-        return check_seconds + self.worker_seconds + self.waiting_tick_count * HEARTBEAT_SECONDS
 
     def add_results(self, results: Iterable[TaskResult]) -> None:
         for result in results:

@@ -6,7 +6,6 @@ the rest of its search, and the check is queued again with the result.
 """
 
 import itertools
-import math
 import time
 from collections import Counter, OrderedDict, defaultdict
 from collections.abc import Iterable
@@ -71,8 +70,6 @@ class Scheduler:
         self.slots = SlotTable(settings.reserved_fraction, self._instructions)
         self._queue = FairQueue[CheckJob](self.slots.short_usage)
         self._claims: dict[Worker, list[CheckJob]] = {}
-        # The workers that have taken checks of their claims since the last tick.
-        self._claiming_workers: set[Worker] = set()
         self.leases = LeaseTable(self.slots, self._instructions)
         self.searches = SearchTable(
             settings,
@@ -181,7 +178,6 @@ class Scheduler:
         while self._delayed_checks:
             self._queue_again(self._delayed_checks.pop())
         self.searches.handle_tick()
-        self._sort_checks()
         self._detect_starvation()
         self._busy_worker_seconds_total += HEARTBEAT_SECONDS * self._count_busy_workers()
         timeout_ticks = self._settings.worker_timeout_ticks
@@ -314,24 +310,7 @@ class Scheduler:
             for check in added:
                 items.move_to_end(check)
         self._claims[worker] = claimed
-        self._claiming_workers.add(worker)
         return claimed
-
-    def _sort_checks(self) -> None:
-        """Start the checks of large slices first, since the long ones are among them.
-
-        A worker that has spent a whole tick on other work loses its claim.
-        """
-
-        def get_rank(check: CheckJob) -> float:
-            if check.completed_searches or check.loss_count:
-                return -math.inf
-            return math.inf if check in claimed else -len(check.task).bit_length()
-
-        self._claims = {w: c for w, c in self._claims.items() if w in self._claiming_workers}
-        self._claiming_workers.clear()
-        claimed = set[CheckJob]().union(*self._claims.values())
-        self._queue.sort_items(get_rank)
 
     def _handle_tasks_report(self, worker: Worker, report: TasksReport) -> None:
         batch, outcome = self.searches.batches.get(report.assignment_id), report.outcome

@@ -42,8 +42,8 @@ _WORKERS_PER_LEASE = 8
 _MAX_LEASE_COUNT = 4
 # A batch is sized for one time slice. It may run for this many, so that it is rarely split.
 _BATCH_SLACK = 2
-# The priority from which a search takes a worker from one that the worker has lowered already.
-_URGENT_SECONDS = 3.0
+# The wait after which a search takes a worker from one that the worker has lowered already.
+_MAX_WAITING_TICKS = 3
 
 # Receives each check of a search that has ended, with the encoded result or the text of a fault.
 SearchCallback = Callable[[CheckJob, bytes, msgspec.Raw | str], None]
@@ -224,7 +224,6 @@ class SearchTable:
                 self._promote_task(job)
                 self.update_job(job)
         self._leases.handle_tick(demand)
-        self.short_queue.sort_items(lambda job: -job.estimate_priority())
 
     def _has_left_short_slots(self, job: SearchJob) -> bool:
         return job.discarded_seconds >= self._settings.discarded_search_seconds
@@ -232,9 +231,9 @@ class SearchTable:
     def _select_short_job(
         self, jobs: Collection[SearchJob], default_worker: Worker
     ) -> tuple[SearchJob, Worker]:
-        """Prefer a job that a free worker has lowered, unless the first is long or has waited."""
+        """Prefer a job that a free worker has lowered, unless the first has waited too long."""
         first = next(iter(jobs))
-        if first.short_batch_count or first.estimate_priority() < _URGENT_SECONDS:
+        if first.waiting_tick_count < _MAX_WAITING_TICKS:
             for worker in self._slots.iter_recently_freed_workers():
                 for key in reversed(worker.lowered_keys):
                     if (job := self.jobs.get(key)) and job in jobs:

@@ -1,4 +1,4 @@
-"""The times of checks. The clock is only reported, and no decision depends on it."""
+"""The times of checks. They are reported, and no decision of the scheduler depends on them."""
 
 import logging
 import time
@@ -25,10 +25,6 @@ class CheckTiming:
     serial_seconds: float = 0.0
     search_seconds: float = 0.0
     search_count: int = 0
-
-    @property
-    def worker_seconds(self) -> float:
-        return self.serial_seconds + self.search_seconds
 
 
 class CheckTotals:
